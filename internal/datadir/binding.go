@@ -70,6 +70,10 @@ func (d *Directory) checkBinding() (damagedNames []string, err error) {
 		switch {
 		case IsLost(err):
 			damagedNames = append(damagedNames, name)
+			// A new directory has neither copy.
+			if errors.Is(err, ErrCorrupt) {
+				d.bindingDamage = append(d.bindingDamage, NewDamage(name, err))
+			}
 		case err != nil:
 			return nil, err
 		case stored.NetworkID != d.NetworkID:
@@ -82,6 +86,9 @@ func (d *Directory) checkBinding() (damagedNames []string, err error) {
 	}
 	return damagedNames, nil
 }
+
+// GetDamage returns the damaged copies of the binding that Open rewrote.
+func (d *Directory) GetDamage() []Damage { return d.bindingDamage }
 
 func (d *Directory) writeBinding(names []string) error {
 	if len(names) == 0 {

@@ -52,6 +52,7 @@ type Directory struct {
 	Binding
 
 	lock           io.Closer
+	bindingDamage  []Damage
 	checksumSeed   uint32
 	syncCount      atomic.Uint64
 	temporaryCount atomic.Uint64

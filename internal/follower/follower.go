@@ -84,7 +84,7 @@ func (v *view) getRange() (first, last network.Round) {
 
 // New loads the local copy and registers the follower's handlers and tasks.
 func New(runtime *node.Runtime) (*Follower, error) {
-	f := &Follower{runtime: runtime, store: &store{directory: runtime.Data}, demands: make(chan network.Round, maxDemandCount), lookupTurn: semaphore.NewWeighted(1)}
+	f := &Follower{runtime: runtime, store: &store{runtime: runtime}, demands: make(chan network.Round, maxDemandCount), lookupTurn: semaphore.NewWeighted(1)}
 	loaded, err := f.loadView()
 	if err != nil {
 		return nil, err

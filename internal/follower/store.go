@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -36,7 +37,7 @@ var errNotStored = errors.New("it is not stored locally")
 
 // store keeps a prefix of the schedule on disk, and some old entries in memory.
 type store struct {
-	directory *datadir.Directory
+	runtime *node.Runtime
 	// source is nil except in registry nodes.
 	source Source
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
@@ -52,7 +53,7 @@ func formatEntryFileName(index uint64) string {
 }
 
 func (s *store) readFile(name string, message proto.Message) error {
-	data, err := s.directory.ReadFile(name)
+	data, err := s.runtime.Data.ReadFile(name)
 	if err != nil {
 		return err
 	}
@@ -67,16 +68,22 @@ func (s *store) writeFile(name string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return s.directory.WriteFile(name, data)
+	return s.runtime.Data.WriteFile(name, data)
 }
 
 func (s *store) readEntry(index uint64) (*peerpb.ScheduleEntry, error) {
 	var entry peerpb.ScheduleEntry
 	err := s.readFile(formatEntryFileName(index), &entry)
 	for count := s.storedCount.Load(); datadir.IsLost(err) && index < count; count = s.storedCount.Load() {
-		s.storedCount.CompareAndSwap(count, index)
+		if s.storedCount.CompareAndSwap(count, index) {
+			s.logDamage(formatEntryFileName(index), err)
+		}
 	}
 	return &entry, err
+}
+
+func (s *store) logDamage(name string, err error) {
+	s.runtime.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
 }
 
 func (s *store) cacheEntry(entry *network.ScheduleEntry) {
@@ -127,7 +134,7 @@ func (f *Follower) loadView() (*view, error) {
 		return nil, err
 	}
 	if errors.Is(err, datadir.ErrCorrupt) {
-		f.runtime.Log.Warn("the local schedule is damaged and will be fetched again", "error", err)
+		f.store.logDamage(Subdirectory, err)
 	}
 	return loaded, nil
 }
@@ -148,7 +155,9 @@ func (f *Follower) readView(loaded *view) (err error) {
 	f.store.storedCount.Store(file.GetStoredCount())
 	for _, index := range []uint64{0, file.GetStoredCount() - 1} {
 		message, err := f.store.readEntry(index)
-		if err != nil {
+		if datadir.IsLost(err) {
+			return nil // readEntry has logged the damage and shortened the prefix.
+		} else if err != nil {
 			return err
 		}
 		if _, err := f.addEntry(loaded, message); err != nil {

@@ -69,6 +69,13 @@ func (r *Runtime) OnStatus(fill func(*tuvalov1.NodeStatus)) {
 	r.status.fillers = append(r.status.fillers, fill)
 }
 
+// LogDamage writes one warning with message for each finding.
+func (r *Runtime) LogDamage(message string, findings ...datadir.Damage) {
+	for _, finding := range findings {
+		r.Log.Warn(message, "file", finding.File, "error", finding.Detail)
+	}
+}
+
 // GetStatus returns the node's current status.
 func (r *Runtime) GetStatus() *tuvalov1.NodeStatus { return r.status.collect() }
 
@@ -150,6 +157,7 @@ func (r *Runtime) open() error {
 		return err
 	}
 	r.OnClose(r.Data.Close)
+	r.LogDamage("a copy of the data directory's binding is damaged and was rewritten", r.Data.GetDamage()...)
 	r.registerDiskMetrics()
 	r.Go("data directory", func(ctx context.Context) error {
 		select {

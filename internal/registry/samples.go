@@ -50,6 +50,8 @@ func (c *clock) runSampler(ctx context.Context) error {
 	var stored uint64
 	if data, err := c.runtime.Data.ReadFile(settledFileName); err == nil && len(data) == 8 {
 		stored = binary.BigEndian.Uint64(data)
+	} else if errors.Is(err, datadir.ErrCorrupt) {
+		c.runtime.LogDamage("the settled roster version is damaged; waiting for the previous roster again", datadir.NewDamage(settledFileName, err))
 	} else if err != nil && !datadir.IsLost(err) {
 		return err
 	}

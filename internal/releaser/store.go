@@ -24,6 +24,8 @@ const (
 	maxUnsavedRecords = 1 << 16
 	// maxQueuedShares bounds the shares that wait for the share log. More are dropped.
 	maxQueuedShares = 1 << 14
+	// deferredRetryInterval paces the attempts to save a release that lacks its schedule entry.
+	deferredRetryInterval = 250 * time.Millisecond
 
 	// The scrubber reads a year of one-second rounds in about three days.
 	scrubInterval = 5 * time.Second
@@ -36,6 +38,8 @@ type store struct {
 	shares *sharelog.Log
 	// wake signals the writer.
 	wake chan struct{}
+	// isDeferring is true if the last pass left releases unsaved. The writer owns it.
+	isDeferring bool
 
 	mutex sync.RWMutex
 	// unsaved holds each release until the round log can return it.
@@ -53,11 +57,13 @@ func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
 	if damaged := r.store.rounds.GetRecovery().Damaged; len(damaged) > 0 {
 		r.runtime.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
 	}
+	r.runtime.LogDamage("a round log header is damaged and was rewritten", r.store.rounds.GetRecovery().Headers...)
 	var entries []sharelog.Entry
 	if r.store.shares, entries, err = sharelog.Open(r.runtime.Data); err != nil {
 		return nil, err
 	}
 	r.runtime.OnClose(r.store.shares.Close)
+	r.runtime.LogDamage("the share log is damaged; peers will send the shares again", r.store.shares.GetDamage()...)
 	for _, entry := range entries {
 		if len(entry.Share) == len(release.Share{}) {
 			share := release.RoundShare{Round: entry.Round, Stage: release.Stage(entry.Kind), Share: new(release.Share(entry.Share))}
@@ -137,8 +143,14 @@ func (r *Releaser) reportDamage() {
 // write stops the node.
 func (r *Releaser) runWriter(ctx context.Context) error {
 	for ctx.Err() == nil {
+		// During an outage no further release wakes the writer.
+		var retry <-chan time.Time
+		if r.store.isDeferring {
+			retry = time.After(deferredRetryInterval)
+		}
 		select {
 		case <-r.store.wake:
+		case <-retry:
 		case <-ctx.Done():
 		}
 		releasedThrough := r.GetReleasedThrough()
@@ -161,11 +173,13 @@ func (r *Releaser) saveRecords() error {
 	}
 	var records []roundlog.Record
 	var attested []network.Round
+	var entryError error
 	for _, unsaved := range pending {
 		keyper, isMember, err := r.findOwnIndex(unsaved.Release.Round)
 		if err != nil {
 			// The entry has left the cache and is being fetched again. A saved record is
 			// never attested later, so the release stays in memory until the next pass.
+			entryError = err
 			continue
 		}
 		record := roundlog.Record{Release: unsaved.Release, HeldAtMillis: unsaved.HeldAtMillis}
@@ -175,6 +189,10 @@ func (r *Releaser) saveRecords() error {
 		}
 		records = append(records, record)
 	}
+	if entryError != nil && !r.store.isDeferring {
+		r.runtime.Log.Warn("releases stay unsaved until their schedule entries are fetched", "release_count", len(pending)-len(records), "error", entryError)
+	}
+	r.store.isDeferring = entryError != nil
 	if err := r.store.rounds.Put(records...); err != nil {
 		return err
 	}

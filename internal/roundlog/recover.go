@@ -18,6 +18,8 @@ type Recovery struct {
 	Torn roundset.Set
 	// Damaged rounds had been synced. The disk or an operator changed them.
 	Damaged roundset.Set
+	// Headers lists the segment headers that were damaged and have been rewritten.
+	Headers []datadir.Damage
 }
 
 // GetRecovery returns what Open found.
@@ -144,6 +146,9 @@ func (l *Log) recoverSegments() error {
 		scan, err := scanSegment(l.directory, file)
 		if err != nil {
 			return fmt.Errorf("read %s: %w", file.getName(), err)
+		}
+		if errors.Is(scan.headerError, ErrCorrupt) {
+			l.recovery.Headers = append(l.recovery.Headers, datadir.NewDamage(file.getName(), scan.headerError))
 		}
 		if err := l.adoptSegment(file.segment, scan); err != nil {
 			return err
