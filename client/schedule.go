@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,42 +11,21 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	// maxCachedEntries covers the short assignments of a long outage.
-	maxCachedEntries = 1024
-	// scheduleRefusalCount nodes must lack a round before it counts as
-	// unscheduled, because a single one may lag.
-	scheduleRefusalCount = 3
-)
+// scheduleRefusalCount nodes must lack a round before it counts as
+// unscheduled, because a single one may lag.
+const scheduleRefusalCount = 3
 
 // scheduleCache holds the most recently fetched entries. Entries never change.
 type scheduleCache struct {
 	// fetching lets one caller fetch while the thousands that need the same
 	// entry at a key change wait for its result.
 	fetching *semaphore.Weighted
-	mutex    sync.RWMutex
-	entries  []*network.ScheduleEntry
-}
-
-func (s *scheduleCache) findEntry(round network.Round) *network.ScheduleEntry {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for _, entry := range slices.Backward(s.entries) {
-		if entry.Assignment.Contains(round) {
-			return entry
-		}
-	}
-	return nil
-}
-
-func (s *scheduleCache) addEntry(entry *network.ScheduleEntry) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.entries = append(s.entries[max(len(s.entries)+1-maxCachedEntries, 0):], entry)
+	entrycache.Cache
 }
 
 // GetScheduleEntry returns the verified assignment and epoch of round. It fails
@@ -85,7 +62,7 @@ func (c *Client) waitScheduleEntry(ctx context.Context, round network.Round) (*n
 
 // fetchScheduleEntry fails with the code OutOfRange for a round beyond the schedule.
 func (c *Client) fetchScheduleEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
-	if entry := c.schedule.findEntry(round); entry != nil {
+	if entry := c.schedule.FindEntry(round); entry != nil {
 		return entry, nil
 	}
 	if err := c.genesis.CheckRound(round); err != nil {
@@ -97,7 +74,7 @@ func (c *Client) fetchScheduleEntry(ctx context.Context, round network.Round) (*
 	if c.schedule.fetching.Acquire(waitContext, 1) == nil {
 		defer c.schedule.fetching.Release(1)
 	}
-	if entry := c.schedule.findEntry(round); entry != nil {
+	if entry := c.schedule.FindEntry(round); entry != nil {
 		return entry, nil
 	}
 	entry, err := callNodes(ctx, c, callPlan{listNodes: c.listScheduleNodes, refusalCount: scheduleRefusalCount},
@@ -107,7 +84,7 @@ func (c *Client) fetchScheduleEntry(ctx context.Context, round network.Round) (*
 	var refusal *connect.Error
 	switch {
 	case err == nil:
-		c.schedule.addEntry(entry)
+		c.schedule.AddEntry(entry)
 		return entry, nil
 	case ctx.Err() == nil && errors.As(err, &refusal) && refusal.Code() == connect.CodeNotFound:
 		return nil, &RefusalError{Reason: ErrUnscheduled, Message: refusal.Message()}

@@ -150,7 +150,7 @@ type releaseChunk struct {
 func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBatch, next network.Round) (chunks []*releaseChunk) {
 	var verifiers errgroup.Group
 	verifiers.SetLimit(runtime.GOMAXPROCS(0))
-	for source := findBatch(batches, next); source != nil && entry != nil; source, entry = findBatch(batches, next), c.schedule.findEntry(next) {
+	for source := findBatch(batches, next); source != nil && entry != nil; source, entry = findBatch(batches, next), c.schedule.FindEntry(next) {
 		releases, assigned := source.releases[next-source.releases[0].Round:], entry
 		chunk := &releaseChunk{source: source, releases: releases[:min(network.Round(len(releases)), chunkSize, entry.Assignment.LastRound+1-next)]}
 		chunks, next = append(chunks, chunk), next+network.Round(len(chunk.releases))

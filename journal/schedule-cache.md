@@ -23,3 +23,10 @@ and fills the prefix behind them. A damaged file shortens the prefix, so repair 
 
 Registry nodes run the same follower, fed from their replicated state. That stores the schedule twice there, but gives
 one implementation of serving, of learning rosters before a new node can join Raft, and of status.
+
+## One cache of entries
+
+The follower and the Go SDK each had a cache of 1,024 entries with a linear search, the follower's under the release machine's
+mutex. Both now use `internal/entrycache`, which bisects: 151 ns for a random round of a full cache (`BenchmarkFindEntry`). The
+line count is about the same (52 removed, 58 added with comments and imports); the gain is one copy of the logic.
+`network.epochCache` stays apart: it has 8 elements and its key, a hash with a list of endorsements, has no order that a round gives.

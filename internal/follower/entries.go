@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -19,15 +19,6 @@ var (
 	// ErrEntryUnavailable marks a scheduled round whose entry the node is still fetching.
 	ErrEntryUnavailable = errors.New("schedule entry is not available yet")
 )
-
-func findEntry(entries []*network.ScheduleEntry, round network.Round) *network.ScheduleEntry {
-	for _, entry := range slices.Backward(entries) {
-		if entry.Assignment.Contains(round) {
-			return entry
-		}
-	}
-	return nil
-}
 
 // GetEntry returns the entry that covers round, from memory or, for an old round,
 // from disk. After ErrEntryUnavailable it fetches the entry in the background and
@@ -61,7 +52,7 @@ func (f *Follower) FetchEntry(ctx context.Context, round network.Round) (*networ
 // GetEntry does not queue behind them, because the release machine calls it.
 func (f *Follower) lookUpInTurn(ctx context.Context, round network.Round, lookUp func(network.Round) (*network.ScheduleEntry, error)) (*network.ScheduleEntry, error) {
 	current := f.view.Load()
-	if first, last := current.getRange(); round >= first && round <= last && findEntry(current.recent, round) == nil && f.store.findCachedEntry(round) == nil {
+	if first, last := current.getRange(); round >= first && round <= last && entrycache.FindEntry(current.recent, round) == nil && f.store.cache.FindEntry(round) == nil {
 		if err := f.lookupTurn.Acquire(ctx, 1); err != nil {
 			return nil, fmt.Errorf("round %d: %w: %w", round, ErrEntryUnavailable, err)
 		}
@@ -72,7 +63,7 @@ func (f *Follower) lookUpInTurn(ctx context.Context, round network.Round, lookUp
 
 func (f *Follower) lookUpEntry(round network.Round) (*network.ScheduleEntry, error) {
 	current := f.view.Load()
-	if entry := findEntry(current.recent, round); entry != nil {
+	if entry := entrycache.FindEntry(current.recent, round); entry != nil {
 		return entry, nil
 	}
 	switch first, last := current.getRange(); {

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/transport"
@@ -142,7 +143,7 @@ func (f *Follower) runDemands(ctx context.Context) error {
 		case round := <-f.demands:
 			request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_Round{Round: uint64(round)}}
 			if _, err := f.lookUpEntry(round); err != nil && !f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request,
-				func(entries []*network.ScheduleEntry) bool { return findEntry(entries, round) != nil }) {
+				func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }) {
 				wakeup.Sleep(ctx, retryDelay)
 			}
 			// The entry may have come from the backfill, which signals nobody.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
@@ -26,9 +26,6 @@ const Subdirectory = "schedule"
 
 const (
 	stateFileName = Subdirectory + "/state"
-	// cachedEntryCount covers the short assignments of a long outage, which the
-	// release machine and the attestation archive all work on at once.
-	cachedEntryCount = 1024
 	// repairInterval is how soon a damaged file is replaced while the schedule does not change.
 	repairInterval = 2 * time.Second
 )
@@ -42,10 +39,7 @@ type store struct {
 	source Source
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
 	storedCount atomic.Uint64
-
-	cacheMutex sync.Mutex
-	// cache is in order of insertion.
-	cache []*network.ScheduleEntry
+	cache       entrycache.Cache
 }
 
 func formatEntryFileName(index uint64) string {
@@ -86,23 +80,9 @@ func (s *store) logDamage(name string, err error) {
 	s.runtime.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
 }
 
-func (s *store) cacheEntry(entry *network.ScheduleEntry) {
-	s.cacheMutex.Lock()
-	defer s.cacheMutex.Unlock()
-	if findEntry(s.cache, entry.Assignment.FirstRound) == nil {
-		s.cache = append(s.cache[max(0, len(s.cache)+1-cachedEntryCount):], entry)
-	}
-}
-
-func (s *store) findCachedEntry(round network.Round) *network.ScheduleEntry {
-	s.cacheMutex.Lock()
-	defer s.cacheMutex.Unlock()
-	return findEntry(s.cache, round)
-}
-
 // findEntry searches the cache, then the files by bisection.
 func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (*network.ScheduleEntry, error) {
-	if entry := s.findCachedEntry(round); entry != nil {
+	if entry := s.cache.FindEntry(round); entry != nil {
 		return entry, nil
 	}
 	for low, high := uint64(0), s.storedCount.Load(); low < high; {
@@ -118,7 +98,7 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 		default:
 			entry, err := verifyEntry(getChain(), message)
 			if err == nil {
-				s.cacheEntry(entry)
+				s.cache.AddEntry(entry)
 			}
 			return entry, err
 		}

@@ -101,7 +101,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 	}
 	next.recent = slices.Insert(slices.Clone(next.recent), position, entry)
 	if len(next.recent) > recentEntryCount {
-		f.store.cacheEntry(next.recent[0])
+		f.store.cache.AddEntry(next.recent[0])
 		next.recent = next.recent[1:]
 	}
 	return entry, nil
