@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,14 +35,15 @@ type callPlan struct {
 	extraDelay time.Duration
 	// allowHedge, if set, is asked before a further node joins a silent one.
 	allowHedge func() bool
-	// refusalCount is the number of distinct nodes whose refusal ends the call;
-	// 0 means 1. It is capped at the number of nodes.
+	// refusalCount is the number of distinct nodes whose equal refusals end the
+	// call; 0 means a majority. The call also ends once every node has refused.
 	refusalCount int
 }
 
 // isRefusal reports whether a node rejected the request itself, so that asking
 // the same node again is pointless. Connect gives the same codes to a response that
 // it cannot decode and to a proxy's HTTP status, which are faults of that one node.
+// A proxy's JSON body passes for a node's own error, so see refusals too.
 func isRefusal(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeFailedPrecondition,
@@ -49,6 +51,35 @@ func isRefusal(err error) bool {
 		return connect.IsWireError(err) && !errors.Is(err, ErrInvalidAnswer)
 	}
 	return false
+}
+
+// refusals holds each node's latest refusal in one call. Nothing authenticates a
+// refusal, so that of a single proxy or faulty node must not decide the call.
+type refusals map[*endpoint]error
+
+// findDecision returns the most frequent refusal once requiredCount nodes (0 means a
+// majority) have given its code, or all nodeCount nodes have refused. Otherwise it returns nil.
+func (r refusals) findDecision(requiredCount, nodeCount int) (decision error) {
+	counts, highestCount := map[connect.Code]int{}, 0
+	for _, refusal := range r {
+		code := connect.CodeOf(refusal)
+		if counts[code]++; counts[code] > highestCount {
+			decision, highestCount = refusal, counts[code]
+		}
+	}
+	if highestCount < cmp.Or(requiredCount, nodeCount/2+1) && len(r) < nodeCount {
+		return nil
+	}
+	return decision
+}
+
+// markFailed demotes the nodes that refused what another one answered. A schedule that lags is no fault.
+func (r refusals) markFailed() {
+	for node, refusal := range r {
+		if connect.CodeOf(refusal) != connect.CodeOutOfRange {
+			node.markFailed()
+		}
+	}
 }
 
 // backoff yields exponentially growing delays with jitter.
@@ -75,7 +106,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		outcomes  = make(chan outcome, maxActiveAttempts)
 		startedAt = map[*endpoint]time.Time{} // Active attempts only.
 		tried     = map[*endpoint]bool{}      // In the current pass over the nodes.
-		refused   = map[*endpoint]bool{}
+		refused   = refusals{}
 		retry     backoff
 		lastError error
 	)
@@ -128,6 +159,8 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 						node.markFailed() // Overtaken by a hedge.
 					}
 				}
+				delete(refused, result.node)
+				refused.markFailed()
 				return result.value, nil
 			}
 			if isExpired(ctx) {
@@ -139,8 +172,11 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			}
 			if !isRefusal(result.err) {
 				result.node.markFailed()
-			} else if refused[result.node] = true; len(refused) >= min(max(plan.refusalCount, 1), len(plan.listNodes())) {
-				return zero, lastError
+			} else {
+				refused[result.node] = lastError
+				if decision := refused.findDecision(plan.refusalCount, len(plan.listNodes())); decision != nil {
+					return zero, decision
+				}
 			}
 			if startNext() {
 				timer.Reset(getHedgeDelay())

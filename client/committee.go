@@ -24,7 +24,7 @@ type RosterProposal struct {
 }
 
 func (c *Client) planRosterCall() callPlan {
-	return callPlan{listNodes: func() []*endpoint { return c.nodes.listCandidates(network.RoleRegistry) }, refusalCount: 2}
+	return callPlan{listNodes: func() []*endpoint { return c.nodes.listCandidates(network.RoleRegistry) }}
 }
 
 // ListRosterProposals returns the pending proposals. Afterwards GetChain has

@@ -112,7 +112,7 @@ func decodeAnswer[Message, Value any](read func(*convert.Reader, Message) Value,
 	return value, markInvalid(reader.Err)
 }
 
-// markExpired wraps a gateway's refusal to read a pruned round in ErrExpired.
+// markExpired wraps the gateways' refusal to read a pruned round in ErrExpired.
 func markExpired(err error) error {
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return fmt.Errorf("%w: %w", ErrExpired, err)
@@ -124,6 +124,10 @@ func markExpired(err error) error {
 func explainTimeout(ctx context.Context, lastError error) error {
 	if lastError == nil {
 		return context.Cause(ctx)
+	}
+	if isRefusal(lastError) {
+		// Too few nodes gave this refusal, so callers must not act on its code.
+		lastError = errors.New(lastError.Error())
 	}
 	return fmt.Errorf("%w (last error: %w)", context.Cause(ctx), lastError)
 }

@@ -43,6 +43,9 @@ type mockNetwork struct {
 	remainingCount atomic.Int32
 	appliedCount   atomic.Int32
 
+	// proxy, if set, sees each request first and reports whether it has answered it.
+	proxy atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
+
 	mutex    sync.Mutex
 	requests [][][]byte // The bids of each SubmitBids request.
 }
@@ -104,7 +107,11 @@ func (m *mockNetwork) newHandler(identity network.Identity, index int) http.Hand
 	mux.Handle(tuvalov1connect.NewBidServiceHandler(node))
 	mux.Handle(tuvalov1connect.NewProofServiceHandler(node))
 	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(node))
-	return mux
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if proxy := m.proxy.Load(); proxy == nil || !(*proxy)(writer, request) {
+			mux.ServeHTTP(writer, request)
+		}
+	})
 }
 
 func (m *mockNetwork) startNode(t *testing.T, identity network.Identity, index int) string {

@@ -103,7 +103,7 @@ func (o *opening) run(ctx context.Context) (*OpenedRound, error) {
 	ticker := time.NewTicker(lagCheckInterval)
 	defer ticker.Stop()
 	var lastError error
-	refused := map[*endpoint]bool{}
+	refused := refusals{}
 	for remaining := len(o.stripes); remaining > 0; {
 		select {
 		case <-ctx.Done():
@@ -124,8 +124,11 @@ func (o *opening) run(ctx context.Context) (*OpenedRound, error) {
 				lastError = fmt.Errorf("%s: %w", gateway.member.Name, outcome.err)
 				if !isRefusal(outcome.err) {
 					gateway.markFailed()
-				} else if refused[gateway] = true; len(refused) > len(o.planned)/2 {
-					return nil, lastError
+				} else {
+					refused[gateway] = lastError
+					if decision := refused.findDecision(0, len(o.exchange.client.bulkNodes.listGateways())); decision != nil {
+						return nil, decision
+					}
 				}
 				state.retryAt = time.Now().Add(state.retry.getNext() - minBackoff)
 			}
@@ -169,7 +172,7 @@ func (o *opening) finishStripe(state *stripeState, outcome stripeOutcome) {
 }
 
 // reassignStripes starts a further attempt for each stripe whose attempts have all failed or lag.
-func (o *opening) reassignStripes(ctx context.Context, refused map[*endpoint]bool) {
+func (o *opening) reassignStripes(ctx context.Context, refused refusals) {
 	now := time.Now()
 	for stripe := range o.stripes {
 		state := &o.stripes[stripe]
@@ -208,9 +211,9 @@ func (o *opening) isLagging(attempt *stripeAttempt, now time.Time, delay time.Du
 
 // chooseGateway returns the least busy healthy gateway that does not work on the
 // stripe yet, or else the one whose failure is oldest.
-func (o *opening) chooseGateway(state *stripeState, refused map[*endpoint]bool) (chosen *endpoint) {
+func (o *opening) chooseGateway(state *stripeState, refused refusals) (chosen *endpoint) {
 	for _, gateway := range o.exchange.client.bulkNodes.listGateways() {
-		if refused[gateway] || slices.ContainsFunc(state.active, func(attempt *stripeAttempt) bool { return attempt.gateway == gateway }) {
+		if refused[gateway] != nil || slices.ContainsFunc(state.active, func(attempt *stripeAttempt) bool { return attempt.gateway == gateway }) {
 			continue
 		}
 		if chosen == nil || (gateway.isHealthy() && o.countAttempts(gateway) < o.countAttempts(chosen)) {

@@ -67,3 +67,13 @@ otherwise joins the next request. One client with 2,048 closed-loop submitters r
 (`-bench BenchmarkSubmit -benchtime 100000x`), with every receipt verified, on the same machine at a load average of 30 to 57. These
 first figures are not a ceiling, and they do not show 50,000 bids/s. Requests have since been spaced 0.9 ms apart, which still sends
 the first bid at once: see [gateway-latency.md](gateway-latency.md).
+
+## One node's error code is not a refusal
+
+The Go SDK told a proxy's HTTP status from a node's own error by `connect.IsWireError`. Connect also sets that flag for any JSON
+body, so a proxy's `{"message": "denied"}` with 401, 403 or 404 ended a submission, a lookup or an enrolment without failover. So did
+one gateway with a wrong clock, which refuses the exchange's token, and in both SDKs a body with a Connect code.
+
+Inspecting the body more closely cannot work, since nothing authenticates it. Both SDKs now need the same code from a majority.
+Counting per code matters too: before, the last of three refusals chose the error, so one node could turn "beyond the schedule"
+into "before the schedule". A genuine refusal costs two more round trips with five gateways; no successful call costs more.

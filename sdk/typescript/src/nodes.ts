@@ -46,7 +46,7 @@ export interface CallPlan {
   /** The Unix time in milliseconds before which a long poll is expected to be silent. */
   dueAtMs?: number;
   extraHedgeDelayMs?: number;
-  /** The number of distinct nodes whose refusal ends the call. The default is 1. */
+  /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
 }
 
@@ -59,6 +59,16 @@ export function hasCode(error: unknown, code: Code): error is ConnectError {
 
 export function clampTimeUntil(timeMs: number, maximumMs: number): number {
   return Math.min(Math.max(timeMs - Date.now(), 0), maximumMs);
+}
+
+/**
+ * Returns the most frequent refusal once `requiredCount` nodes have given its code, or all `nodeCount` nodes have refused.
+ * Nothing authenticates a refusal, so that of a single proxy or faulty node must not decide a call.
+ */
+function findDecision(refusals: ConnectError[], nodeCount: number, requiredCount = Math.floor(nodeCount / 2) + 1): ConnectError | undefined {
+  const groups = refusals.map((refusal) => refusals.filter(({ code }) => code === refusal.code));
+  const [largest = []] = groups.toSorted((a, b) => b.length - a.length);
+  return largest.length >= requiredCount || refusals.length >= nodeCount ? largest.at(-1) : undefined;
 }
 
 export class NodePool {
@@ -101,12 +111,12 @@ export class NodePool {
 
   /**
    * Returns the first result of `attempt`. It moves to the next node at once after a failure, and asks a further node whenever
-   * all have been silent for the hedge delay. It throws a node's refusal, or the reason why `scope` ended.
+   * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, dueAtMs = 0, extraHedgeDelayMs = 0, refusalCount = 1 } = plan;
+    const { roles, dueAtMs = 0, extraHedgeDelayMs = 0, refusalCount } = plan;
     const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
-    const [tried, refused] = [new Set<Endpoint>(), new Set<Endpoint>()];
+    const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, ConnectError>()];
     let timer: ReturnType<typeof setTimeout> | undefined;
     let passCount = 0;
 
@@ -123,6 +133,9 @@ export class NodePool {
         for (const [other, overtaken] of active) {
           if (overtaken.startedAtMs < startedAtMs && startedAtMs > dueAtMs) this.markFailed(other);
         }
+        for (const [other, { code }] of refused) {
+          if (code !== Code.OutOfRange) this.markFailed(other); // A schedule that lags is no fault.
+        }
         endpoint.lastFailure = 0;
         resolve(result);
         call.end();
@@ -132,9 +145,9 @@ export class NodePool {
         scope.recordFailure(endpoint.name, error);
         if (!(error instanceof ConnectError && REFUSAL_CODES.has(error.code))) {
           this.markFailed(endpoint);
-        } else if (refused.add(endpoint).size >= Math.min(refusalCount, this.listCandidates(roles).length)) {
-          call.end(error);
-          return;
+        } else {
+          const decision = findDecision([...refused.set(endpoint, error).values()], this.listCandidates(roles).length, refusalCount);
+          if (decision) return call.end(decision);
         }
         startNext();
       };

@@ -78,6 +78,24 @@ for (const status of [401, 403]) {
   }
 }
 
+for (const code of ["invalid_argument", "not_found", "out_of_range", "failed_precondition"]) {
+  test(`${code} from one proxy or node causes a failover, and from a majority ends the call`, async () => {
+    const submitPast = (count) => {
+      const responses = Array.from({ length: count }, () => Response.json({ code, message: "denied" }, { status: 400 }));
+      return createClient({ submitBids: [refuseBids(RefusalReason.TOO_LATE)] }, genesis, responses).submit(bid, { timeoutMs: 60_000 });
+    };
+    const minorityCount = Math.floor(genesis.roster.gateways.length / 2);
+    await assert.rejects(submitPast(minorityCount), { name: "RefusalError", reason: "too_late" });
+    await assert.rejects(submitPast(minorityCount + 1), /denied/);
+  });
+}
+
+test("one node's refusal does not replace that of the others", async () => {
+  const [beyond, lie] = [Code.OutOfRange, Code.InvalidArgument].map((code) => () => Promise.reject(new ConnectError(Code[code], code)));
+  const client = createClient({ getAssignment: [beyond, beyond, lie, getAssignment] });
+  assert.equal((await client.prepare(await TraderKey.fromSeed(new Uint8Array(32)), 7)).round, 7);
+});
+
 test("a stream that fails, skips or stalls is resumed at the same round", async () => {
   const client = createClient({
     watchRounds: [
