@@ -29,5 +29,13 @@ others only in the log. It records answers as JSON, and a later version may add 
 test noticed 26. The registry's `entry/` prefix was hidden by its schedule cache, and `proposal/` because the only proposal was
 replayed from the log. Both are noticed now, which makes 28.
 
-Three prefixes of the bid log are not noticed, because no recorded answer depends on them: `o` (when a round opened, for
+Three prefixes of the bid log were not noticed, because no recorded answer depends on them: `o` (when a round opened, for
 retention), `k` (the attestation puller's checkpoint) and `q` (reserved bids beyond 400,000 in a round).
+
+## The second archive
+
+`voters.tar.gz` was written by the code of 18f1e5e, with only the generator added. It covers those three prefixes,
+`registry-joined` and groups of three voters, one of them after a membership change. The test reads the three keys through
+`bidlog.Log` with no task running, since a running gateway would write new ones. A real round of 400,000 bids would not fit in the
+repository, so the generator sets that round's count in the stopped replicas; the released code then wrote the `q` key itself.
+Changing each of the three prefixes, or the file's name, now fails a test.

@@ -6,6 +6,7 @@
 //
 // The devnet has one registry node and one gateway, so neither has a peer to recover
 // from, and a threshold of three out of three keypers, so no keyper can be spared.
+// voters.tar.gz, beside it, has what only groups of several voters store.
 package formattest
 
 import (
@@ -92,17 +93,23 @@ func readJSON(t *testing.T, path string, value any) {
 
 // forEachFixture runs check on a new copy of each archive.
 func forEachFixture(t *testing.T, check func(*testing.T, *fixture)) {
-	paths, err := filepath.Glob(filepath.Join("..", "..", "testdata", "formats", "*", archiveName))
+	forEachArchive(t, archiveName, func(t *testing.T, f *fixture) {
+		readJSON(t, f.join(recordFileName), &f.record)
+		check(t, f)
+	})
+}
+
+// forEachArchive runs check on a new copy of each version's archive name. It loads no record.
+func forEachArchive(t *testing.T, name string, check func(*testing.T, *fixture)) {
+	paths, err := filepath.Glob(filepath.Join("..", "..", "testdata", "formats", "*", name))
 	if err != nil || len(paths) == 0 {
-		t.Fatalf("found no %s: %v", archiveName, err)
+		t.Fatalf("found no %s: %v", name, err)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
 			archive, err := os.ReadFile(path)
 			require.NoError(t, err)
-			f := extractFixture(t, archive)
-			readJSON(t, f.join(recordFileName), &f.record)
-			check(t, f)
+			check(t, extractFixture(t, archive))
 		})
 	}
 }

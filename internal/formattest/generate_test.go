@@ -32,7 +32,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-var outputDirectory = flag.String("output-directory", "", "write a new fixture to this directory, which must not exist")
+var outputDirectory = flag.String("output-directory", "", "write new fixtures to this directory")
 
 var (
 	releaseRoles = []network.Role{network.RoleKeyper, network.RoleGateway}
@@ -48,18 +48,28 @@ type generator struct {
 	client   *client.Client
 	exchange *client.Exchange
 	// files are added to the archive.
-	files map[string][]byte
+	files      map[string][]byte
+	outputPath string
+}
+
+func newGenerator(t *testing.T, name string, options devnet.Options) *generator {
+	if *outputDirectory == "" {
+		t.Skip("needs -output-directory")
+	}
+	require.NoError(t, os.MkdirAll(*outputDirectory, 0o755))
+	g := &generator{t: t, ctx: devnettest.NewContext(t), files: map[string][]byte{}, outputPath: filepath.Join(*outputDirectory, name)}
+	if _, err := os.Stat(g.outputPath); err == nil {
+		t.Fatalf("%s exists, and a fixture is never rewritten", g.outputPath)
+	}
+	g.cluster = devnettest.Start(t, options)
+	g.client, g.exchange = devnettest.Connect(t, g.cluster)
+	return g
 }
 
 // TestGenerate writes a fixture. See "Format fixtures" in docs/storage.md.
 func TestGenerate(t *testing.T) {
-	if *outputDirectory == "" {
-		t.Skip("needs -output-directory")
-	}
-	require.NoError(t, os.Mkdir(*outputDirectory, 0o755))
-	g := &generator{t: t, ctx: devnettest.NewContext(t), files: map[string][]byte{}}
 	// An epoch is longer than the 48 rounds for which key shares are stored.
-	g.cluster = devnettest.Start(t, devnet.Options{
+	g := newGenerator(t, archiveName, devnet.Options{
 		KeyperCount: 3, Threshold: 3, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond, EpochDuration: 10 * time.Second,
 		Configure: func(_ string, role network.Role, config *node.Config) {
 			if role == network.RoleGateway {
@@ -67,7 +77,6 @@ func TestGenerate(t *testing.T) {
 			}
 		},
 	})
-	g.client, g.exchange = devnettest.Connect(t, g.cluster)
 
 	expiredRound := g.expireBid()
 	g.changeRoster()
@@ -97,15 +106,20 @@ func TestGenerate(t *testing.T) {
 	g.recordStores(extractFixture(t, snapshot))
 	g.files[recordFileName], err = json.MarshalIndent(g.record, "", " ")
 	require.NoError(t, err)
-	output := extractFixture(t, snapshot)
+	g.writeArchive(snapshot)
+}
+
+// writeArchive stores snapshot with g.files, and without the manifest and the nodes' logs.
+func (g *generator) writeArchive(snapshot []byte) {
+	t, output := g.t, extractFixture(g.t, snapshot)
 	for name, data := range g.files {
 		require.NoError(t, os.WriteFile(output.join(name), data, 0o600))
 	}
 	require.NoError(t, os.Remove(output.join(devnet.ManifestFileName)))
-	for _, name := range nodeNames {
-		require.NoError(t, os.Remove(output.join("nodes", name, "node.log")))
+	for _, node := range g.cluster.GetNodes() {
+		require.NoError(t, os.RemoveAll(output.join("nodes", node.Name, "node.log")))
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(*outputDirectory, archiveName), g.packDirectory(output.directory), 0o644))
+	require.NoError(t, os.WriteFile(g.outputPath, g.packDirectory(output.directory), 0o644))
 }
 
 func (g *generator) addCall(roles []network.Role, procedure string, request, response proto.Message) {
@@ -168,7 +182,12 @@ func (g *generator) changeRoster() {
 	next := g.newRoster()
 	next.Gateways = slices.Clone(next.Gateways)
 	next.Gateways[0].Name = "renamed-gateway"
-	proposal, err := g.client.ApproveRoster(g.ctx, g.cluster.ExchangeKey, next)
+	g.approveRoster(g.cluster.ExchangeKey, next)
+}
+
+// approveRoster commits next, the first change, with the one approval of key.
+func (g *generator) approveRoster(key ed25519.PrivateKey, next *network.Roster) {
+	proposal, err := g.client.ApproveRoster(g.ctx, key, next)
 	require.NoError(g.t, err)
 	g.addCall(network.Roles[:], tuvalov1connect.ScheduleServiceGetRosterChangesProcedure, &tuvalov1.GetRosterChangesRequest{},
 		&tuvalov1.GetRosterChangesResponse{Changes: []*tuvalov1.RosterChange{convert.EncodeRosterChange(proposal.RosterChange)}})
@@ -211,9 +230,13 @@ func (g *generator) submitBids(round network.Round, payloads ...string) recorded
 		receipt, err := g.client.Submit(g.ctx, sealed)
 		require.NoError(g.t, err)
 		signature := network.Sign(g.cluster.TraderKey, bid.ComputeLookupDigest(g.client.GetChain().ID, receipt.Trader, receipt.BidID))
+		expected := convert.EncodeReceipt(*receipt)
+		if len(g.cluster.Genesis.Roster.Gateways) > 1 {
+			expected.Gateway, expected.Signature = nil, nil // Each gateway signs its own receipts.
+		}
 		g.addCall(gatewayRole, tuvalov1connect.BidServiceLookupBidProcedure,
 			&tuvalov1.LookupBidRequest{Trader: receipt.Trader[:], BidId: receipt.BidID[:], Signature: signature[:]},
-			&tuvalov1.LookupBidResponse{Receipt: convert.EncodeReceipt(*receipt)})
+			&tuvalov1.LookupBidResponse{Receipt: expected})
 		result.Payloads = append(result.Payloads, []byte(payload))
 	}
 	return result
