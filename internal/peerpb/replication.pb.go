@@ -157,10 +157,12 @@ func (x *ReplicationMembership) GetRosterVersion() uint64 {
 
 // Stored in the state database with every applied batch.
 type ReplicationAppliedState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Membership    *ReplicationMembership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Index      uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Membership *ReplicationMembership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Set, instead of the fields above, in a partly received snapshot.
+	Cursor        *ReplicationSnapshotCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,13 @@ func (x *ReplicationAppliedState) GetTerm() uint64 {
 func (x *ReplicationAppliedState) GetMembership() *ReplicationMembership {
 	if x != nil {
 		return x.Membership
+	}
+	return nil
+}
+
+func (x *ReplicationAppliedState) GetCursor() *ReplicationSnapshotCursor {
+	if x != nil {
+		return x.Cursor
 	}
 	return nil
 }
@@ -467,23 +476,126 @@ func (x *ReplicationStatus) GetIsLowOnSpace() bool {
 	return false
 }
 
+// What a snapshot's receiver holds. It is also the response to a chunk.
+type ReplicationSnapshotCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the receiver holds nothing.
+	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The receiver has the changes of all entries up to change_index, and those
+	// of the next entry to keys below change_key.
+	ChangeIndex uint64 `protobuf:"varint,2,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	ChangeKey   []byte `protobuf:"bytes,3,opt,name=change_key,json=changeKey,proto3" json:"change_key,omitempty"`
+	// The receiver has the keys below copy_key, or all keys if has_all_keys is set.
+	CopyKey    []byte `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
+	HasAllKeys bool   `protobuf:"varint,5,opt,name=has_all_keys,json=hasAllKeys,proto3" json:"has_all_keys,omitempty"`
+	// The last entry of the newest state that any value was read from.
+	SourceIndex   uint64 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	SourceTerm    uint64 `protobuf:"varint,7,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicationSnapshotCursor) Reset() {
+	*x = ReplicationSnapshotCursor{}
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicationSnapshotCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicationSnapshotCursor) ProtoMessage() {}
+
+func (x *ReplicationSnapshotCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicationSnapshotCursor.ProtoReflect.Descriptor instead.
+func (*ReplicationSnapshotCursor) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReplicationSnapshotCursor) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ReplicationSnapshotCursor) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *ReplicationSnapshotCursor) GetChangeKey() []byte {
+	if x != nil {
+		return x.ChangeKey
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotCursor) GetCopyKey() []byte {
+	if x != nil {
+		return x.CopyKey
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotCursor) GetHasAllKeys() bool {
+	if x != nil {
+		return x.HasAllKeys
+	}
+	return false
+}
+
+func (x *ReplicationSnapshotCursor) GetSourceIndex() uint64 {
+	if x != nil {
+		return x.SourceIndex
+	}
+	return 0
+}
+
+func (x *ReplicationSnapshotCursor) GetSourceTerm() uint64 {
+	if x != nil {
+		return x.SourceTerm
+	}
+	return 0
+}
+
+// A chunk without a base only asks for the receiver's cursor.
 type ReplicationSnapshotChunk struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sequence   uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The sending leader's term.
-	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// A Pebble batch.
-	Batch []byte `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// Raft's MsgSnap. Set only in the last chunk.
-	Message       []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	Message []byte `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	// The sending leader's term.
+	LeaderTerm uint64 `protobuf:"varint,6,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	// The receiver ignores the chunk unless this is its cursor.
+	Base *ReplicationSnapshotCursor `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
+	// The chunk applies to an empty database.
+	IsRestart bool `protobuf:"varint,8,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
+	// Encoded as in internal/replication/mutation.go.
+	Mutations []byte `protobuf:"bytes,9,opt,name=mutations,proto3" json:"mutations,omitempty"`
+	// The receiver's applied state after this chunk.
+	Applied       *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationSnapshotChunk) Reset() {
 	*x = ReplicationSnapshotChunk{}
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +607,7 @@ func (x *ReplicationSnapshotChunk) String() string {
 func (*ReplicationSnapshotChunk) ProtoMessage() {}
 
 func (x *ReplicationSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,40 +620,47 @@ func (x *ReplicationSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ReplicationSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ReplicationSnapshotChunk) GetTransferId() uint64 {
-	if x != nil {
-		return x.TransferId
-	}
-	return 0
-}
-
-func (x *ReplicationSnapshotChunk) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *ReplicationSnapshotChunk) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *ReplicationSnapshotChunk) GetBatch() []byte {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicationSnapshotChunk) GetMessage() []byte {
 	if x != nil {
 		return x.Message
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotChunk) GetLeaderTerm() uint64 {
+	if x != nil {
+		return x.LeaderTerm
+	}
+	return 0
+}
+
+func (x *ReplicationSnapshotChunk) GetBase() *ReplicationSnapshotCursor {
+	if x != nil {
+		return x.Base
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotChunk) GetIsRestart() bool {
+	if x != nil {
+		return x.IsRestart
+	}
+	return false
+}
+
+func (x *ReplicationSnapshotChunk) GetMutations() []byte {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotChunk) GetApplied() *ReplicationAppliedState {
+	if x != nil {
+		return x.Applied
 	}
 	return nil
 }
@@ -559,13 +678,14 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12;\n" +
 	"\amembers\x18\x03 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\amembers\x12%\n" +
-	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\"\x8a\x01\n" +
+	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\"\xcd\x01\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
-	"membership\"\xff\x06\n" +
+	"membership\x12A\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xff\x06\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -602,14 +722,28 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"membership\x12T\n" +
 	"\x12pending_membership\x18\x17 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\x11pendingMembership\x12\x12\n" +
 	"\x04lost\x18\x18 \x03(\fR\x04lost\x12%\n" +
-	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\"\x9b\x01\n" +
-	"\x18ReplicationSnapshotChunk\x12\x1f\n" +
-	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
-	"transferId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05batch\x18\x04 \x01(\fR\x05batch\x12\x18\n" +
-	"\amessage\x18\x05 \x01(\fR\amessageB3Z1github.com/tuvalo-exchange/tuvalo/internal/peerpbb\x06proto3"
+	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\"\xf9\x01\n" +
+	"\x19ReplicationSnapshotCursor\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
+	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x1d\n" +
+	"\n" +
+	"change_key\x18\x03 \x01(\fR\tchangeKey\x12\x19\n" +
+	"\bcopy_key\x18\x04 \x01(\fR\acopyKey\x12 \n" +
+	"\fhas_all_keys\x18\x05 \x01(\bR\n" +
+	"hasAllKeys\x12!\n" +
+	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12\x1f\n" +
+	"\vsource_term\x18\a \x01(\x04R\n" +
+	"sourceTerm\"\x9a\x02\n" +
+	"\x18ReplicationSnapshotChunk\x12\x18\n" +
+	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
+	"\vleader_term\x18\x06 \x01(\x04R\n" +
+	"leaderTerm\x12=\n" +
+	"\x04base\x18\a \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x04base\x12\x1d\n" +
+	"\n" +
+	"is_restart\x18\b \x01(\bR\tisRestart\x12\x1c\n" +
+	"\tmutations\x18\t \x01(\fR\tmutations\x12A\n" +
+	"\aapplied\x18\n" +
+	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aappliedJ\x04\b\x01\x10\x05B3Z1github.com/tuvalo-exchange/tuvalo/internal/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_replication_proto_rawDescOnce sync.Once
@@ -623,24 +757,28 @@ func file_tuvalo_peer_v1_replication_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_replication_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tuvalo_peer_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tuvalo_peer_v1_replication_proto_goTypes = []any{
-	(*ReplicationMember)(nil),        // 0: tuvalo.peer.v1.ReplicationMember
-	(*ReplicationMembership)(nil),    // 1: tuvalo.peer.v1.ReplicationMembership
-	(*ReplicationAppliedState)(nil),  // 2: tuvalo.peer.v1.ReplicationAppliedState
-	(*ReplicationStatus)(nil),        // 3: tuvalo.peer.v1.ReplicationStatus
-	(*ReplicationSnapshotChunk)(nil), // 4: tuvalo.peer.v1.ReplicationSnapshotChunk
+	(*ReplicationMember)(nil),         // 0: tuvalo.peer.v1.ReplicationMember
+	(*ReplicationMembership)(nil),     // 1: tuvalo.peer.v1.ReplicationMembership
+	(*ReplicationAppliedState)(nil),   // 2: tuvalo.peer.v1.ReplicationAppliedState
+	(*ReplicationStatus)(nil),         // 3: tuvalo.peer.v1.ReplicationStatus
+	(*ReplicationSnapshotCursor)(nil), // 4: tuvalo.peer.v1.ReplicationSnapshotCursor
+	(*ReplicationSnapshotChunk)(nil),  // 5: tuvalo.peer.v1.ReplicationSnapshotChunk
 }
 var file_tuvalo_peer_v1_replication_proto_depIdxs = []int32{
 	0, // 0: tuvalo.peer.v1.ReplicationMembership.members:type_name -> tuvalo.peer.v1.ReplicationMember
 	1, // 1: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	1, // 2: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	1, // 3: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 2: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	1, // 3: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	1, // 4: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	4, // 5: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	2, // 6: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_replication_proto_init() }
@@ -654,7 +792,7 @@ func file_tuvalo_peer_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_replication_proto_rawDesc), len(file_tuvalo_peer_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var testLimits = limits{segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10}
+var testLimits = limits{segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10, changeLogBytes: 16 << 10}
 
 type testNode struct {
 	disk *faultfs.CrashFS
@@ -49,6 +49,8 @@ type cluster struct {
 	rosterVersion uint64
 	// beforeRun, if set, sees each Group between Open and Run.
 	beforeRun func(index int, group *Group)
+	// newMachine returns the state machine of a starting node.
+	newMachine func() StateMachine
 	// wrapDisk, if set, returns the file system that a starting node uses.
 	wrapDisk func(index int, disk vfs.FS) vfs.FS
 
@@ -69,6 +71,7 @@ func listMembers(indexes ...int) (members []Member) {
 func runStoppedCluster(t *testing.T, voterCount int, seed uint64, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, network: newTestNetwork(seed), bootstrap: true, acknowledged: map[uint64]string{}}
+		c.newMachine = func() StateMachine { return &listMachine{} }
 		for index := range voterCount + 2 {
 			c.nodes = append(c.nodes, &testNode{disk: faultfs.NewCrashFS(seed + uint64(index))})
 			if index < voterCount {
@@ -143,7 +146,7 @@ func (c *cluster) tryStart(index int) (err error) {
 	node.mesh = c.network.newMesh(index)
 	group, err := openWithLimits(Config{
 		Name: "test", Directory: node.directory, Mesh: node.mesh, Self: self, InitialMembers: c.initial,
-		Bootstrap: c.bootstrap, Machine: &listMachine{}, Log: log, Metrics: prometheus.NewRegistry(),
+		Bootstrap: c.bootstrap, Machine: c.newMachine(), Log: log, Metrics: prometheus.NewRegistry(),
 	}, testLimits)
 	if err != nil {
 		return errors.Join(err, node.directory.Close())

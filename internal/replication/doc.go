@@ -1,6 +1,6 @@
 // Package replication replicates a state machine with Raft, for the registry
 // and the gateways. It adds what Raft leaves out: empty, damaged and rolled-back
-// disks, bootstrap, membership, failure detection and streaming snapshots.
+// disks, bootstrap, membership, failure detection and incremental snapshots.
 //
 // Invariants:
 //   - A command is acknowledged only after a majority has synced it.
@@ -10,6 +10,8 @@
 //     its Raft ID again.
 //   - The state database has no write-ahead log. The Raft log is compacted only
 //     up to what that database has flushed.
+//   - A snapshot is received into a second database, which Raft and readers see
+//     only once it equals a leader's state at one index (chunk.go).
 //   - Damaged files are deleted only after their replacement is complete and
 //     durable, or if it needs their space and a majority works without them.
 //

@@ -26,7 +26,8 @@ type StateMachine interface {
 	// with an empty state after damage. state is valid only during the call.
 	Load(state pebble.Reader) error
 	// Apply executes a committed command deterministically on an indexed batch.
-	// It may retain command but not modify it. An error stops the node.
+	// It writes with Set and Delete only. It may retain command but not modify it.
+	// An error stops the node.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
 	// Committed reports that everything up to index is visible through View.
 	Committed(index uint64)

@@ -52,7 +52,7 @@ const (
 	// Bounds the replay after a crash.
 	flushInterval        = 10 * time.Second
 	snapshotChunkTimeout = time.Minute
-	// A cancelled transfer starts over, so it outlasts short silences of its receiver.
+	// A transfer is cancelled when its receiver has sent no status for this long.
 	snapshotPeerTimeout = 10 * time.Second
 )
 
@@ -64,6 +64,8 @@ type limits struct {
 	retainedBytes     int64
 	retainedEntries   int
 	snapshotChunkSize int
+	// The change log keeps this much, and more with a large state (changelog.go).
+	changeLogBytes uint64
 }
 
-var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20}
+var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20, changeLogBytes: 256 << 20}

@@ -12,6 +12,7 @@ type metrics struct {
 	proposalSeconds, appendSeconds                                      prometheus.Histogram
 	proposalErrors, rejoins                                             *prometheus.CounterVec
 	leaderChanges, campaigns, snapshots, droppedMessages, scrubbedBytes prometheus.Counter
+	snapshotBytes, fullSnapshots                                        prometheus.Counter
 	logBytes, voters                                                    prometheus.Gauge
 }
 
@@ -55,6 +56,8 @@ func newMetrics(g *Group) *metrics {
 		leaderChanges:   newCounter("leader_changes_total", "Times that a leader became known."),
 		campaigns:       newCounter("campaigns_total", "Campaigns that this node started."),
 		snapshots:       newCounter("snapshots_installed_total", "Snapshots installed."),
+		snapshotBytes:   newCounter("snapshot_received_bytes_total", "Bytes of the snapshot chunks that were received."),
+		fullSnapshots:   newCounter("full_snapshots_total", "Snapshot transfers that started from an empty database."),
 		droppedMessages: newCounter("dropped_messages_total", "Peer messages dropped because the inbox was full."),
 		scrubbedBytes:   newCounter("scrubbed_bytes_total", "Bytes of the state database that were read to verify their checksums."),
 		logBytes:        factory.NewGauge(prometheus.GaugeOpts(describe("log_bytes", "Size of the Raft log on disk."))),

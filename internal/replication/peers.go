@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"maps"
 	"slices"
 	"time"
@@ -35,8 +34,8 @@ type peer struct {
 	fenceRequestedAt time.Time
 	// roundTrips holds recent samples. Their minimum excludes pauses.
 	roundTrips []time.Duration
-	// cancelSnapshot is set while a snapshot is being sent to the peer.
-	cancelSnapshot context.CancelFunc
+	// transfer is set while a snapshot is being sent to the peer.
+	transfer *snapshotTransfer
 }
 
 type peerTable struct {

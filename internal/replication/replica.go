@@ -41,7 +41,7 @@ type replica struct {
 	retainedIndex atomic.Uint64
 	absentIndex   atomic.Uint64
 	isLowOnSpace  atomic.Bool
-	receiver      snapshotReceiver
+	receiver      *snapshotReceiver
 
 	// offeredSnapshot is set while Raft considers a received snapshot.
 	offeredSnapshot *stagedSnapshot
@@ -94,7 +94,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.abandonProposals()
 	r.abandonReads()
 	r.workers.Wait()
-	r.receiver.close(r)
+	r.receiver.close()
 	g.isTrusted = r.isVerified
 
 	err = context.Cause(r.ctx)
@@ -140,7 +140,7 @@ func (g *Group) newReplica() (*replica, error) {
 	r.isAdmitted, r.isVerified = g.isTrusted, g.isTrusted
 	r.hasDamaged = g.store.hasDamaged
 	r.leaderLostAt, r.timerStartedAt, r.lastTickAt = r.startedAt, r.startedAt, r.startedAt
-	r.receiver.generation = metadata.StateGeneration
+	r.receiver = &snapshotReceiver{replica: r, lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1}
 	for index := applied.GetIndex() + 1; index <= r.last.Index; {
 		entries, err := r.raftLog.Entries(index, r.last.Index+1, maxApplyBytes)
 		if err != nil {

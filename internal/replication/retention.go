@@ -2,13 +2,14 @@ package replication
 
 import "go.etcd.io/raft/v3/tracker"
 
-// A follower whose entries are compacted needs a snapshot, and its cost grows with
-// the state. The leader therefore keeps more log for followers as the state grows.
+// A follower whose entries are compacted needs a snapshot, and acknowledges nothing
+// until it is complete. The leader therefore keeps more log for followers as the
+// state grows.
 
 const (
 	// A follower that is catching up may hold a log as large as the state, and at
-	// least minCatchUpFactor times the usual one. The log must outlast its
-	// snapshot transfer, or it needs another.
+	// least minCatchUpFactor times the usual one. During a snapshot transfer it
+	// holds only the entries after the latest chunk.
 	minCatchUpFactor = 16
 	// An absent follower may hold a log of the state's size divided by this.
 	absentDivisor = 8
@@ -27,7 +28,9 @@ func (r *replica) updateRetainedIndex() {
 			}
 			switch p := r.findPeer(id); {
 			case id == r.id:
-			case p != nil && (p.cancelSnapshot != nil || r.isLive(p) && p.status.GetIsAdmitted()):
+			case p != nil && p.transfer != nil:
+				liveIndex = min(liveIndex, p.transfer.sourceIndex.Load())
+			case r.isLive(p) && p.status.GetIsAdmitted():
 				liveIndex = min(liveIndex, index)
 			case index >= base.Index:
 				absentIndex = min(absentIndex, index)

@@ -1,12 +1,9 @@
 package replication
 
 import (
-	"errors"
+	"reflect"
 	"slices"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/transport"
@@ -29,7 +26,7 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 		removed.Send(getTestIdentity(leader), transport.KindReplicaStatus, marshalMessage(&peerpb.ReplicationStatus{RaftId: 99, FenceTerm: term + 100}))
 		for kind, request := range map[transport.Kind][]byte{
 			transport.KindPropose: []byte("forged"), transport.KindReadIndex: nil,
-			transport.KindSnapshotChunk: marshalMessage(&peerpb.ReplicationSnapshotChunk{Batch: []byte{8: 1, 12: 1, 14: 0}}),
+			transport.KindSnapshotChunk: marshalMessage(&peerpb.ReplicationSnapshotChunk{LeaderTerm: term}),
 		} {
 			if reply, err := removed.Call(c.t.Context(), getTestIdentity(leader), kind, request); err == nil && !slices.Equal(reply, []byte{byte(outcomeNotLeader)}) {
 				c.t.Errorf("%s of a removed member was accepted", kind)
@@ -43,34 +40,34 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 
 func TestMalformedSnapshotChunkDoesNotStopTheReplica(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
-		header := []byte{0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0}
-		for _, batch := range [][]byte{nil, {1}, header, append(header, 1, 200), append(header, 0, 1, 'k')} {
-			request := marshalMessage(&peerpb.ReplicationSnapshotChunk{Batch: batch})
-			if _, err := c.nodes[0].mesh.Call(c.t.Context(), getTestIdentity(1), transport.KindSnapshotChunk, request); err == nil {
-				c.t.Errorf("batch %x was accepted", batch)
+		cursor := &peerpb.ReplicationAppliedState{Cursor: &snapshotCursor{}}
+		chunks := []*peerpb.ReplicationSnapshotChunk{{}, {LeaderTerm: 9, Base: &snapshotCursor{}}, {LeaderTerm: 9, Message: []byte{8}}}
+		for _, mutations := range [][]byte{{0}, {1}, {1, 200}, {1, 1, 'k'}, {1, 1, 'k', 2, 'v'}, {byte(mutationReference), 1, 'k', 0}} {
+			chunks = append(chunks, &peerpb.ReplicationSnapshotChunk{LeaderTerm: 9, Base: &snapshotCursor{}, Applied: cursor, Mutations: mutations})
+		}
+		for _, chunk := range chunks {
+			if _, err := c.nodes[0].mesh.Call(c.t.Context(), getTestIdentity(1), transport.KindSnapshotChunk, marshalMessage(chunk)); err == nil {
+				c.t.Errorf("chunk %v was accepted", chunk)
 			}
 		}
 		c.checkConverged()
 	})
 }
 
-// FuzzSnapshotBatch checks that Pebble reads every batch that checkBatch accepts.
-func FuzzSnapshotBatch(f *testing.F) {
-	var seed pebble.Batch
-	if err := errors.Join(seed.Set([]byte("key"), make([]byte, 200), nil), seed.Set([]byte("k"), nil, nil), checkBatch(seed.Repr())); err != nil {
-		f.Fatal(err)
-	}
-	f.Add(seed.Repr())
-	f.Fuzz(func(t *testing.T, batch []byte) {
-		if checkBatch(batch) != nil {
+// FuzzParseMutations checks that whatever parses survives another encoding.
+func FuzzParseMutations(f *testing.F) {
+	f.Add(appendMutation(appendMutation(nil, mutation{mutationSet, []byte("key"), make([]byte, 200)}), mutation{kind: mutationDelete, key: []byte("k")}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		mutations, err := parseMutations(data, mutationReference)
+		if err != nil {
 			return
 		}
-		header, _ := batchrepr.ReadHeader(batch)
-		reader := batchrepr.Read(batch)
-		for index := range header.Count + 1 {
-			if _, _, _, ok, err := reader.Next(); err != nil || ok != (index < header.Count) {
-				t.Fatalf("record %d of %d: ok is %t, error %v", index, header.Count, ok, err)
-			}
+		var encoded []byte
+		for _, m := range mutations {
+			encoded = appendMutation(encoded, m)
+		}
+		if parsed, err := parseMutations(encoded, mutationReference); err != nil || !reflect.DeepEqual(parsed, mutations) {
+			t.Fatalf("parsed %v with error %v, expected %v", parsed, err, mutations)
 		}
 	})
 }

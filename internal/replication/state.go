@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -20,8 +21,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// appliedStateKey is written in the same batch as the commands that it covers.
-const appliedStateKey = "\xff\xffreplication/v1/applied"
+const (
+	// reservedPrefix starts the keys that are not the state machine's.
+	reservedPrefix = "\xff\xff"
+	// appliedStateKey is written in the same batch as the commands that it covers.
+	appliedStateKey = reservedPrefix + "replication/v1/applied"
+)
 
 // stateDatabase is a Pebble database without a write-ahead log: after a crash it
 // is at its last flush, and the Raft log replays the rest.
@@ -34,6 +39,8 @@ type stateDatabase struct {
 	fail    context.CancelCauseFunc
 	// uncheckedBytes counts writes since the last backpressure check.
 	uncheckedBytes int
+	// recordBuffer is reused by writeChangeRecord.
+	recordBuffer []byte
 }
 
 // isDamage reports whether err means that stored data is missing or corrupt.
@@ -193,23 +200,35 @@ func readAppliedState(state pebble.Reader) (*peerpb.ReplicationAppliedState, err
 	return applied, nil
 }
 
-// scanState visits the state machine's keys in order.
-func scanState(state pebble.Reader, visit func(key, value []byte) error) (err error) {
-	iterator, err := state.NewIter(nil)
+// scanRange visits the keys from lower to upper, exclusive, until visit returns
+// false. A nil bound is no bound.
+func scanRange(state pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
+	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
+	for more := iterator.First(); more; more = more && iterator.Next() {
 		value, err := iterator.ValueAndErr()
-		if err == nil && string(iterator.Key()) != appliedStateKey {
-			err = visit(iterator.Key(), value)
+		if err == nil {
+			more, err = visit(iterator.Key(), value)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// scanState visits the state machine's keys in order. It reads the reserved keys
+// too, so that it finds damage in any block.
+func scanState(state pebble.Reader, visit func(key, value []byte) error) error {
+	return scanRange(state, nil, nil, func(key, value []byte) (bool, error) {
+		if bytes.HasPrefix(key, []byte(reservedPrefix)) {
+			return true, nil
+		}
+		return true, visit(key, value)
+	})
 }
 
 func computeStateHash(state pebble.Reader) (index uint64, hash network.Hash, err error) {

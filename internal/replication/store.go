@@ -21,6 +21,7 @@ import (
 //
 //	replication/current/log/      the Raft log
 //	replication/current/state-N/  the state database that the log names
+//	replication/current/state-M/  with M = N+1, a snapshot that is being received
 //	replication/damaged-N/        a former current/
 //
 // current/ appears by a rename, complete, so anything missing in it is damage.
@@ -31,6 +32,8 @@ const (
 	logName       = "log"
 	statePrefix   = "state-"
 	damagedPrefix = "damaged-"
+	// A received snapshot has this name while it is being created or deleted.
+	temporaryStateName = statePrefix + "temporary"
 )
 
 // store is the open log and state of a replica.
@@ -51,12 +54,13 @@ func (g *Group) getPath(names ...string) string {
 	return g.config.Directory.Join(append([]string{rootName}, names...)...)
 }
 
-func (g *Group) createState(parentName string, generation uint64) (*stateDatabase, error) {
-	fileSystem, path := g.config.Directory.FS, g.getPath(parentName, getStateName(generation))
-	if err := fileSystem.RemoveAll(path); err != nil {
-		return nil, err
+// createEmptyState creates a closed database at path, which must not exist.
+func (g *Group) createEmptyState(path string) error {
+	state, err := openState(path, 0, &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache}, g.log)
+	if err != nil {
+		return err
 	}
-	return openState(path, generation, &pebble.Options{FS: fileSystem, Cache: g.cache}, g.log)
+	return errors.Join(state.close(), context.Cause(state.failure))
 }
 
 // loadStore opens the files and loads the state machine. If damage is not nil,
@@ -110,7 +114,7 @@ func (g *Group) openStore() error {
 	if err := s.alignLog(applied); err != nil {
 		return err
 	}
-	if err := g.removeDirectories(g.getPath(currentName), statePrefix, getStateName(s.state.generation)); err != nil {
+	if err := g.removeDirectories(g.getPath(currentName), statePrefix, getStateName(s.state.generation), getStateName(s.state.generation+1)); err != nil {
 		return err
 	}
 	g.setState(s.state)
@@ -134,11 +138,7 @@ func (g *Group) createStore() error {
 	if err := directory.FS.RemoveAll(g.getPath(temporaryName)); err != nil {
 		return err
 	}
-	state, err := g.createState(temporaryName, 1)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(state.close(), context.Cause(state.failure)); err != nil {
+	if err := g.createEmptyState(g.getPath(temporaryName, getStateName(1))); err != nil {
 		return err
 	}
 	if err := raftlog.Create(directory.FS, g.getPath(temporaryName, logName), raftlog.Metadata{RaftID: newRandomID(), StateGeneration: 1}); err != nil {
@@ -210,12 +210,12 @@ func (g *Group) closeStore() error {
 }
 
 // removeDirectories removes the entries of parentPath that start with prefix,
-// except keptName.
-func (g *Group) removeDirectories(parentPath, prefix, keptName string) error {
+// except keptNames.
+func (g *Group) removeDirectories(parentPath, prefix string, keptNames ...string) error {
 	fileSystem := g.config.Directory.FS
 	names, err := fileSystem.List(parentPath)
 	for _, name := range names {
-		if strings.HasPrefix(name, prefix) && name != keptName {
+		if strings.HasPrefix(name, prefix) && !slices.Contains(keptNames, name) {
 			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(parentPath, name)))
 		}
 	}

@@ -204,11 +204,15 @@ func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries
 		if _, next := parseMembershipChange(entry); isSuccessor(applied.GetMembership(), next) {
 			applied.Membership = next
 		}
-		if entry.GetType() != raftpb.EntryNormal || len(entry.GetData()) == 0 {
-			continue
-		}
 		var err error
-		if results[offset], err = r.group.config.Machine.Apply(batch, entry.GetIndex(), entry.GetData()); err != nil {
+		batchOffset := batch.Len()
+		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+			results[offset], err = r.group.config.Machine.Apply(batch, entry.GetIndex(), entry.GetData())
+		}
+		if err == nil {
+			err = state.writeChangeRecord(batch, batchOffset, entry)
+		}
+		if err != nil {
 			return nil, nil, errors.Join(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err), context.Cause(state.failure))
 		}
 	}
@@ -253,7 +257,10 @@ func (r *replica) runMaintenance() error {
 		// that majority holds everything. The replacement may need the old files' space.
 		mayRemoveDamaged := g.store.hasDamaged && (status.CaughtUp || r.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
 		if compactionIndex > flushedIndex || mayRemoveDamaged || appliedIndex > flushedIndex && time.Since(flushedAt) >= flushInterval {
-			if err := g.useState((*stateDatabase).flush); err != nil && !errors.Is(err, errReplaced) {
+			err := g.useState(func(state *stateDatabase) error {
+				return errors.Join(state.trimChangeLog(g.limits.changeLogBytes), state.flush())
+			})
+			if err != nil && !errors.Is(err, errReplaced) {
 				return err
 			}
 			flushedAt, flushedIndex = time.Now(), max(appliedIndex, compactionIndex)
@@ -263,13 +270,15 @@ func (r *replica) runMaintenance() error {
 			return err
 		}
 		if mayRemoveDamaged {
-			if err := g.removeDirectories(g.getPath(), damagedPrefix, ""); err != nil {
+			if err := g.removeDirectories(g.getPath(), damagedPrefix); err != nil {
 				return fmt.Errorf("remove damaged files: %w", err)
 			}
 			g.store.hasDamaged = false
 			r.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
-		r.receiver.discardIdle(r)
+		if err := r.receiver.maintainStaging(); err != nil {
+			return err
+		}
 		g.metrics.logBytes.Set(float64(r.raftLog.GetSize()))
 	}
 }
