@@ -97,30 +97,34 @@ func listInvalidEncodings(random *rand.ChaCha8) [][48]byte {
 }
 
 func TestDecodePointsAcceptsValidPointsAtEveryLength(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{5})
-	for count := range 26 {
-		expected := drawPoints(random, count)
-		points, valid := make([]bls12381.G1Affine, count), make([]bool, count)
-		DecodePoints(encodePoints(expected), points, valid)
-		if !slices.Equal(points, expected) || slices.Contains(valid, false) {
-			t.Errorf("%d points do not decode to themselves: valid is %v", count, valid)
+	forEachImplementation(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{5})
+		for count := range 26 {
+			expected := drawPoints(random, count)
+			points, valid := make([]bls12381.G1Affine, count), make([]bool, count)
+			DecodePoints(encodePoints(expected), points, valid)
+			if !slices.Equal(points, expected) || slices.Contains(valid, false) {
+				t.Errorf("%d points do not decode to themselves: valid is %v", count, valid)
+			}
 		}
-	}
+	})
 }
 
 func TestDecodePointsRefusesOnlyTheInvalidPoint(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{6})
-	neighbors := drawPoints(random, 9)
-	for i, invalid := range listInvalidEncodings(random) {
-		index := i % len(neighbors)
-		encoded, expected := encodePoints(neighbors), slices.Clone(neighbors)
-		encoded[index], expected[index] = invalid, bls12381.G1Affine{}
-		points, valid := slices.Clone(neighbors), slices.Repeat([]bool{true}, len(neighbors))
-		DecodePoints(encoded, points, valid)
-		if !slices.Equal(points, expected) || slices.Index(valid, false) != index || slices.Contains(valid[index+1:], false) {
-			t.Errorf("%x at index %d: valid is %v, or a point is wrong", invalid, index, valid)
+	forEachImplementation(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{6})
+		neighbors := drawPoints(random, 9)
+		for i, invalid := range listInvalidEncodings(random) {
+			index := i % len(neighbors)
+			encoded, expected := encodePoints(neighbors), slices.Clone(neighbors)
+			encoded[index], expected[index] = invalid, bls12381.G1Affine{}
+			points, valid := slices.Clone(neighbors), slices.Repeat([]bool{true}, len(neighbors))
+			DecodePoints(encoded, points, valid)
+			if !slices.Equal(points, expected) || slices.Index(valid, false) != index || slices.Contains(valid[index+1:], false) {
+				t.Errorf("%x at index %d: valid is %v, or a point is wrong", invalid, index, valid)
+			}
 		}
-	}
+	})
 }
 
 func FuzzDecodePoints(f *testing.F) {
@@ -130,17 +134,19 @@ func FuzzDecodePoints(f *testing.F) {
 		f.Add(encoded[:])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		encoded := slices.Clone(neighbors)
-		for ; len(data) >= 48 && len(encoded) < 20; data = data[48:] {
-			encoded = append(encoded, [48]byte(data))
-		}
-		points, valid := make([]bls12381.G1Affine, len(encoded)), make([]bool, len(encoded))
-		DecodePoints(encoded, points, valid)
-		for i := range encoded {
-			if point, isValid := decodeReference(&encoded[i]); points[i] != point || valid[i] != isValid {
-				t.Errorf("%x gives %v and %v, expected %v and %v", encoded[i], &points[i], valid[i], &point, isValid)
+		forEachImplementation(t, func(t *testing.T) {
+			encoded := slices.Clone(neighbors)
+			for ; len(data) >= 48 && len(encoded) < 20; data = data[48:] {
+				encoded = append(encoded, [48]byte(data))
 			}
-		}
+			points, valid := make([]bls12381.G1Affine, len(encoded)), make([]bool, len(encoded))
+			DecodePoints(encoded, points, valid)
+			for i := range encoded {
+				if point, isValid := decodeReference(&encoded[i]); points[i] != point || valid[i] != isValid {
+					t.Errorf("%x gives %v and %v, expected %v and %v", encoded[i], &points[i], valid[i], &point, isValid)
+				}
+			}
+		})
 	})
 }
 

@@ -1,43 +1,34 @@
 // Package pairing decodes many G1 points and pairs them with one fixed G2 point, which is the cost
 // of opening a round.
 //
-// With GOEXPERIMENT=simd and AVX-512 it uses package kernel, and otherwise gnark-crypto. Every result
-// equals that of gnark-crypto. The code is not constant time, so its inputs must be public:
+// With GOEXPERIMENT=simd and AVX-512 or AVX2 it uses package kernel, and otherwise gnark-crypto. Every
+// result equals that of gnark-crypto. The code is not constant time, so its inputs must be public:
 // encapsulation points and released round keys.
 package pairing
 
 import (
+	"cmp"
 	"fmt"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/pairing/kernel"
 )
 
-// BatchSize is the number of points that the kernel processes at once. DecodePoints and Pair are
-// fastest on multiples of it.
+// BatchSize is a multiple of the lane count of every kernel. DecodePoints and Pair are fastest on
+// multiples of it.
 const BatchSize = 8
 
-type lineTable = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
+// accelerated is the fastest kernel that this build and CPU can run, or nil if there is none.
+var accelerated = cmp.Or(kernel.Supported...)
 
-// pairFunc is Pair for some points. It returns the indexes that are left for PairReference.
-type pairFunc = func(points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int)
-
-// accelerator is a faster way to process whole batches.
-type accelerator struct {
-	name         string
-	decodePoints func(encoded [][48]byte, points []bls12381.G1Affine, valid []bool)
-	prepareLines func(lines *lineTable) pairFunc
-}
-
-// accelerated is nil if this build or CPU has no accelerator. It is set during initialization.
-var accelerated *accelerator
-
-// countAccelerated returns how many of count points go to the accelerator. A batch takes the same time
+// countAccelerated returns how many of count points go to the kernel. A batch takes the same time
 // however few lanes are filled, which is longer than gnark-crypto takes for one point.
 func countAccelerated(count int) int {
 	if accelerated == nil {
 		return 0
 	}
-	if count%BatchSize == 1 {
+	if count%accelerated.LaneCount == 1 {
 		return count - 1
 	}
 	return count
@@ -48,7 +39,7 @@ func GetImplementation() string {
 	if accelerated == nil {
 		return "gnark-crypto"
 	}
-	return accelerated.name
+	return accelerated.Name
 }
 
 // DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
@@ -60,7 +51,7 @@ func DecodePoints(encoded [][48]byte, points []bls12381.G1Affine, valid []bool) 
 	}
 	count := countAccelerated(len(encoded))
 	if count > 0 {
-		accelerated.decodePoints(encoded[:count], points[:count], valid[:count])
+		accelerated.DecodePoints(encoded[:count], points[:count], valid[:count])
 	}
 	for i := count; i < len(encoded); i++ {
 		points[i], valid[i] = decodeReference(&encoded[i])
@@ -77,15 +68,15 @@ func decodeReference(encoded *[48]byte) (bls12381.G1Affine, bool) {
 
 // Fixed holds the Miller-loop lines of one G2 point. It is safe for concurrent use.
 type Fixed struct {
-	lines           lineTable
-	pairAccelerated pairFunc
+	lines           kernel.LineTable
+	pairAccelerated kernel.PairFunc
 }
 
 // NewFixed precomputes the lines of q, which must be in the G2 subgroup.
 func NewFixed(q *bls12381.G2Affine) *Fixed {
 	fixed := &Fixed{lines: bls12381.PrecomputeLines(*q)}
 	if accelerated != nil {
-		fixed.pairAccelerated = accelerated.prepareLines(&fixed.lines)
+		fixed.pairAccelerated = accelerated.PrepareLines(&fixed.lines)
 	}
 	return fixed
 }
@@ -110,7 +101,7 @@ func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
 // PairReference returns e(point, q), computed by gnark-crypto on every CPU.
 func (f *Fixed) PairReference(point *bls12381.G1Affine) bls12381.GT {
 	// PairFixedQ overwrites the lines with their values at the point, so it gets a copy.
-	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []lineTable{f.lines})
+	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []kernel.LineTable{f.lines})
 	if err != nil {
 		panic(err) // PairFixedQ fails only if its two slices differ in length.
 	}

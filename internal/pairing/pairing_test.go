@@ -5,12 +5,24 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/pairing/kernel"
 )
+
+// forEachImplementation runs test with every kernel that this CPU supports, and with gnark-crypto.
+func forEachImplementation(t *testing.T, test func(t *testing.T)) {
+	original := accelerated
+	defer func() { accelerated = original }()
+	for _, accelerated = range append(slices.Clone(kernel.Supported), nil) {
+		t.Run(GetImplementation(), test)
+	}
+}
 
 func drawScalar(random *rand.ChaCha8) *big.Int {
 	var bytes [fr.Bytes]byte
@@ -44,23 +56,27 @@ func checkPair(t *testing.T, fixed *Fixed, q *bls12381.G2Affine, points []bls123
 }
 
 func TestPairMatchesGnarkAtEveryLength(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	for count := range 26 {
-		q := drawKey(random)
-		checkPair(t, NewFixed(q), q, drawPoints(random, count))
-	}
+	forEachImplementation(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{1})
+		for count := range 26 {
+			q := drawKey(random)
+			checkPair(t, NewFixed(q), q, drawPoints(random, count))
+		}
+	})
 }
 
 func TestPairHandlesEdgePoints(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{2})
-	points := drawPoints(random, 20)
-	for i, scalar := range []int64{0, 1, -1, 2, 0, 1} {
-		points[3*i].ScalarMultiplicationBase(big.NewInt(scalar))
-	}
-	_, _, _, generator := bls12381.Generators()
-	for _, q := range []*bls12381.G2Affine{drawKey(random), &generator, new(bls12381.G2Affine).Neg(&generator), {}} {
-		checkPair(t, NewFixed(q), q, points)
-	}
+	forEachImplementation(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{2})
+		points := drawPoints(random, 20)
+		for i, scalar := range []int64{0, 1, -1, 2, 0, 1} {
+			points[3*i].ScalarMultiplicationBase(big.NewInt(scalar))
+		}
+		_, _, _, generator := bls12381.Generators()
+		for _, q := range []*bls12381.G2Affine{drawKey(random), &generator, new(bls12381.G2Affine).Neg(&generator), {}} {
+			checkPair(t, NewFixed(q), q, points)
+		}
+	})
 }
 
 func TestPairReferenceKeepsItsLines(t *testing.T) {
@@ -77,28 +93,30 @@ func TestPairReferenceKeepsItsLines(t *testing.T) {
 
 // Each collection interrupts the workers with a signal, which must preserve their vector registers.
 func TestPairSurvivesConcurrencyAndPreemption(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{4})
-	q := drawKey(random)
-	fixed := NewFixed(q)
-	var collector, workers sync.WaitGroup
-	done := make(chan struct{})
-	collector.Go(func() {
-		for {
-			select {
-			case <-done:
-				return
-			default:
-				runtime.GC()
+	forEachImplementation(t, func(t *testing.T) {
+		random := rand.NewChaCha8([32]byte{4})
+		q := drawKey(random)
+		fixed := NewFixed(q)
+		var collector, workers sync.WaitGroup
+		done := make(chan struct{})
+		collector.Go(func() {
+			for {
+				select {
+				case <-done:
+					return
+				default:
+					runtime.GC()
+				}
 			}
+		})
+		for range 4 {
+			points := drawPoints(random, 64)
+			workers.Go(func() { checkPair(t, fixed, q, points) })
 		}
+		workers.Wait()
+		close(done)
+		collector.Wait()
 	})
-	for range 4 {
-		points := drawPoints(random, 64)
-		workers.Go(func() { checkPair(t, fixed, q, points) })
-	}
-	workers.Wait()
-	close(done)
-	collector.Wait()
 }
 
 func FuzzPair(f *testing.F) {
@@ -106,14 +124,16 @@ func FuzzPair(f *testing.F) {
 	f.Add(fr.Modulus().Bytes(), []byte{7}, uint8(2))
 	f.Add([]byte{0xff, 0xff}, fr.Modulus().Bytes()[:31], uint8(11))
 	f.Fuzz(func(t *testing.T, keyScalar, pointScalar []byte, count uint8) {
-		q := new(bls12381.G2Affine).ScalarMultiplicationBase(new(fr.Element).SetBytes(keyScalar).BigInt(new(big.Int)))
-		scalar := new(fr.Element).SetBytes(pointScalar).BigInt(new(big.Int))
-		points := make([]bls12381.G1Affine, count%12)
-		for i := range points {
-			points[i].ScalarMultiplicationBase(scalar)
-			scalar.Add(scalar, big.NewInt(1))
-		}
-		checkPair(t, NewFixed(q), q, points)
+		forEachImplementation(t, func(t *testing.T) {
+			q := new(bls12381.G2Affine).ScalarMultiplicationBase(new(fr.Element).SetBytes(keyScalar).BigInt(new(big.Int)))
+			scalar := new(fr.Element).SetBytes(pointScalar).BigInt(new(big.Int))
+			points := make([]bls12381.G1Affine, count%12)
+			for i := range points {
+				points[i].ScalarMultiplicationBase(scalar)
+				scalar.Add(scalar, big.NewInt(1))
+			}
+			checkPair(t, NewFixed(q), q, points)
+		})
 	})
 }
 

@@ -4,7 +4,6 @@ package kernel
 
 import (
 	"math/big"
-	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -39,45 +38,44 @@ var (
 	}()
 )
 
-// decoder holds the state of LaneCount decompressions. Like pairer, it is aligned to a page.
-type decoder struct {
-	scratch
-	oddPowers   [1 << (windowBits - 1)]element
-	point, base jacobian
-	temporary   element
+// decoderState holds one decompression in each lane. Like pairerState, it is aligned to a cache line.
+type decoderState[E any] struct {
+	oddPowers   [1 << (windowBits - 1)]E
+	point, base [3]E // Jacobian coordinates
+	temporary   E
 }
 
-var decoders = sync.Pool{New: func() any { return new(decoder) }}
+type decoder[E any] struct {
+	field[E]
+	*decoderState[E]
+}
 
-// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
-// encoded[i] is the identity, off the curve, outside the subgroup or not canonical.
-func DecodePoints(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
-	d := decoders.Get().(*decoder)
-	defer decoders.Put(d)
-	for start := 0; start < len(encoded); start += LaneCount {
-		end := min(start+LaneCount, len(encoded))
+// decodePoints implements Kernel.DecodePoints.
+func (d *decoder[E]) decodePoints(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
+	for start := 0; start < len(encoded); start += d.laneCount {
+		end := min(start+d.laneCount, len(encoded))
 		d.decodeLanes(encoded[start:end], points[start:end], valid[start:end])
 	}
 }
 
-func (d *decoder) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
+func (d *decoder[E]) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
 	var xs, ySquares scalars
 	for lane, bytes := range encoded {
 		flags := bytes[0] & flagMask
 		bytes[0] &^= flagMask
 		valid[lane] = flags&^largestYFlag == compressedFlag && xs[lane].SetBytesCanonical(bytes[:]) == nil
 	}
-	for lane := range xs {
+	for lane := range d.laneCount {
 		ySquares[lane].Square(&xs[lane]).Mul(&ySquares[lane], &xs[lane]).Add(&ySquares[lane], &curveConstant)
-		d.point[0].setLane(lane, &xs[lane])
-		d.oddPowers[0].setLane(lane, &ySquares[lane])
+		d.setLane(&d.point[0], lane, &xs[lane])
+		d.setLane(&d.oddPowers[0], lane, &ySquares[lane])
 	}
 	d.findSquareRoot(&d.point[1])
-	ys := d.point[1].getLanes()
-	d.point[2].broadcast(&oneLimbs)
+	ys := d.getLanes(&d.point[1])
+	d.broadcast(&d.point[2], &d.oneLimbs)
 	d.multiplyBySeed()
 	d.multiplyBySeed()
-	imageXs, imageYs, imageZs := d.point[0].getLanes(), d.point[1].getLanes(), d.point[2].getLanes()
+	imageXs, imageYs, imageZs := d.getLanes(&d.point[0]), d.getLanes(&d.point[1]), d.getLanes(&d.point[2])
 
 	for lane := range encoded {
 		point := bls12381.G1Affine{X: xs[lane], Y: ys[lane]}
@@ -97,12 +95,12 @@ func (d *decoder) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1Affi
 }
 
 // findSquareRoot sets z to d.oddPowers[0] raised to squareRootExponent, with a sliding window.
-func (d *decoder) findSquareRoot(z *element) {
+func (d *decoder[E]) findSquareRoot(z *E) {
 	d.square(z, &d.oddPowers[0])
 	for i := 1; i < len(d.oddPowers); i++ {
 		d.multiply(&d.oddPowers[i], &d.oddPowers[i-1], z)
 	}
-	z.broadcast(&oneLimbs)
+	d.broadcast(z, &d.oneLimbs)
 	for high := squareRootExponent.BitLen() - 1; high >= 0; {
 		if squareRootExponent.Bit(high) == 0 {
 			d.square(z, z)
@@ -123,9 +121,9 @@ func (d *decoder) findSquareRoot(z *element) {
 }
 
 // multiplyBySeed multiplies d.point by -x.
-func (d *decoder) multiplyBySeed() {
+func (d *decoder[E]) multiplyBySeed() {
 	for i := range d.base {
-		d.base[i].set(&d.point[i])
+		d.set(&d.base[i], &d.point[i])
 	}
 	for step := stepCount - 1; step >= 0; step-- {
 		d.doublePoint(&d.point, &d.temporary)

@@ -6,31 +6,10 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
-const (
-	limbBits  = 55
-	limbCount = 7
-	topLimb   = limbCount - 1
-	limbMask  = 1<<limbBits - 1
+// significandBits is the precision of a float64.
+const significandBits = 53
 
-	// significandBits is the precision of a float64.
-	significandBits = 53
-)
-
-var (
-	modulus      = fp.Modulus()
-	modulusLimbs = splitLimbs(modulus)
-
-	// reducedBounds is the invariant of every element that a generated function takes or returns:
-	// balanced limbs, and a value within about half the modulus of zero.
-	reducedBounds = func() []*big.Int {
-		bounds := make([]*big.Int, limbCount)
-		for i := range topLimb {
-			bounds[i] = powerOfTwo(limbBits - 1)
-		}
-		bounds[topLimb] = addIntegers(shiftUp(modulusLimbs[topLimb], -1), powerOfTwo(16))
-		return bounds
-	}()
-)
+var modulus = fp.Modulus()
 
 func powerOfTwo(exponent int) *big.Int {
 	return new(big.Int).Lsh(big.NewInt(1), uint(exponent))
@@ -74,16 +53,4 @@ func centerResidue(x, modulus *big.Int) *big.Int {
 		residue.Sub(residue, modulus)
 	}
 	return residue
-}
-
-// splitLimbs returns the balanced limbs of x, least significant first.
-func splitLimbs(x *big.Int) []*big.Int {
-	limbs := make([]*big.Int, limbCount)
-	rest := new(big.Int).Set(x)
-	for i := range topLimb {
-		limbs[i] = centerResidue(rest, powerOfTwo(limbBits))
-		rest.Rsh(rest.Sub(rest, limbs[i]), limbBits)
-	}
-	limbs[topLimb] = rest
-	return limbs
 }

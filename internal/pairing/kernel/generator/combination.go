@@ -8,17 +8,24 @@ import (
 	"strings"
 )
 
+// kind is the type of an operand, without the suffix of its target.
+type kind string
+
+const (
+	elementKind kind = "element"
+	wideKind    kind = "wide" // a product, with twice as many limbs
+)
+
 // operand is an element or a product in memory, with a bound for each limb.
 type operand struct {
 	location string
+	kind     kind
 	bounds   []*big.Int
+	offsets  map[int]uint64 // of the limbs that have one, which is only the case within a primitive
 }
 
 func (o *operand) locateLimb(index int) string {
-	if len(o.bounds) == limbCount {
-		return fmt.Sprintf("%s[%d]", o.location, index)
-	}
-	return fmt.Sprintf("%s[%d][%d]", o.location, index/limbCount, index%limbCount)
+	return fmt.Sprintf("%s[%d]", o.location, index)
 }
 
 type term struct {
@@ -27,7 +34,7 @@ type term struct {
 }
 
 // combination is a sum of operands with small coefficients, not yet evaluated. In a sum with products
-// an element stands for itself times 2^385, which is what Montgomery's form needs.
+// an element stands for itself times R, which is what Montgomery's form needs.
 type combination []term
 
 // vector holds the base-field coordinates of an element of an extension field.
@@ -88,15 +95,18 @@ func (c combination) String() string {
 	return strings.NewReplacer(" +1·", " + ", " -1·", " - ", " +", " + ", " -", " - ").Replace(text.String())
 }
 
-// readFrom evaluates c as a number of the given length.
-func (e *emitter) readFrom(c combination, length int) limbReader {
+// readFrom evaluates c as a number of the given kind.
+func (e *emitter) readFrom(c combination, resultKind kind) limbReader {
 	return func(index int) exact {
 		// The sum so far is factor·total. Terms of equal magnitude are adjacent, and are scaled together.
 		var total exact
 		factor := 1
 		for _, t := range c {
-			position := index - (length - len(t.bounds))
-			if position < 0 {
+			position := index
+			if t.kind != resultKind {
+				position -= radixLimbCount
+			}
+			if position < 0 || position >= len(t.bounds) {
 				continue
 			}
 			if total.code == "" {
@@ -106,7 +116,11 @@ func (e *emitter) readFrom(c combination, length int) limbReader {
 			} else {
 				total, factor = e.multiplySmall(total, factor), 1
 			}
-			limb := e.multiplySmall(e.load(t.locateLimb(position), t.bounds[position]), t.getMagnitude()/factor)
+			limb := e.loadLimb(t.operand, position)
+			if limb.isFloat && resultKind == wideKind {
+				limb = e.convertToInteger(limb, 0)
+			}
+			limb = e.multiplySmall(limb, t.getMagnitude()/factor)
 			if t.coefficient < 0 {
 				total = e.subtract(total, limb)
 			} else {
@@ -128,13 +142,24 @@ func (e *emitter) multiplySmall(x exact, factor int) exact {
 	return doubled
 }
 
-func (e *emitter) readOperand(o *operand) limbReader {
-	return e.readFrom(newVector(o)[0], len(o.bounds))
+func (e *emitter) loadLimb(o *operand, index int) exact {
+	isFloat := e.hasFloatElements && o.kind == elementKind
+	return e.defineAs(exact{bound: o.bounds[index], isFloat: isFloat, offset: o.offsets[index]}, "%s", e.formatLoad(o.locateLimb(index), isFloat))
 }
 
-func (e *emitter) writeTo(o *operand) limbWriter {
+func (e *emitter) readOperand(o *operand) limbReader {
+	return func(index int) exact { return e.loadLimb(o, index) }
+}
+
+// saveTo stores intermediate limbs, with their offsets.
+func (e *emitter) saveTo(o *operand) limbWriter {
 	return func(index int, limb exact) {
-		o.bounds[index] = limb.bound
+		o.bounds[index], o.offsets[index] = limb.bound, limb.offset
 		e.printf("%s.Store(&%s)", limb.code, o.locateLimb(index))
 	}
+}
+
+// writeTo stores the limbs of a result, without offsets.
+func (e *emitter) writeTo(o *operand) limbWriter {
+	return func(index int, limb exact) { e.saveTo(o)(index, e.setOffset(limb, 0)) }
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/big"
@@ -8,14 +9,17 @@ import (
 	"strings"
 )
 
-// exact is an Int64x8 expression that equals an integer of magnitude at most bound: it has not
-// wrapped. The zero exact is the number 0 and emits no code.
+// exact is a vector expression for an integer of magnitude at most bound. Its lanes hold that integer
+// as a float64, or else the integer plus offset, modulo 2^64. The zero exact is the number 0 and emits
+// no code.
 type exact struct {
-	code  string
-	bound *big.Int
+	code    string
+	bound   *big.Int
+	isFloat bool
+	offset  uint64
 }
 
-// estimate is a Float64x8 expression that, apart from a power-of-two scale, has magnitude at most
+// estimate is a float64 vector expression that, apart from a power-of-two scale, has magnitude at most
 // bound and differs from some integer by at most deviation.
 type estimate struct {
 	code      string
@@ -28,9 +32,17 @@ type boundError struct{ error }
 
 // emitter writes the statements of one function and proves that none of them overflows.
 type emitter struct {
-	constants     *constantTable
-	lines         []string
-	variableCount int
+	*target
+	constants         *constantTable
+	addBuffer         func() *operand   // adds a parameter for a temporary product
+	heldConstants     map[string]string // variables, by the location of the constant
+	holdsNewConstants bool
+	lines             []string
+	variableCount     int
+}
+
+func newEmitter(p *program) *emitter {
+	return &emitter{target: p.target, constants: &p.constants, heldConstants: map[string]string{}}
 }
 
 func (e *emitter) printf(format string, arguments ...any) {
@@ -50,8 +62,18 @@ func (e *emitter) define(format string, arguments ...any) string {
 }
 
 func (e *emitter) defineExact(bound *big.Int, format string, arguments ...any) exact {
-	requireAtMost(fmt.Sprintf(format, arguments...), bound, big.NewInt(math.MaxInt64))
-	return exact{e.define(format, arguments...), bound}
+	return e.defineAs(exact{bound: bound}, format, arguments...)
+}
+
+// defineAs emits the code of x, and proves that its type can hold every integer up to x.bound.
+func (e *emitter) defineAs(x exact, format string, arguments ...any) exact {
+	limit := big.NewInt(math.MaxInt64)
+	if x.isFloat {
+		limit = powerOfTwo(significandBits)
+	}
+	requireAtMost(fmt.Sprintf(format, arguments...), x.bound, limit)
+	x.code = e.define(format, arguments...)
+	return x
 }
 
 func requireAtMost(description string, bound, limit *big.Int) {
@@ -61,7 +83,7 @@ func requireAtMost(description string, bound, limit *big.Int) {
 }
 
 // constantTable holds the constants of the generated code. Floats have their own array: the compiler
-// moves a load that is converted with AsFloat64x8 to the top of the function, and then spills it.
+// moves a load that is converted with AsFloat64xN to the top of the function, and then spills it.
 type constantTable struct {
 	integers []int64
 	floats   []float64
@@ -74,24 +96,49 @@ func findOrAppend[T comparable](values *[]T, value T) int {
 	return slices.Index(*values, value)
 }
 
-func (e *emitter) loadConstant(value *big.Int) exact {
-	index := findOrAppend(&e.constants.integers, value.Int64())
-	return exact{fmt.Sprintf("archsimd.LoadInt64x8(&k[%d])", index), new(big.Int).Abs(value)}
+// getVectorType returns the name of a type of archsimd.
+func (t *target) getVectorType(isFloat bool) string {
+	if isFloat {
+		return fmt.Sprintf("Float64x%d", t.laneCount)
+	}
+	return fmt.Sprintf("Int64x%d", t.laneCount)
+}
+
+func (e *emitter) formatLoad(location string, isFloat bool) string {
+	return fmt.Sprintf("archsimd.Load%s(&%s)", e.getVectorType(isFloat), location)
+}
+
+// readConstant returns the variable that holds the constant at location, or else an expression that
+// loads it.
+func (e *emitter) readConstant(location string, isFloat bool) string {
+	if e.heldConstants[location] == "" && e.holdsNewConstants {
+		e.heldConstants[location] = e.define("%s", e.formatLoad(location, isFloat))
+	}
+	return cmp.Or(e.heldConstants[location], e.formatLoad(location, isFloat))
+}
+
+// holdConstants keeps the constants that emit uses in registers, up to their last use in the function.
+func (e *emitter) holdConstants(emit func()) {
+	e.holdsNewConstants = true
+	emit()
+	e.holdsNewConstants = false
+}
+
+func (e *emitter) loadInteger(value int64) string {
+	return e.readConstant(fmt.Sprintf("k[%d]", findOrAppend(&e.constants.integers, value)), false)
 }
 
 func (e *emitter) loadFloat(value float64) string {
-	return fmt.Sprintf("archsimd.LoadFloat64x8(&f[%d])", findOrAppend(&e.constants.floats, value))
+	return e.readConstant(fmt.Sprintf("f[%d]", findOrAppend(&e.constants.floats, value)), true)
 }
 
-// loadScaledEstimate returns the estimate of a constant, scaled by 2^-limbBits.
-func (e *emitter) loadScaledEstimate(value *big.Int) estimate {
-	rounded := float64(value.Int64())
-	deviation := big.NewInt(int64(rounded) - value.Int64())
-	return estimate{e.loadFloat(math.Ldexp(rounded, -limbBits)), big.NewInt(int64(math.Abs(rounded))), deviation.Abs(deviation)}
+func (e *emitter) loadConstant(value *big.Int) exact {
+	return exact{code: e.loadInteger(value.Int64()), bound: new(big.Int).Abs(value)}
 }
 
-func (e *emitter) load(location string, bound *big.Int) exact {
-	return e.defineExact(bound, "archsimd.LoadInt64x8(&%s)", location)
+// loadMask returns 2^limbBits - 1.
+func (e *emitter) loadMask() exact {
+	return e.loadConstant(big.NewInt(1<<e.limbBits - 1))
 }
 
 func (e *emitter) add(x, y exact) exact {
@@ -101,7 +148,7 @@ func (e *emitter) add(x, y exact) exact {
 	if y.code == "" {
 		return x
 	}
-	return e.defineExact(addIntegers(x.bound, y.bound), "%s.Add(%s)", x.code, y.code)
+	return e.defineAs(exact{bound: addIntegers(x.bound, y.bound), isFloat: x.isFloat, offset: x.offset + y.offset}, "%s.Add(%s)", x.code, y.code)
 }
 
 func (e *emitter) subtract(x, y exact) exact {
@@ -109,47 +156,38 @@ func (e *emitter) subtract(x, y exact) exact {
 		return x
 	}
 	if x.code == "" {
-		return e.defineExact(y.bound, "(archsimd.Int64x8{}).Sub(%s)", y.code)
+		x = exact{code: fmt.Sprintf("(archsimd.%s{})", e.getVectorType(y.isFloat)), bound: new(big.Int)}
 	}
-	return e.defineExact(addIntegers(x.bound, y.bound), "%s.Sub(%s)", x.code, y.code)
+	return e.defineAs(exact{bound: addIntegers(x.bound, y.bound), isFloat: y.isFloat, offset: x.offset - y.offset}, "%s.Sub(%s)", x.code, y.code)
 }
 
-// getCarry returns floor(x / 2^limbBits).
-func (e *emitter) getCarry(x exact) exact {
-	return e.defineExact(shiftUp(x.bound, -limbBits), "%s.ShiftAllRight(%d)", x.code, limbBits)
-}
-
-// holdConstant loads a constant into a register, for repeated use.
-func (e *emitter) holdConstant(value int64) exact {
-	constant := e.loadConstant(big.NewInt(value))
-	return e.defineExact(constant.bound, "%s", constant.code)
-}
-
-// getRemainder returns x modulo 2^limbBits, which is not negative. mask must be limbMask.
-func (e *emitter) getRemainder(x, mask exact) exact {
-	return e.defineExact(mask.bound, "%s.And(%s)", x.code, mask.code)
-}
-
-func (e *emitter) convert(x exact) estimate {
-	bound, deviation := boundRounding(x.bound)
-	return estimate{e.define("%s.ConvertToFloat64()", x.code), bound, deviation}
-}
-
-// scaleDown multiplies x by 2^-bitCount, which is exact. One factor of each product is scaled.
-func (e *emitter) scaleDown(x estimate, bitCount int) estimate {
-	x.code = e.define("%s.Mul(%s)", x.code, e.loadFloat(math.Ldexp(1, -bitCount)))
-	return x
-}
-
-// A column is a sum of limb products, of about 110 bits. It is computed modulo 2^64 by accumulateLow,
-// and estimated, with the scale 2^-limbBits, by accumulateHigh. split recovers it from the two.
-
-// accumulateLow returns low + x·y modulo 2^64. An empty low is zero.
-func (e *emitter) accumulateLow(low string, x, y exact) string {
-	if low == "" {
-		return e.define("%s.Mul(%s)", x.code, y.code)
+// setOffset returns the same integer as x, with the given offset.
+func (e *emitter) setOffset(x exact, offset uint64) exact {
+	if x.offset == offset {
+		return x
 	}
-	return e.define("%s.Mul(%s).Add(%s)", x.code, y.code, low)
+	return e.defineAs(exact{bound: x.bound, offset: offset}, "%s.Add(%s)", x.code, e.loadInteger(int64(offset-x.offset)))
+}
+
+// roundingConstant is 1.5·2^52. The float64 values within roundingRange of it are the integers, and
+// their bit patterns are consecutive. So adding it rounds a float, and converts it to an integer.
+const (
+	roundingConstant = 3 << 51
+	roundingRange    = 1 << 51
+)
+
+// convertToInteger converts the float x. The offset is the bit pattern of roundingConstant + bias.
+func (e *emitter) convertToInteger(x exact, bias int64) exact {
+	requireAtMost("float "+x.code, x.bound, big.NewInt(roundingRange-max(bias, -bias)))
+	constant := float64(roundingConstant + bias)
+	return e.defineAs(exact{bound: x.bound, offset: math.Float64bits(constant)}, "%s.Add(%s).As%s()", x.code, e.loadFloat(constant), e.getVectorType(false))
+}
+
+// convertToFloat is the inverse of convertToInteger.
+func (e *emitter) convertToFloat(x exact) exact {
+	requireAtMost("integer "+x.code, x.bound, big.NewInt(roundingRange))
+	x = e.setOffset(x, math.Float64bits(roundingConstant))
+	return e.defineAs(exact{bound: x.bound, isFloat: true}, "%s.As%s().Sub(%s)", x.code, e.getVectorType(true), e.loadFloat(roundingConstant))
 }
 
 // startEstimate returns the estimate 0 for a column that so far has at most the given magnitude.
@@ -166,18 +204,4 @@ func (e *emitter) accumulateHigh(high, x, y estimate) estimate {
 		return estimate{e.define("%s.Mul(%s)", x.code, y.code), bound, deviation}
 	}
 	return estimate{e.define("%s.MulAdd(%s, %s)", x.code, y.code, high.code), bound, deviation}
-}
-
-// split returns integers for which the column equals quotient·2^limbBits - excess. The excess is
-// computed modulo 2^64, and is exact because the deviation and the truncation of high bound it. Its
-// sign lets the subtraction read low from memory.
-func (e *emitter) split(low string, high estimate) (quotient, excess exact) {
-	quotient = e.defineExact(shiftUp(high.bound, -limbBits), "%s.ConvertToInt64()", high.code)
-	return quotient, e.defineExact(addIntegers(high.deviation, powerOfTwo(limbBits)), "%s.ShiftAllLeft(%d).Sub(%s)", quotient.code, limbBits, low)
-}
-
-// saveLow stores the low half of a column, and returns an expression that loads it again.
-func (e *emitter) saveLow(location, low string) string {
-	e.printf("%s.Store(&%s)", low, location)
-	return fmt.Sprintf("archsimd.LoadInt64x8(&%s)", location)
 }

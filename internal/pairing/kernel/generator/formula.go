@@ -15,61 +15,67 @@ type formula struct {
 	slotCount int
 }
 
-func getTypeName(o *operand) string {
-	if len(o.bounds) == limbCount {
-		return "element"
-	}
-	return "wide"
-}
-
 // getParameter returns the coordinates of a parameter that is an array with the given dimensions.
-func getParameter(name string, dimensions ...int) vector {
+func (f *formula) getParameter(name string, dimensions ...int) vector {
 	if len(dimensions) == 0 {
-		return newVector(&operand{name, reducedBounds})
+		return newVector(&operand{location: name, kind: elementKind, bounds: f.program.reducedBounds})
 	}
 	var result vector
 	for i := range dimensions[0] {
-		result = append(result, getParameter(fmt.Sprintf("%s[%d]", name, i), dimensions[1:]...)...)
+		result = append(result, f.getParameter(fmt.Sprintf("%s[%d]", name, i), dimensions[1:]...)...)
 	}
 	return result
 }
 
 // call emits and proves a call of p, which writes to outputs, or to new temporaries if that is nil.
 func (f *formula) call(p *primitive, outputs, inputs vector) (results vector) {
-	e := &emitter{constants: &f.program.constants}
+	e := newEmitter(f.program)
 	var arguments, parameters []string
 	addArgument := func(location string, parameter *operand) {
 		if strings.ContainsAny(location, "[<") {
 			location = "&" + location
 		}
-		arguments, parameters = append(arguments, location), append(parameters, parameter.location+" *"+getTypeName(parameter))
+		arguments, parameters = append(arguments, location), append(parameters, fmt.Sprintf("%s *%s%s", parameter.location, parameter.kind, e.name))
+	}
+
+	// addOutput adds a parameter that the primitive writes. An empty location means a new temporary.
+	addOutput := func(name string, outputKind kind, location string) (parameter, argument *operand) {
+		if location == "" {
+			f.slotCount++
+			location = fmt.Sprintf("<%s %d>", outputKind, f.slotCount) // assignSlots replaces it.
+		}
+		parameter = &operand{name, outputKind, make([]*big.Int, e.getLimbCount(outputKind)), map[int]uint64{}}
+		addArgument(location, parameter)
+		return parameter, &operand{location, outputKind, parameter.bounds, parameter.offsets}
+	}
+	e.addBuffer = func() *operand {
+		parameter, _ := addOutput("buffer", wideKind, "")
+		return parameter
 	}
 
 	var z []*operand
 	for i := range p.outputCount {
-		z = append(z, &operand{fmt.Sprintf("z%d", i), make([]*big.Int, p.outputLength)})
-		f.slotCount++
-		location := fmt.Sprintf("<%s %d>", getTypeName(z[i]), f.slotCount) // assignSlots replaces it.
+		location := ""
 		if outputs != nil {
 			location = outputs[i][0].location
 		}
-		addArgument(location, z[i])
-		results = append(results, newVector(&operand{location, z[i].bounds})...)
+		parameter, argument := addOutput(fmt.Sprintf("z%d", i), p.output, location)
+		z, results = append(z, parameter), append(results, newVector(argument)...)
 	}
 	var readers []limbReader
 	var descriptions []any
 	for _, input := range scale(1, inputs) {
 		input.sort()
 		for i, t := range input {
-			input[i].operand = &operand{fmt.Sprintf("x%d", len(arguments)-len(z)), t.bounds}
+			input[i].operand = &operand{fmt.Sprintf("x%d", len(arguments)-len(z)), t.kind, t.bounds, t.offsets}
 			addArgument(t.location, input[i].operand)
 		}
-		readers = append(readers, e.readFrom(input, p.inputLength))
+		readers = append(readers, e.readFrom(input, p.input))
 		descriptions = append(descriptions, strings.TrimSpace(strings.TrimPrefix(input.String(), " +")))
 	}
 
 	p.emit(e, z, readers)
-	name := f.program.addVariant(p.name, fmt.Sprintf(p.comment, descriptions...), strings.Join(parameters, ", "), e.getText())
+	name := f.program.addVariant(p.name+e.name, fmt.Sprintf(p.comment, descriptions...), strings.Join(parameters, ", "), e.getText())
 	f.steps = append(f.steps, fmt.Sprintf("%s(%s)", name, strings.Join(arguments, ", ")))
 	return results
 }

@@ -12,32 +12,57 @@ import (
 )
 
 func TestGeneratedCodeIsCurrent(t *testing.T) {
-	expected, err := generateSource(definitions)
-	if err != nil {
-		t.Fatal(err)
-	}
-	actual, err := os.ReadFile(filepath.Join("..", outputFile))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if !bytes.Equal(actual, expected) {
-		t.Errorf("%s differs from the output of the generator: run go generate ./internal/pairing/kernel", outputFile)
+	for _, target := range targets {
+		expected, err := generateSource(target, definitions)
+		if err != nil {
+			t.Fatal(err)
+		}
+		actual, err := os.ReadFile(filepath.Join("..", target.getFileName()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(actual, expected) {
+			t.Errorf("%s differs from the output of the generator: run go generate ./internal/pairing/kernel", target.getFileName())
+		}
 	}
 }
 
 func TestProofRejectsUnsafeFormulas(t *testing.T) {
-	x, y, z := getParameter("x"), getParameter("y"), getParameter("z")
-	for name, define := range map[string]func(f *formula){
-		"sum overflows":           func(f *formula) { f.normalize(scale(512, x)) },
-		"estimate is too coarse":  func(f *formula) { f.call(multiplyPrimitive, nil, scale(4, join(x, y))) },
-		"product sum overflows":   func(f *formula) { f.reduceInto(z, scale(16, f.multiply(x, y))) },
-		"top limb is too large":   func(f *formula) { f.multiply(scale(400, x), scale(400, y)) },
-		"reduction has no margin": func(f *formula) { f.reduceInto(z, add(f.multiply(x, y), scale(400, x))) },
+	normalizeScaled := func(factor int) func(f *formula, x, y vector) {
+		return func(f *formula, x, _ vector) { f.normalize(scale(factor, x)) }
+	}
+	multiplyScaled := func(factor int) func(f *formula, x, y vector) {
+		return func(f *formula, x, y vector) { f.call(multiplyPrimitive, nil, scale(factor, join(x, y))) }
+	}
+	reduceScaled := func(factor int) func(f *formula, x, y vector) {
+		return func(f *formula, x, y vector) { f.reduce(scale(factor, f.multiply(x, y))) }
+	}
+	for _, test := range []struct {
+		target *target
+		name   string
+		define func(f *formula, x, y vector)
+	}{
+		{avx512Target, "sum overflows", normalizeScaled(512)},
+		{avx512Target, "estimate is too coarse", multiplyScaled(4)},
+		{avx512Target, "product sum overflows", reduceScaled(16)},
+		{avx512Target, "top limb is too large", func(f *formula, x, y vector) { f.multiply(scale(400, x), scale(400, y)) }},
+		{avx512Target, "reduction has no margin", func(f *formula, x, y vector) { f.reduce(add(f.multiply(x, y), scale(400, x))) }},
+		{avx2Target, "float sum is inexact", normalizeScaled(33)},
+		{avx2Target, "sum is outside the range of conversion", normalizeScaled(8)},
+		{avx2Target, "limb product is outside the range of a chain", multiplyScaled(3)},
+		{avx2Target, "product sum overflows", reduceScaled(4096)},
+		{avx2Target, "quotient is too coarse", func(f *formula, x, _ vector) {
+			large := f.normalize(scale(6, f.normalize(scale(6, f.normalize(scale(6, x))))))
+			f.reduce(f.square(large))
+		}},
 	} {
-		_, err := generateSource([]definition{{name: "unsafe", define: define}})
+		_, err := generateSource(test.target, []definition{{name: "unsafe", define: func(f *formula) {
+			test.define(f, f.getParameter("x"), f.getParameter("y"))
+		}}})
 		if !errors.As(err, &boundError{}) {
-			t.Errorf("%s: error is %v, expected a failed proof", name, err)
+			t.Errorf("%s: %s: error is %v, expected a failed proof", test.target.name, test.name, err)
 		}
+		t.Log(err)
 	}
 }
 
@@ -45,16 +70,16 @@ func TestProofRejectsUnsafeFormulas(t *testing.T) {
 func TestEstimateStaysWithinProvedDeviation(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, limbBound := range []int64{1 << 50, 1 << 54, 1<<55 + 200, 3 << 54} {
-		e := &emitter{constants: &constantTable{}}
-		factor := e.convert(exact{"x", big.NewInt(limbBound)})
+		e := mixedEmitter{newEmitter(&program{target: avx512Target})}
+		factor := e.convert(exact{code: "x", bound: big.NewInt(limbBound)})
 		model := startEstimate(new(big.Int))
-		for range limbCount {
+		for range e.limbCount {
 			model = e.accumulateHigh(model, factor, factor)
 		}
 		largest := new(big.Int)
 		for range 5000 {
 			total, approximation := new(big.Int), 0.0
-			for range limbCount {
+			for range e.limbCount {
 				a, b := limbBound-random.Int64N(limbBound/64), limbBound-random.Int64N(limbBound/64)
 				total.Add(total, multiplyIntegers(big.NewInt(a), big.NewInt(b)))
 				approximation = math.FMA(float64(a), float64(b), approximation)

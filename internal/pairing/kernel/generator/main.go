@@ -1,20 +1,17 @@
 // Command generator writes the field arithmetic of package kernel, and proves its limb bounds.
 //
 // It executes every function on bounds in place of numbers. Given reduced inputs, it shows that no
-// 64-bit lane overflows, that each floating-point estimate is close enough to determine its column,
-// and that the outputs are reduced again. If a step fails it writes nothing. The algebra is not
-// proved: the tests of package kernel compare it with gnark-crypto.
+// 64-bit lane overflows, that each floating-point operation is exact or close enough for its use, and
+// that the outputs are reduced again. If a step fails it writes no file for that target. The algebra is
+// not proved: the tests of package kernel compare it with gnark-crypto.
 package main
 
 import (
 	"fmt"
-	"go/format"
 	"log"
 	"os"
 	"strings"
 )
-
-const outputFile = "arithmetic_gen.go"
 
 // definition is a generated method of scratch.
 type definition struct {
@@ -26,28 +23,29 @@ type definition struct {
 
 var definitions = []definition{
 	{"multiply", "z, x, y *element", "sets z to x·y", func(f *formula) {
-		f.reduceInto(getParameter("z"), f.multiply(getParameter("x"), getParameter("y")))
+		f.reduceInto(f.getParameter("z"), f.multiply(f.getParameter("x"), f.getParameter("y")))
 	}},
 	{"square", "z, x *element", "sets z to x²", func(f *formula) {
-		f.reduceInto(getParameter("z"), f.square(getParameter("x")))
+		f.reduceInto(f.getParameter("z"), f.square(f.getParameter("x")))
 	}},
-	{"multiply2", "z, x, y *fp2", "sets z to x·y", func(f *formula) {
-		f.reduceInto(getParameter("z", 2), f.multiply2(getParameter("x", 2), getParameter("y", 2)))
+	{"multiply2", "z, x, y *[2]element", "sets z to x·y", func(f *formula) {
+		f.reduceInto(f.getParameter("z", 2), f.multiply2(f.getParameter("x", 2), f.getParameter("y", 2)))
 	}},
-	{"multiply12", "z, x, y *fp12", "sets z to x·y", defineMultiply12},
-	{"squareMiller", "z *fp12", "sets z to 4z²", defineSquareMiller},
-	{"multiplyLine", "z *fp12, line *[2]fp2", "multiplies z by 2·(line[0] + line[1]·w² + w³)", defineMultiplyLine},
-	{"divideConjugate", "z *fp12, denominator *element", "sets z/denominator to z^(p⁶-1)", defineDivideConjugate},
-	{"squareCompressed", "z *fp12", "updates coefficients 1, 2, 4 and 5 of the cyclotomic z to those of its square", defineSquareCompressed},
-	{"squareRemainder", "z *fp12", "updates coefficients 0 and 3 of the cyclotomic z to those of its square", defineSquareRemainder},
-	{"startDecompression", "z *fp12, denominator *element", "recovers coefficient 3 of the cyclotomic z as z[3]/denominator", defineStartDecompression},
-	{"finishDecompression", "z *fp12, inverse, one *element", "recovers coefficients 0 and 3, given the inverse of that denominator", defineFinishDecompression},
-	{"doublePoint", "point *jacobian, temporary *element", "doubles point", defineDoublePoint},
-	{"addPoint", "point, other *jacobian", "adds other to point. Z becomes zero if the two are equal or opposite", defineAddPoint},
+	{"multiply12", "z, x, y *[6][2]element", "sets z to x·y", defineMultiply12},
+	{"squareMiller", "z *[6][2]element", "sets z to 4z²", defineSquareMiller},
+	{"multiplyLine", "z *[6][2]element, line *[2][2]element", "multiplies z by 2·(line[0] + line[1]·w² + w³)", defineMultiplyLine},
+	{"divideConjugate", "z *[6][2]element, denominator *element", "sets z/denominator to z^(p⁶-1)", defineDivideConjugate},
+	{"squareCompressed", "z *[6][2]element", "updates coefficients 1, 2, 4 and 5 of the cyclotomic z to those of its square", defineSquareCompressed},
+	{"squareRemainder", "z *[6][2]element", "updates coefficients 0 and 3 of the cyclotomic z to those of its square", defineSquareRemainder},
+	{"startDecompression", "z *[6][2]element, denominator *element", "recovers coefficient 3 of the cyclotomic z as z[3]/denominator", defineStartDecompression},
+	{"finishDecompression", "z *[6][2]element, inverse, one *element", "recovers coefficients 0 and 3, given the inverse of that denominator", defineFinishDecompression},
+	{"doublePoint", "point *[3]element, temporary *element", "doubles point", defineDoublePoint},
+	{"addPoint", "point, other *[3]element", "adds other to point. Z becomes zero if the two are equal or opposite", defineAddPoint},
 }
 
 // program collects the parts of the generated file.
 type program struct {
+	*target
 	constants  constantTable
 	slotCounts map[string]int
 	variants   map[string][]string
@@ -56,10 +54,10 @@ type program struct {
 
 func (p *program) addFunction(name, comment, signature, body string) {
 	if strings.Contains(body, "&k[") {
-		body = "k := integerConstants\n" + body
+		body = "k := integerConstants" + p.name + "\n" + body
 	}
 	if strings.Contains(body, "&f[") {
-		body = "f := floatConstants\n" + body
+		body = "f := floatConstants" + p.name + "\n" + body
 	}
 	p.functions = append(p.functions, fmt.Sprintf("// %s %s.\nfunc %s {\n%s\n}\n", name, comment, signature, body))
 }
@@ -84,77 +82,51 @@ func (p *program) addDefinition(d definition) (err error) {
 		switch cause := recover().(type) {
 		case nil:
 		case boundError:
-			err = fmt.Errorf("prove %s: %w", d.name, cause)
+			err = fmt.Errorf("prove %s for %s: %w", d.name, p.name, cause)
 		default:
 			panic(cause)
 		}
 	}()
 	f := &formula{program: p}
 	d.define(f)
-	p.addFunction(d.name, d.comment, fmt.Sprintf("(s *scratch) %s(%s)", d.name, d.parameters), f.assignSlots())
+	parameters := strings.ReplaceAll(d.parameters, "element", "element"+p.name)
+	p.addFunction(d.name, d.comment, fmt.Sprintf("(s *scratch%s) %s(%s)", p.name, d.name, parameters), f.assignSlots())
 	return nil
 }
 
-const fileTemplate = `// Code generated by generator. DO NOT EDIT.
-
-//go:build goexperiment.simd && amd64
-
-package kernel
-
-import "simd/archsimd"
-
-// scratch holds the temporaries of one call. They would be zeroed and misaligned on the stack.
-type scratch struct {
-	elements [%d]element
-	wides    [%d]wide
-}
-
-// modulusLimbs holds the balanced limbs of p.
-var modulusLimbs = limbs{%s}
-
-var integerConstants = (*[%d][LaneCount]int64)(broadcastConstants([]int64{
-%s
-}))
-
-var floatConstants = (*[%d][LaneCount]float64)(broadcastConstants([]float64{
-%s
-}))
-
-%s`
-
-func formatNumbers[T int64 | float64](values []T) string {
-	var text strings.Builder
-	for i, value := range values {
-		if i > 0 && i%8 == 0 {
-			text.WriteString("\n")
+// addBroadcast emits the method that sets all lanes of an element to the same reduced limbs.
+func (p *program) addBroadcast() {
+	e := newEmitter(p)
+	e.holdsNewConstants = true
+	for i, bound := range p.reducedBounds {
+		limb := e.defineExact(bound, "archsimd.Broadcast%s(x[%d])", e.getVectorType(false), i)
+		if p.hasFloatElements {
+			limb = e.convertToFloat(limb)
 		}
-		fmt.Fprintf(&text, "%#x, ", value)
+		e.printf("%s.Store(&z[%d])", limb.code, i)
 	}
-	return text.String()
+	p.addFunction("broadcast", "sets every lane of z to x", fmt.Sprintf("(*scratch%s) broadcast(z *element%[1]s, x *limbs)", p.name), e.getText())
 }
 
-func generateSource(definitions []definition) ([]byte, error) {
-	p := &program{slotCounts: map[string]int{}, variants: map[string][]string{}}
+func generateSource(t *target, definitions []definition) ([]byte, error) {
+	p := &program{target: t, slotCounts: map[string]int{}, variants: map[string][]string{}}
 	for _, d := range definitions {
 		if err := p.addDefinition(d); err != nil {
 			return nil, err
 		}
 	}
-	var limbs []int64
-	for _, limb := range modulusLimbs {
-		limbs = append(limbs, limb.Int64())
-	}
-	return format.Source(fmt.Appendf(nil, fileTemplate, p.slotCounts["element"], p.slotCounts["wide"], formatNumbers(limbs),
-		len(p.constants.integers), formatNumbers(p.constants.integers), len(p.constants.floats), formatNumbers(p.constants.floats),
-		strings.Join(p.functions, "\n")))
+	p.addBroadcast()
+	return p.formatFile()
 }
 
 func main() {
-	source, err := generateSource(definitions)
-	if err == nil {
-		err = os.WriteFile(outputFile, source, 0o644)
-	}
-	if err != nil {
-		log.Fatal(err)
+	for _, t := range targets {
+		source, err := generateSource(t, definitions)
+		if err == nil {
+			err = os.WriteFile(t.getFileName(), source, 0o644)
+		}
+		if err != nil {
+			log.Fatal(err)
+		}
 	}
 }

@@ -93,15 +93,15 @@ func (f *formula) square4(a, b vector) (even, odd vector) {
 }
 
 func defineMultiply12(f *formula) {
-	a, b := split12(getParameter("x", 6, 2))
-	c, d := split12(getParameter("y", 6, 2))
+	a, b := split12(f.getParameter("x", 6, 2))
+	c, d := split12(f.getParameter("y", 6, 2))
 	ac, bd := f.multiply6(a, c), f.multiply6(b, d)
 	cross := subtract(f.multiply6(f.normalize(add(a, b)), f.normalize(add(c, d))), add(ac, bd))
-	f.reduceInto(getParameter("z", 6, 2), join12(add(ac, multiplyByV(bd)), cross))
+	f.reduceInto(f.getParameter("z", 6, 2), join12(add(ac, multiplyByV(bd)), cross))
 }
 
 func defineSquareMiller(f *formula) {
-	z := getParameter("z", 6, 2)
+	z := f.getParameter("z", 6, 2)
 	a, b := split12(z)
 	ab := f.multiply6Scaled(a, b)
 	mixed := f.multiply6Scaled(f.normalize(add(a, b)), f.normalize(add(a, multiplyByV(b))))
@@ -109,7 +109,7 @@ func defineSquareMiller(f *formula) {
 }
 
 func defineMultiplyLine(f *formula) {
-	z, line := getParameter("z", 6, 2), getParameter("line", 2, 2)
+	z, line := f.getParameter("z", 6, 2), f.getParameter("line", 2, 2)
 	factors := f.normalize(join(line, addAndSubtract(line.get(0), line.get(1))))
 	// multiplySparse returns 2·x·(line[0] + line[1]·v) with four Fp2 products, at 0, ∞, 1 and -1.
 	multiplySparse := func(x vector) vector {
@@ -127,7 +127,7 @@ func defineMultiplyLine(f *formula) {
 // is (3A² - 2Ā) + (3sC² + 2B̄)·w + (3B² - 2C̄)·w². B and C do not depend on A (Karabina).
 
 func defineSquareCompressed(f *formula) {
-	z := getParameter("z", 6, 2)
+	z := f.getParameter("z", 6, 2)
 	bEven, bOdd := f.square4(z.get(1), z.get(4))
 	cEven, cOdd := f.square4(z.get(2), z.get(5))
 	f.reduceFused(z.get(2, 4, 5, 1), join(
@@ -135,7 +135,7 @@ func defineSquareCompressed(f *formula) {
 }
 
 func defineSquareRemainder(f *formula) {
-	z := getParameter("z", 6, 2)
+	z := f.getParameter("z", 6, 2)
 	even, odd := f.square4(z.get(0), z.get(3))
 	f.reduceFused(z.get(0, 3), join(subtract(even, scale(2, z.get(0))), add(odd, scale(2, z.get(3)))))
 }
@@ -143,24 +143,24 @@ func defineSquareRemainder(f *formula) {
 // Decompression: z3 = (ξ·z5² + 3·z2² - 2·z4) / 4·z1 and z0 = ξ·(2·z3² + z1·z5 - 3·z2·z4) + 1.
 
 func defineStartDecompression(f *formula) {
-	z := getParameter("z", 6, 2)
+	z := f.getParameter("z", 6, 2)
 	numerator := f.reduce(subtract(add(multiplyByXi(f.square2(z.get(5))), scale(3, f.square2(z.get(2)))), scale(2, z.get(4))))
-	f.reduceInto(join(z.get(3), getParameter("denominator")),
+	f.reduceInto(join(z.get(3), f.getParameter("denominator")),
 		join(f.multiply2(numerator, conjugate2(z.get(1))), scale(4, f.getNorm2(z.get(1)))))
 }
 
 func defineFinishDecompression(f *formula) {
-	z, inverse := getParameter("z", 6, 2), getParameter("inverse")
+	z, inverse := f.getParameter("z", 6, 2), f.getParameter("inverse")
 	z3 := f.reduceInto(z.get(3), join(f.multiply(z[6:7], inverse), f.multiply(z[7:8], inverse)))
 	p := f.multiply2(z.get(1, 2), z.get(5, 4))
 	total := multiplyByXi(subtract(add(scale(2, f.square2(z3)), p.get(0)), scale(3, p.get(1))))
-	f.reduceInto(z.get(0), add(total, join(getParameter("one"), make(vector, 1))))
+	f.reduceInto(z.get(0), add(total, join(f.getParameter("one"), make(vector, 1))))
 }
 
 // (a - b·w) / (a + b·w) = (a - b·w)² / n, with n = a² - v·b² in Fp6. 1/n is the adjugate of n over its
 // norm in Fp2, and the inverse of that is its conjugate over its norm in Fp.
 func defineDivideConjugate(f *formula) {
-	z := getParameter("z", 6, 2)
+	z := f.getParameter("z", 6, 2)
 	a, b := split12(z)
 	aSquared, bSquared := f.multiply6(a, a), multiplyByV(f.multiply6(b, b))
 	n, even := f.reduce(subtract(aSquared, bSquared)), f.reduce(add(aSquared, bSquared))
@@ -173,6 +173,6 @@ func defineDivideConjugate(f *formula) {
 	p = f.multiply2(n.get(0, 2, 1), adjugate)
 	norm := f.reduce(add(p.get(0), multiplyByXi(add(p.get(1), p.get(2)))))
 	inverse := f.reduce(f.multiply2(adjugate, f.normalize(conjugate2(norm)).get(0, 0, 0)))
-	f.reduceInto(join(z, getParameter("denominator")),
+	f.reduceInto(join(z, f.getParameter("denominator")),
 		join(join12(f.multiply6(even, inverse), f.multiply6(odd, inverse)), f.getNorm2(norm)))
 }

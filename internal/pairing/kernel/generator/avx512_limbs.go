@@ -1,21 +1,18 @@
 package main
 
 import (
-	"fmt"
 	"math"
 	"math/big"
 	"slices"
 )
 
-// This file holds the multi-limb algorithms. An element has limbCount limbs, a product twice as many.
+// This file holds the multi-limb algorithms for AVX-512. An element has limbCount limbs, a product twice as many.
 //
 // Go 1.26 allocates only 15 of the 32 vector registers, and spills to a stack that is not aligned to
 // cache lines. So each algorithm first computes the low halves of all columns and saves them in its
 // own output, then computes the estimates, and loads an operand again when registers are short.
 
 const (
-	columnCount = 2*limbCount - 1
-
 	// factorRegisterCount is the number of registers that hold factors while columns are estimated.
 	factorRegisterCount = 10
 
@@ -24,39 +21,18 @@ const (
 	unsavedColumnCount = 4
 )
 
-// limbReader emits the code for one limb of a number, anew on each call.
-type limbReader func(index int) exact
-
-// limbWriter receives the limbs of a number, least significant first.
-type limbWriter func(index int, limb exact)
-
-func zip(operation func(x, y exact) exact, x, y limbReader) limbReader {
-	return func(index int) exact { return operation(x(index), y(index)) }
-}
-
-// memoize returns a function that calls read once for each index.
-func memoize[T any](read func(index int) T) func(index int) T {
-	known := map[int]T{}
-	return func(index int) T {
-		if _, found := known[index]; !found {
-			known[index] = read(index)
-		}
-		return known[index]
-	}
-}
-
 // compress moves the excess of each limb into the next one, without a carry chain. The limbs that it
 // writes are about 2^limbBits at most, which leaves 8 bits for additions.
-func (e *emitter) compress(write limbWriter) limbWriter {
+func (e mixedEmitter) compress(write limbWriter) limbWriter {
 	var carry exact
 	return func(index int, limb exact) {
-		if index == columnCount {
+		if index == e.getColumnCount() {
 			write(index, e.add(limb, carry))
 			return
 		}
 		previous := carry
 		carry = e.getCarry(limb)
-		write(index, e.add(e.getRemainder(limb, e.loadConstant(big.NewInt(limbMask))), previous))
+		write(index, e.add(e.getRemainder(limb), previous))
 	}
 }
 
@@ -64,16 +40,6 @@ func (e *emitter) compress(write limbWriter) limbWriter {
 type multiplication struct {
 	x, y, subtrahend limbReader
 	buffer           *operand // holds the low half of column i until limb i is written
-}
-
-// listTerms returns the index pairs of the limb products of a column. A square has each pair once.
-func (m *multiplication) listTerms(column int) (terms [][2]int) {
-	for i := max(0, column-topLimb); i <= min(column, topLimb); i++ {
-		if m.y != nil || i <= column-i {
-			terms = append(terms, [2]int{i, column - i})
-		}
-	}
-	return terms
 }
 
 // moveToFront returns the indexes below count in order, except that first comes first.
@@ -87,19 +53,19 @@ func moveToFront(count, first int) []int {
 	return order
 }
 
-func (e *emitter) multiplyLimbs(m multiplication, write limbWriter) {
+func (e mixedEmitter) multiplyLimbs(m multiplication, write limbWriter) {
 	lows, highs := e.multiplyLow(m)
 	x := func(i int) estimate { return e.convert(m.x(i)) }
 	residentX := memoize(x)
 	y := memoize(func(j int) estimate {
 		if m.y == nil {
-			return e.scaleDown(residentX(j), limbBits-1) // A product of two different limbs counts twice.
+			return e.scaleDown(residentX(j), e.limbBits-1) // A product of two different limbs counts twice.
 		}
-		return e.scaleDown(e.convert(m.y(j)), limbBits)
+		return e.scaleDown(e.convert(m.y(j)), e.limbBits)
 	})
 	var carry exact
 	for column, high := range highs {
-		terms := m.listTerms(column)
+		terms := listTerms(column, e.limbCount, m.y == nil)
 		transientCount := 2*len(terms) - factorRegisterCount
 		// The first term is a plain multiplication, which overwrites no factor. So it is one whose
 		// factors are both needed again, and the others need fewer register copies.
@@ -107,14 +73,14 @@ func (e *emitter) multiplyLimbs(m multiplication, write limbWriter) {
 			i, j := terms[position][0], terms[position][1]
 			switch {
 			case m.y == nil && i == j:
-				high = e.accumulateHigh(high, e.scaleDown(residentX(i), limbBits), residentX(i))
+				high = e.accumulateHigh(high, e.scaleDown(residentX(i), e.limbBits), residentX(i))
 			case m.y == nil:
 				doubled := y(j)
 				doubled.bound, doubled.deviation = shiftUp(doubled.bound, 1), shiftUp(doubled.deviation, 1)
 				high = e.accumulateHigh(high, residentX(i), doubled)
 			case position < transientCount:
 				high = e.accumulateHigh(high, x(i), y(j))
-			case i == topLimb:
+			case i == e.topLimb:
 				high = e.accumulateHigh(high, y(j), residentX(i))
 			default:
 				high = e.accumulateHigh(high, residentX(i), y(j))
@@ -125,13 +91,13 @@ func (e *emitter) multiplyLimbs(m multiplication, write limbWriter) {
 		carry = quotient
 	}
 	if m.subtrahend != nil {
-		carry = e.subtract(carry, m.subtrahend(columnCount))
+		carry = e.subtract(carry, m.subtrahend(e.getColumnCount()))
 	}
-	write(columnCount, carry)
+	write(e.getColumnCount(), carry)
 }
 
 // multiplyLow saves the low halves of the columns of m, and returns their initial estimates too.
-func (e *emitter) multiplyLow(m multiplication) (lows []string, highs []estimate) {
+func (e mixedEmitter) multiplyLow(m multiplication) (lows []string, highs []estimate) {
 	x := memoize(m.x)
 	y := memoize(func(j int) exact {
 		if m.y == nil {
@@ -139,10 +105,10 @@ func (e *emitter) multiplyLow(m multiplication) (lows []string, highs []estimate
 		}
 		return m.y(j)
 	})
-	lows, highs = make([]string, columnCount), make([]estimate, columnCount)
-	for column := columnCount - 1; column >= 0; column-- {
+	lows, highs = make([]string, e.getColumnCount()), make([]estimate, e.getColumnCount())
+	for column := e.getColumnCount() - 1; column >= 0; column-- {
 		low, omitted := "", new(big.Int)
-		for _, term := range slices.Backward(m.listTerms(column)) {
+		for _, term := range slices.Backward(listTerms(column, e.limbCount, m.y == nil)) {
 			if i, j := term[0], term[1]; m.y == nil && i == j {
 				low = e.accumulateLow(low, x(i), x(i))
 			} else {
@@ -162,32 +128,30 @@ func (e *emitter) multiplyLow(m multiplication) (lows []string, highs []estimate
 }
 
 // getReductionRows returns the constants 2^(55(i-6)) mod p for i below 6, and then p.
-func getReductionRows() (rows [][]*big.Int) {
-	for i := range topLimb {
-		inverse := new(big.Int).ModInverse(powerOfTwo(limbBits*(topLimb-i)), modulus)
-		rows = append(rows, splitLimbs(centerResidue(inverse, modulus)))
+func (e mixedEmitter) getReductionRows() (rows [][]*big.Int) {
+	for i := range e.topLimb {
+		rows = append(rows, e.splitLimbs(e.getInversePower(e.topLimb-i)))
 	}
-	return append(rows, modulusLimbs)
+	return append(rows, e.modulusLimbs)
 }
 
-// reduceLimbs sets z to a reduced element congruent to x / 2^385.
+// reduce sets z to a reduced element congruent to x / 2^385.
 //
 // Word-by-word Montgomery reduction is one long dependency chain. Here the six lowest limbs are
 // instead multiplied by constants, independently, and only the seventh takes a Montgomery step. The
 // number of limb products is the same.
-func (e *emitter) reduceLimbs(z *operand, x limbReader) {
-	rows := getReductionRows()
+func (e mixedEmitter) reduce(z *operand, x limbReader) {
+	rows := e.getReductionRows()
 	var factors []exact
 	var carry exact
-	for i := range topLimb {
+	for i := range e.topLimb {
 		limb := x(i)
-		factors = append(factors, e.add(e.getRemainder(limb, e.loadConstant(big.NewInt(limbMask))), carry))
+		factors = append(factors, e.add(e.getRemainder(limb), carry))
 		carry = e.getCarry(limb)
 	}
 
-	var lows [limbCount]string
-	var highs [limbCount]estimate
-	next := e.add(x(topLimb), carry)
+	lows, highs := make([]string, e.limbCount), make([]estimate, e.limbCount)
+	next := e.add(x(e.topLimb), carry)
 	for j := range lows {
 		start := next
 		low := start.code
@@ -196,11 +160,11 @@ func (e *emitter) reduceLimbs(z *operand, x limbReader) {
 		}
 		if j == 0 {
 			factors = append(factors, e.getMontgomeryFactor(low))
-			low = e.accumulateLow(low, factors[topLimb], e.loadConstant(modulusLimbs[0]))
+			low = e.accumulateLow(low, factors[e.topLimb], e.loadConstant(e.modulusLimbs[0]))
 		}
 		lows[j], highs[j] = low, startEstimate(start.bound)
-		if j < topLimb {
-			next = x(limbCount + j) // It may depend on limb j of z, so it is read first.
+		if j < e.topLimb {
+			next = x(e.limbCount + j) // It may depend on limb j of z, so it is read first.
 			lows[j] = e.saveLow(z.locateLimb(j), low)
 		}
 	}
@@ -212,13 +176,13 @@ func (e *emitter) reduceLimbs(z *operand, x limbReader) {
 		}
 		return e.split(lows[j], highs[j])
 	}
-	top, lastExcess := splitColumn(topLimb)
-	top = e.add(top, x(columnCount))
+	top, lastExcess := splitColumn(e.topLimb)
+	top = e.add(top, x(e.getColumnCount()))
 	quotient, excess := splitColumn(0)
 	quotient = e.subtract(quotient, e.getCarry(excess)) // The Montgomery step made this division exact.
 	e.centerLimbs(z, top, func(i int) exact {
 		previous := quotient
-		if i == topLimb-1 {
+		if i == e.topLimb-1 {
 			return e.subtract(previous, lastExcess)
 		}
 		quotient, excess = splitColumn(i + 1)
@@ -227,46 +191,72 @@ func (e *emitter) reduceLimbs(z *operand, x limbReader) {
 }
 
 // getMontgomeryFactor returns the balanced limb q for which low + q·p is a multiple of 2^limbBits.
-func (e *emitter) getMontgomeryFactor(low string) exact {
+func (e mixedEmitter) getMontgomeryFactor(low string) exact {
 	// The constant is -1/p shifted to the top of the word, so one arithmetic shift extends the sign.
-	inverse := new(big.Int).ModInverse(new(big.Int).Neg(modulus), powerOfTwo(limbBits))
-	shifted := e.loadConstant(centerResidue(shiftUp(inverse, 64-limbBits), powerOfTwo(64)))
-	return e.defineExact(powerOfTwo(limbBits-1), "%s.Mul(%s).ShiftAllRight(%d)", low, shifted.code, 64-limbBits)
+	inverse := new(big.Int).ModInverse(new(big.Int).Neg(modulus), powerOfTwo(e.limbBits))
+	shifted := e.loadConstant(centerResidue(shiftUp(inverse, 64-e.limbBits), powerOfTwo(64)))
+	return e.defineExact(powerOfTwo(e.limbBits-1), "%s.Mul(%s).ShiftAllRight(%d)", low, shifted.code, 64-e.limbBits)
 }
 
 // centerLimbs sets z to a number minus the nearest multiple of p, with balanced limbs. top is the top
 // limb of the number, and x reads the others, once each and in order.
-func (e *emitter) centerLimbs(z *operand, top exact, x limbReader) {
-	// Adding 1.5·2^52 rounds to an integer, which then is the difference of the bit patterns.
-	const roundingConstant = 3 << 51
-	modulusTop := modulusLimbs[topLimb]
+func (e mixedEmitter) centerLimbs(z *operand, top exact, x limbReader) {
+	modulusTop := e.modulusLimbs[e.topLimb]
 	quotientBound := addIntegers(new(big.Int).Div(top.bound, modulusTop), big.NewInt(1))
 	quotient := e.defineExact(quotientBound, "%s.MulAdd(%s, %s).AsInt64x8().Sub(%s)", e.convert(top).code,
 		e.loadFloat(1/float64(modulusTop.Int64())), e.loadFloat(roundingConstant),
 		e.loadConstant(big.NewInt(int64(math.Float64bits(roundingConstant)))).code)
 	subtractMultiple := func(i int, limb exact) exact {
-		constant := e.loadConstant(modulusLimbs[i])
+		constant := e.loadConstant(e.modulusLimbs[i])
 		return e.subtract(limb, e.defineExact(multiplyIntegers(quotientBound, constant.bound), "%s.Mul(%s)", quotient.code, constant.code))
 	}
 
 	carry := e.balanceLimbs(z, func(i int) exact { return subtractMultiple(i, x(i)) })
 	// The quotient is within 1/2 of top/modulusTop, apart from two relative errors of 2^-53.
-	limb := subtractMultiple(topLimb, top)
+	limb := subtractMultiple(e.topLimb, top)
 	limb.bound = addIntegers(shiftUp(modulusTop, -1), shiftUp(top.bound, 2-significandBits))
-	e.writeTo(z)(topLimb, e.add(limb, carry))
-	for i, bound := range z.bounds {
-		requireAtMost(fmt.Sprintf("reduced limb %d", i), bound, reducedBounds[i])
-	}
+	e.writeTo(z)(e.topLimb, e.add(limb, carry))
 }
 
 // balanceLimbs writes the six low limbs of x to z, each in [-2^54, 2^54), and returns the last carry.
-func (e *emitter) balanceLimbs(z *operand, x limbReader) (carry exact) {
-	half := e.holdConstant(1 << (limbBits - 1))
-	for i := range topLimb {
+func (e mixedEmitter) balanceLimbs(z *operand, x limbReader) (carry exact) {
+	half := e.defineExact(powerOfTwo(e.limbBits-1), "%s", e.loadInteger(1<<(e.limbBits-1)))
+	for i := range e.topLimb {
 		biased := e.add(e.add(x(i), half), carry)
 		carry = e.getCarry(biased)
-		remainder := e.getRemainder(biased, e.loadConstant(big.NewInt(limbMask)))
+		remainder := e.getRemainder(biased)
 		e.writeTo(z)(i, e.defineExact(half.bound, "%s.Sub(%s)", remainder.code, half.code))
 	}
 	return carry
+}
+
+func (e mixedEmitter) getColumnCount() int {
+	return 2*e.limbCount - 1
+}
+
+func (e mixedEmitter) normalize(z *operand, x limbReader) {
+	e.writeTo(z)(e.topLimb, e.add(e.balanceLimbs(z, x), x(e.topLimb)))
+}
+
+func (e mixedEmitter) multiply(z *operand, x, y limbReader) {
+	e.multiplyLimbs(multiplication{x: x, y: y, buffer: z}, e.writeTo(z))
+}
+
+func (e mixedEmitter) multiply2(z []*operand, x []limbReader) {
+	e.multiplyLimbs(multiplication{x: x[0], y: x[2], buffer: z[0]}, e.writeTo(z[0]))
+	writeRealPart := e.compress(e.writeTo(z[0]))
+	e.multiplyLimbs(multiplication{x: x[1], y: x[3], buffer: z[1]}, func(i int, second exact) {
+		first := e.readOperand(z[0])(i)
+		total, difference := e.add(first, second), e.subtract(first, second)
+		e.writeTo(z[1])(i, total)
+		writeRealPart(i, difference)
+	})
+	e.multiplyLimbs(multiplication{
+		x: zip(e.add, x[0], x[1]), y: zip(e.add, x[2], x[3]), subtrahend: e.readOperand(z[1]), buffer: z[1],
+	}, e.compress(e.writeTo(z[1])))
+}
+
+func (e mixedEmitter) square2(z []*operand, x []limbReader) {
+	e.multiplyLimbs(multiplication{x: zip(e.add, x[0], x[1]), y: zip(e.subtract, x[0], x[1]), buffer: z[0]}, e.compress(e.writeTo(z[0])))
+	e.multiplyLimbs(multiplication{x: x[1], y: zip(e.add, x[0], x[0]), buffer: z[1]}, e.compress(e.writeTo(z[1])))
 }

@@ -1,0 +1,69 @@
+//go:build goexperiment.simd && amd64
+
+package kernel
+
+import (
+	"simd/archsimd"
+	"sync"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+)
+
+// engine binds the algorithms to the arithmetic of one instruction set.
+type engine[E any] struct {
+	*converter
+	name          string
+	isSupported   bool
+	newArithmetic func() arithmetic[E]
+}
+
+var (
+	engineAVX512 = &engine[elementAVX512]{
+		newConverter(layoutAVX512), "avx512", archsimd.X86.AVX512(),
+		func() arithmetic[elementAVX512] { return new(scratchAVX512) },
+	}
+	engineAVX2 = &engine[elementAVX2]{
+		newConverter(layoutAVX2), "avx2", archsimd.X86.AVX2() && archsimd.X86.FMA(),
+		func() arithmetic[elementAVX2] { return new(scratchAVX2) },
+	}
+)
+
+func init() {
+	engineAVX512.register()
+	engineAVX2.register()
+}
+
+func (e *engine[E]) newPairer() *pairer[E] {
+	return &pairer[E]{field[E]{e.newArithmetic(), e.converter}, new(pairerState[E])}
+}
+
+func (e *engine[E]) newDecoder() *decoder[E] {
+	return &decoder[E]{field[E]{e.newArithmetic(), e.converter}, new(decoderState[E])}
+}
+
+// register adds e to Supported if this CPU can run it.
+func (e *engine[E]) register() {
+	if !e.isSupported {
+		return
+	}
+	pairers := sync.Pool{New: func() any { return e.newPairer() }}
+	decoders := sync.Pool{New: func() any { return e.newDecoder() }}
+	Supported = append(Supported, &Kernel{
+		Name:      e.name,
+		LaneCount: e.laneCount,
+		DecodePoints: func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool) {
+			d := decoders.Get().(*decoder[E])
+			defer decoders.Put(d)
+			d.decodePoints(encoded, points, valid)
+		},
+		PrepareLines: func(table *LineTable) PairFunc {
+			lines := e.convertLines(table)
+			return func(points []bls12381.G1Affine, results []bls12381.GT) []int {
+				p := pairers.Get().(*pairer[E])
+				defer pairers.Put(p)
+				return p.pair(lines, points, results)
+			}
+		},
+	})
+}

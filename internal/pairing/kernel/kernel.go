@@ -1,0 +1,45 @@
+// Package kernel computes BLS12-381 pairings and G1 decompression on the 64-bit lanes of AVX-512 or
+// AVX2, one point per lane. It needs GOEXPERIMENT=simd on amd64, and has no kernels otherwise.
+//
+// The algorithms are written once, on generated field arithmetic that differs by instruction set. With
+// AVX-512 an element has seven signed 55-bit limbs. A sum of limb products is computed modulo 2^64 by
+// integer multiplication and approximately by float64 FMA, and the two determine it exactly. With AVX2
+// an element has eight signed 49-bit limbs in floats, and two FMAs split each limb product exactly.
+//
+// Every element outside the generated code is reduced: its limbs are balanced, and its value is between
+// -p and p. The generator proves that each function keeps this invariant. Nothing here is constant
+// time, so all inputs must be public.
+package kernel
+
+import (
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+)
+
+//go:generate go run ./generator
+
+// LineTable is the result of gnark-crypto's PrecomputeLines.
+type LineTable = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
+
+// PairFunc sets results[i] to the pairing of points[i] with a fixed G2 point. It returns the indexes that
+// it could not compute because of a division by zero, which occurs if either point is the identity.
+type PairFunc func(points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int)
+
+// Kernel is the code for one instruction set. Its functions are safe for concurrent use.
+type Kernel struct {
+	Name string
+
+	// LaneCount is the number of points that the kernel processes at once.
+	LaneCount int
+
+	// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
+	// encoded[i] is the identity, off the curve, outside the subgroup or not canonical.
+	DecodePoints func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool)
+
+	// PrepareLines returns the pairing with the G2 point of table.
+	PrepareLines func(table *LineTable) PairFunc
+}
+
+// Supported lists the kernels that this build and CPU can run, fastest first. It is set during
+// initialization.
+var Supported []*Kernel
