@@ -9885,18 +9885,18 @@ func (s *scratchAVX512) addPoint(point, other *[3]elementAVX512) {
 
 // broadcast sets every lane of z to x.
 func (*scratchAVX512) broadcast(z *elementAVX512, x *limbs) {
-	v1 := archsimd.BroadcastInt64x8(x[0])
+	v1 := archsimd.BroadcastInt64x8(int64(x[0]))
 	v1.Store(&z[0])
-	v2 := archsimd.BroadcastInt64x8(x[1])
+	v2 := archsimd.BroadcastInt64x8(int64(x[1]))
 	v2.Store(&z[1])
-	v3 := archsimd.BroadcastInt64x8(x[2])
+	v3 := archsimd.BroadcastInt64x8(int64(x[2]))
 	v3.Store(&z[2])
-	v4 := archsimd.BroadcastInt64x8(x[3])
+	v4 := archsimd.BroadcastInt64x8(int64(x[3]))
 	v4.Store(&z[3])
-	v5 := archsimd.BroadcastInt64x8(x[4])
+	v5 := archsimd.BroadcastInt64x8(int64(x[4]))
 	v5.Store(&z[4])
-	v6 := archsimd.BroadcastInt64x8(x[5])
+	v6 := archsimd.BroadcastInt64x8(int64(x[5]))
 	v6.Store(&z[5])
-	v7 := archsimd.BroadcastInt64x8(x[6])
+	v7 := archsimd.BroadcastInt64x8(int64(x[6]))
 	v7.Store(&z[6])
 }

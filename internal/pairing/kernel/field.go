@@ -47,7 +47,7 @@ type field[E any] struct {
 // broadcastConstants allocates its result on the heap, which aligns each vector to its size.
 //
 //go:noinline
-func broadcastConstants[V [4]T | [8]T, T int64 | float64](values []T) []V {
+func broadcastConstants[V [4]T | [8]T, T int64 | uint64 | float64](values []T) []V {
 	vectors := make([]V, len(values))
 	for i, value := range values {
 		for lane := range len(vectors[i]) {

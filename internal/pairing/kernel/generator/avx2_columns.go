@@ -46,8 +46,8 @@ func (e floatEmitter) accumulateProduct(c *column, x, y exact) {
 
 // finishChain moves the chain in progress into c.low and c.high.
 func (e floatEmitter) finishChain(c *column) {
-	c.chainLow.code += ".AsInt64x4()"
-	c.chainHigh.code += ".AsInt64x4()"
+	c.chainLow.code += ".AsUint64x4()"
+	c.chainHigh.code += ".AsUint64x4()"
 	*c = column{low: e.add(c.low, c.chainLow), high: e.add(c.high, c.chainHigh)}
 }
 
@@ -56,7 +56,8 @@ func (e floatEmitter) finishChain(c *column) {
 func (e floatEmitter) splitCarry(x exact) (limb, carry exact) {
 	limb, x = e.getBalancedLimb(x)
 	carry = exact{bound: shiftUp(addIntegers(x.bound, limb.bound), -e.limbBits), offset: x.offset >> e.limbBits}
-	return limb, e.defineAs(carry, "%s.AsUint64x4().ShiftAllRight(%d).AsInt64x4()", x.code, e.limbBits)
+	// For an unsigned ShiftAllRight, Go 1.26 moves the count to a register with an SSE instruction.
+	return limb, e.defineAs(carry, "%s.ShiftRight(%s)", x.code, e.loadInteger(int64(e.limbBits)))
 }
 
 // getBalancedLimb returns the residue of x modulo 2^limbBits that is nearest to zero, as a float. It also

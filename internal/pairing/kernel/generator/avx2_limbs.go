@@ -129,10 +129,12 @@ func (e floatEmitter) square2(z []*operand, x []limbReader) {
 func (e floatEmitter) reduce(z *operand, x limbReader) {
 	factors, weights := make([]exact, radixLimbCount), make([]*big.Int, radixLimbCount)
 	var carry exact
-	for i := range factors {
-		factors[i], carry = e.splitCarry(e.add(x(i), carry))
-		weights[i] = e.getInversePower(radixLimbCount - i)
-	}
+	e.holdConstants(func() {
+		for i := range factors {
+			factors[i], carry = e.splitCarry(e.add(x(i), carry))
+			weights[i] = e.getInversePower(radixLimbCount - i)
+		}
+	})
 	quotient, deviation := e.estimateQuotient(factors, weights, x)
 	factors, weights = append(factors, quotient), append(weights, new(big.Int).Neg(modulus))
 
@@ -148,7 +150,11 @@ func (e floatEmitter) reduce(z *operand, x limbReader) {
 	}
 	e.finishChain(&shared)
 	carry = e.add(carry, shared.high)
-	sharedLimb := e.add(shared.low, shared.high)
+	// The compiler merges equal loads between two stores, and then spills them. So this store saves
+	// more than its own register.
+	buffer := e.addBuffer()
+	e.saveTo(buffer)(0, e.add(shared.low, shared.high))
+	clear(e.heldConstants)
 
 	// The result is small, so it is enough to compute it modulo 2^(limbBits·limbCount).
 	for j, constantLimb := range e.splitLimbs(centerResidue(constantTerm, powerOfTwo(e.limbBits*e.limbCount))) {
@@ -161,7 +167,7 @@ func (e floatEmitter) reduce(z *operand, x limbReader) {
 		if j < e.topLimb { // estimateQuotient omits these limbs of x, and the first carry.
 			deviation.Add(deviation, shiftUp(addIntegers(upper.bound, carry.bound), j*e.limbBits))
 		}
-		total := e.subtract(e.add(c.low, upper), sharedLimb)
+		total := e.subtract(e.add(c.low, upper), e.loadLimb(buffer, 0))
 		// Subtracting a constant from the integer only changes its offset.
 		total.bound, total.offset = addIntegers(total.bound, new(big.Int).Abs(constantLimb)), total.offset+uint64(constantLimb.Int64())
 		var limb exact

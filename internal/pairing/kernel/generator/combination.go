@@ -143,7 +143,7 @@ func (e *emitter) multiplySmall(x exact, factor int) exact {
 }
 
 func (e *emitter) loadLimb(o *operand, index int) exact {
-	isFloat := e.hasFloatElements && o.kind == elementKind
+	isFloat := e.hasFloatElements() && o.kind == elementKind
 	return e.defineAs(exact{bound: o.bounds[index], isFloat: isFloat, offset: o.offsets[index]}, "%s", e.formatLoad(o.locateLimb(index), isFloat))
 }
 

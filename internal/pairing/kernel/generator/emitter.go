@@ -101,7 +101,7 @@ func (t *target) getVectorType(isFloat bool) string {
 	if isFloat {
 		return fmt.Sprintf("Float64x%d", t.laneCount)
 	}
-	return fmt.Sprintf("Int64x%d", t.laneCount)
+	return fmt.Sprintf("%s%sx%d", strings.ToUpper(t.integerType[:1]), t.integerType[1:], t.laneCount)
 }
 
 func (e *emitter) formatLoad(location string, isFloat bool) string {
@@ -117,7 +117,7 @@ func (e *emitter) readConstant(location string, isFloat bool) string {
 	return cmp.Or(e.heldConstants[location], e.formatLoad(location, isFloat))
 }
 
-// holdConstants keeps the constants that emit uses in registers, up to their last use in the function.
+// holdConstants keeps the constants that emit uses in registers, until heldConstants is cleared.
 func (e *emitter) holdConstants(emit func()) {
 	e.holdsNewConstants = true
 	emit()

@@ -19,7 +19,7 @@ import "simd/archsimd"
 
 type (
 	element{{.Name}} [{{.LimbCount}}][{{.LaneCount}}]{{.LimbType}} // one field element in each lane
-	wide{{.Name}} [2 * {{.LimbCount}}][{{.LaneCount}}]int64 // an unreduced product
+	wide{{.Name}} [2 * {{.LimbCount}}][{{.LaneCount}}]{{.IntegerType}} // an unreduced product
 )
 
 // scratch{{.Name}} holds the temporaries of one call. They would be zeroed and misaligned on the stack.
@@ -37,7 +37,7 @@ var layout{{.Name}} = layout{
 	reducedBounds: limbs{ {{.ReducedBounds}} },
 }
 
-var integerConstants{{.Name}} = (*[{{.IntegerCount}}][{{.LaneCount}}]int64)(broadcastConstants[[{{.LaneCount}}]int64]([]int64{
+var integerConstants{{.Name}} = (*[{{.IntegerCount}}][{{.LaneCount}}]{{.IntegerType}})(broadcastConstants[[{{.LaneCount}}]{{.IntegerType}}]([]{{.IntegerType}}{
 {{.Integers}}
 }))
 
@@ -74,7 +74,7 @@ func (*scratch{{.Name}}) negate(z *element{{.Name}}) {
 {{range .Functions}}{{.}}
 {{end}}`))
 
-func formatNumbers[T int64 | float64 | *big.Int](values []T) string {
+func formatNumbers[T float64 | *big.Int](values []T) string {
 	var text strings.Builder
 	for i, value := range values {
 		if i > 0 && i%8 == 0 {
@@ -86,16 +86,21 @@ func formatNumbers[T int64 | float64 | *big.Int](values []T) string {
 }
 
 func (p *program) formatFile() ([]byte, error) {
-	limbType := "int64"
-	if p.hasFloatElements {
-		limbType = "float64"
+	var integers []*big.Int
+	for _, value := range p.constants.integers {
+		if p.integerType == "uint64" {
+			integers = append(integers, new(big.Int).SetUint64(uint64(value)))
+		} else {
+			integers = append(integers, big.NewInt(value))
+		}
 	}
 	var source bytes.Buffer
 	if err := fileTemplate.Execute(&source, map[string]any{
-		"Name": p.name, "LaneCount": p.laneCount, "LimbType": limbType, "VectorType": p.getVectorType(p.hasFloatElements),
-		"LimbBits": p.limbBits, "LimbCount": p.limbCount, "TopLimb": p.topLimb, "RadixBits": radixLimbCount * p.limbBits,
+		"Name": p.name, "LaneCount": p.laneCount, "LimbType": p.elementType, "IntegerType": p.integerType,
+		"VectorType": p.getVectorType(p.hasFloatElements()),
+		"LimbBits":   p.limbBits, "LimbCount": p.limbCount, "TopLimb": p.topLimb, "RadixBits": radixLimbCount * p.limbBits,
 		"ModulusLimbs": formatNumbers(p.modulusLimbs), "ReducedBounds": formatNumbers(p.reducedBounds),
-		"IntegerCount": len(p.constants.integers), "Integers": formatNumbers(p.constants.integers),
+		"IntegerCount": len(integers), "Integers": formatNumbers(integers),
 		"FloatCount": len(p.constants.floats), "Floats": formatNumbers(p.constants.floats),
 		"SlotCounts": p.slotCounts, "Functions": p.functions,
 	}); err != nil {

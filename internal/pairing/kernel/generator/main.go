@@ -99,8 +99,8 @@ func (p *program) addBroadcast() {
 	e := newEmitter(p)
 	e.holdsNewConstants = true
 	for i, bound := range p.reducedBounds {
-		limb := e.defineExact(bound, "archsimd.Broadcast%s(x[%d])", e.getVectorType(false), i)
-		if p.hasFloatElements {
+		limb := e.defineExact(bound, "archsimd.Broadcast%s(%s(x[%d]))", e.getVectorType(false), p.integerType, i)
+		if p.hasFloatElements() {
 			limb = e.convertToFloat(limb)
 		}
 		e.printf("%s.Store(&z[%d])", limb.code, i)

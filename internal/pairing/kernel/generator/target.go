@@ -11,11 +11,12 @@ const radixLimbCount = 7
 
 // target is an instruction set, with the form that field elements have on it.
 type target struct {
-	name             string // the suffix of its generated names
-	laneCount        int
-	limbBits         int
-	hasFloatElements bool // Products have integer limbs on every target.
-	newArithmetic    func(e *emitter) arithmetic
+	name          string // the suffix of its generated names
+	laneCount     int
+	limbBits      int
+	integerType   string // of the limbs of a product
+	elementType   string // of the limbs of an element
+	newArithmetic func(e *emitter) arithmetic
 
 	limbCount    int
 	topLimb      int
@@ -28,12 +29,12 @@ type target struct {
 
 var (
 	avx512Target = newTarget(target{
-		name: "AVX512", laneCount: 8, limbBits: 55,
+		name: "AVX512", laneCount: 8, limbBits: 55, integerType: "int64", elementType: "int64",
 		newArithmetic: func(e *emitter) arithmetic { return mixedEmitter{e} },
 	}, 0.5+0x1p-30)
 
 	avx2Target = newTarget(target{
-		name: "AVX2", laneCount: 4, limbBits: 49, hasFloatElements: true,
+		name: "AVX2", laneCount: 4, limbBits: 49, integerType: "uint64", elementType: "float64",
 		newArithmetic: func(e *emitter) arithmetic { return floatEmitter{e} },
 	}, 0.875)
 
@@ -48,6 +49,10 @@ func newTarget(t target, modulusFraction float64) *target {
 	topBound := big.NewInt(int64(modulusFraction * float64(t.modulusLimbs[t.topLimb].Int64())))
 	t.reducedBounds = append(slices.Repeat([]*big.Int{powerOfTwo(t.limbBits - 1)}, t.topLimb), topBound)
 	return &t
+}
+
+func (t *target) hasFloatElements() bool {
+	return t.elementType == "float64"
 }
 
 func (t *target) getFileName() string {
