@@ -7,8 +7,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"pgregory.net/rapid"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/curve"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -177,5 +179,21 @@ func TestReplayGivesTheSameOutcomeButNoParticipantTrustsIt(t *testing.T) {
 	require.NoError(h, err)
 	if _, err := participant.ComputeStep(); err == nil {
 		t.Error("a participant acted on unverified entries")
+	}
+}
+
+func TestOneShareOfADKGBelowTheThresholdFails(t *testing.T) {
+	h := newHarness(t, 7, 5)
+	h.runUntil(PhaseActive, listRange(0, 6)...)
+	record, _, _ := h.board.GetRecord()
+	for count, expected := range map[int]bool{4: false, 5: true} {
+		shares := map[index]fr.Element{}
+		for _, member := range listRange(1, index(count)) {
+			shares[member] = *new(fr.Element).SetBytes(h.computeStep(member).SecretShare.Bytes())
+		}
+		share := interpolateShare(shares, 0)
+		if key := curve.MultiplyGenerator(&share); (key.Bytes() == record.VerificationKeys[0]) != expected {
+			t.Errorf("%d shares at threshold 5 determine another keyper's: %t, expected %t", count, !expected, expected)
+		}
 	}
 }

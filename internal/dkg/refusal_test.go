@@ -59,6 +59,10 @@ func TestInvalidDealingsAreRefused(t *testing.T) {
 	} {
 		h.requireRefusal(name, h.buildDealing(3, test.edit), test.cause)
 	}
+	// gnark-crypto also takes two zero coordinates, without the flag bit, for the identity.
+	zeroed := honest.encode()
+	clear(zeroed[:curve.UncompressedG1Size])
+	h.requireRefusal("zeros as constant term", h.signEntry(3, KindDealing, zeroed), "point is the identity")
 	h.requireRefusal("another dealer's dealing with its proof", h.signEntry(3, KindDealing, honest.encode()), "invalid proof")
 
 	for name, session := range map[string]*Session{

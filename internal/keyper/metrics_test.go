@@ -1,0 +1,16 @@
+package keyper_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestSpareKeyperMetricFallsBelowZero(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, time.Hour)
+	for index, expected := range []float64{1, 0, -1} {
+		c.waitUntil(fmt.Sprint(expected, " spare keypers"), func() bool { return c.readMetric(c.keypers[3], "tuvalo_spare_keypers", "") == expected })
+		c.stop(c.keypers[index])
+	}
+}
