@@ -64,6 +64,8 @@ protocol among the live keypers can find it.
 | Demand 64 endorsements | One absent keyper would stop every key change |
 | Publicly verifiable encryption of the shares | It works, and removes complaints altogether. It replaces the DKG with one that has range proofs for 64 × 64 chunked shares. Not built or measured |
 
+[absent-keypers.md](absent-keypers.md) has further options, with costs.
+
 ## False alarms
 
 - A fifth of the first seeds had no trigger at all. The simulated clock samples lacked the roster version, so an added
