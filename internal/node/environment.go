@@ -25,8 +25,10 @@ func NewEnvironment() Environment {
 		FS:  vfs.Default,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			return (&net.Dialer{Control: configureSocket}).DialContext(ctx, "tcp", address)
 		},
-		Listen: func(address string) (net.Listener, error) { return net.Listen("tcp", address) },
+		Listen: func(address string) (net.Listener, error) {
+			return (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
+		},
 	}
 }
