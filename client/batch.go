@@ -185,6 +185,8 @@ func (c *Client) sendBatch(b *batch, latency *submitLatencies, hedges *rate.Limi
 	}
 	result, err := callNodes(b.ctx, c, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
 		b.copyCount.Add(1)
+		gateway.pendingBidCount.Add(int64(len(request.Bids)))
+		defer gateway.pendingBidCount.Add(-int64(len(request.Bids)))
 		start := time.Now()
 		response, err := gateway.bids.SubmitBids(ctx, connect.NewRequest(request))
 		if err == nil && len(response.Msg.GetVerdicts()) != len(request.Bids) {

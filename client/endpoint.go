@@ -44,6 +44,8 @@ type endpoint struct {
 	failedAt atomic.Int64
 	// isFar is set by measureDistances.
 	isFar atomic.Bool
+	// pendingBidCount counts the bids in this client's unanswered requests to the node.
+	pendingBidCount atomic.Int64
 }
 
 func (e *endpoint) markFailed()     { e.failedAt.Store(time.Now().UnixNano()) }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -8,7 +9,8 @@ import (
 )
 
 const (
-	// A gateway is near if its mean latency is within nearMargin, or an eighth, of the lowest.
+	// A gateway is near if its recent minimum latency is within nearMargin, or an eighth, of the lowest.
+	// A mean would measure queues too, and under load send all bids to the gateways whose queues happen to be short.
 	nearMargin = 25 * time.Millisecond
 	// resampleInterval is how often one request measures a gateway that is not near.
 	resampleInterval = 5 * time.Second
@@ -24,9 +26,12 @@ type submitLatencies struct {
 }
 
 type gatewayLatency struct {
-	mean                time.Duration
-	sampledAt, chosenAt time.Time
+	// minimum covers the samples since windowStartedAt, and previousMinimum those of the window before.
+	minimum, previousMinimum  time.Duration
+	windowStartedAt, chosenAt time.Time
 }
+
+func (g gatewayLatency) getMinimum() time.Duration { return min(g.minimum, g.previousMinimum) }
 
 func (l *submitLatencies) getMean() time.Duration {
 	l.mutex.Lock()
@@ -38,35 +43,38 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	latency, now := l.gateways[gateway], time.Now()
-	if now.Sub(latency.sampledAt) >= resampleInterval/2 {
-		latency.mean = sample
+	if age := now.Sub(latency.windowStartedAt); age >= resampleInterval {
+		latency.minimum, latency.previousMinimum, latency.windowStartedAt = sample, sample, now
+	} else if age >= resampleInterval/2 {
+		latency.minimum, latency.previousMinimum, latency.windowStartedAt = sample, latency.minimum, now
 	}
 	if latency.chosenAt.IsZero() {
 		latency.chosenAt = now
 	}
-	latency.mean, latency.sampledAt = latency.mean+(sample-latency.mean)/16, now
+	latency.minimum = min(latency.minimum, sample)
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
-// preferNear moves to the front a random healthy gateway that is near, has no
-// sample yet or is due for one. The other candidates keep their order.
+// preferNear moves to the front the healthy gateway with the fewest pending bids among those that
+// are near, have no sample yet or are due for one. The other candidates keep their order.
 func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lowest, now := attemptTimeout, time.Now()
 	for _, gateway := range candidates {
 		if latency, found := l.gateways[gateway]; found && gateway.isHealthy() {
-			lowest = min(lowest, latency.mean)
+			lowest = min(lowest, latency.getMinimum())
 		}
 	}
 	eligible := slices.DeleteFunc(slices.Clone(candidates), func(gateway *endpoint) bool {
 		latency := l.gateways[gateway]
-		return !gateway.isHealthy() || (latency.mean > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
+		return !gateway.isHealthy() || (latency.getMinimum() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
 	})
 	if len(eligible) == 0 {
 		return candidates
 	}
-	chosen := eligible[rand.IntN(len(eligible))]
+	rand.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
+	chosen := slices.MinFunc(eligible, func(a, b *endpoint) int { return cmp.Compare(a.pendingBidCount.Load(), b.pendingBidCount.Load()) })
 	if latency, found := l.gateways[chosen]; found {
 		latency.chosenAt = now
 		l.gateways[chosen] = latency

@@ -42,6 +42,24 @@ func TestSubmissionsPreferNearGateways(t *testing.T) {
 	})
 }
 
+func TestQueuesDoNotMakeAGatewayFar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		busy, recovered := &endpoint{}, &endpoint{}
+		latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
+		latencies.addSample(busy, 10*time.Millisecond)
+		latencies.addSample(recovered, 10*time.Millisecond)
+		for range 50 {
+			latencies.addSample(recovered, 300*time.Millisecond)
+		}
+		busy.pendingBidCount.Store(100)
+		for range 20 {
+			if latencies.preferNear([]*endpoint{busy, recovered})[0] != recovered {
+				t.Fatal("the gateway with 100 pending bids is first, expected the one with none")
+			}
+		}
+	})
+}
+
 func TestReleasesAreReadFromNearGatewaysFirst(t *testing.T) {
 	far, near, failed, keyper := &endpoint{}, &endpoint{}, &endpoint{}, &endpoint{}
 	far.isFar.Store(true)
