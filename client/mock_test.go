@@ -42,6 +42,8 @@ type mockNetwork struct {
 	fault          mockFault
 	remainingCount atomic.Int32
 	appliedCount   atomic.Int32
+	// keepsStreamsOpen makes a stripe that lacks keys look slow instead of failed.
+	keepsStreamsOpen atomic.Bool
 
 	// proxy, if set, sees each request first and reports whether it has answered it.
 	proxy atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
@@ -289,5 +291,17 @@ func (n *mockNode) StreamBidKeys(ctx context.Context, request *connect.Request[t
 		Root:           convert.EncodeBidRoot(n.network.signRoot(n.network.Gateways[n.index].Key, round, n.network.getMockBids())),
 		StripeBidCount: uint64(len(answer.SealedBids)),
 	}
-	return stream.Send(applyFault(ctx, n.network, answer))
+	err := stream.Send(applyFault(ctx, n.network, answer))
+	if n.network.keepsStreamsOpen.Load() {
+		<-ctx.Done()
+	}
+	return err
+}
+
+func (n *mockNode) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
+	answer := &tuvalov1.GetBidKeysResponse{}
+	for _, index := range request.Msg.GetIndexes() {
+		answer.Keys = append(answer.Keys, n.network.bids[index].key[:]...)
+	}
+	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }

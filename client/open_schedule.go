@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -46,6 +47,11 @@ type opening struct {
 	firstStripeDuration time.Duration
 
 	earlyRoot earlyRoot
+
+	// readers holds the reader of every attempt in progress.
+	readersMutex   sync.Mutex
+	readers        []*stripeReader
+	summaryArrived wakeup.Broadcast
 
 	releaseMutex sync.Mutex
 	release      *network.Release // Verified.
@@ -244,6 +250,9 @@ func (o *opening) startAttempt(ctx context.Context, stripe int, gateway *endpoin
 		select {
 		case o.outcomes <- stripeOutcome{attempt, result, err}:
 		case <-ctx.Done():
+		}
+		if err == nil {
+			o.stealWork(ctx, gateway)
 		}
 	})
 }

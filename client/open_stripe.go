@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,52 +41,38 @@ type stripeResult struct {
 // stripeReader receives a stripe's sealed bids before the trigger and their keys after it.
 type stripeReader struct {
 	stripeResult
+	cancelStream context.CancelFunc
+
+	// mutex guards the payloads and the fields below against work stealing, which writes none once isFinished is set.
+	mutex sync.Mutex
 	// sealed[i] is nil once bids[i] has been decrypted.
 	sealed     []*bid.Sealed
 	keyCount   int
 	hasSummary bool
+	isFinished bool
+	// After the summary, other gateways have been asked for the keys from the position
+	// unclaimedEnd on, and the bids from missingEnd on have been decrypted.
+	unclaimedEnd, missingEnd int
+}
+
+// hasAllKeys requires the mutex.
+func (r *stripeReader) hasAllKeys() bool { return r.hasSummary && r.keyCount >= r.missingEnd }
+
+func (r *stripeReader) isComplete() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.hasAllKeys()
 }
 
 func (o *opening) readStripe(ctx context.Context, attempt *stripeAttempt) (*stripeResult, error) {
-	request, err := newAuthorizedRequest(o.exchange, attempt.gateway, &tuvalov1.StreamBidKeysRequest{Round: uint64(o.round), Stripe: uint32(attempt.stripe), StripeCount: uint32(len(o.planned))})
-	if err != nil {
-		return nil, err
-	}
-	stream, err := attempt.gateway.exchange.StreamBidKeys(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	defer closeStream(stream, attempt.cancel)
 	var reader stripeReader
 	// The summary is verified while the gateway still computes keys.
 	var checks errgroup.Group
-	defer checks.Wait() //nolint:errcheck // Its error is returned below, unless the stream failed first.
-	for !reader.hasSummary || reader.keyCount < len(reader.bids) {
-		if !stream.Receive() {
-			return nil, getStreamError(stream.Err())
-		}
-		message, now := stream.Msg(), time.Now()
-		summary := message.GetSummary()
-		if len(message.GetKeys()) > 0 || summary != nil {
-			o.firstMessageAt.CompareAndSwap(nil, &now)
-		}
-		if o.firstMessageAt.Load() != nil && proto.Size(message) > 0 {
-			attempt.lastMessageAt.Store(&now)
-		}
-		if err := reader.addMessage(message, o.round); err != nil {
-			return nil, markInvalid(err)
-		}
-		attempt.bidCount.Store(int64(min(len(reader.bids), maxTrustedStripeBids)))
-		if summary != nil {
-			checks.Go(func() error {
-				return errors.Join(o.exchange.client.verifyGatewayAnswer(ctx, attempt.gateway, reader.root.Gateway, reader.root.Verify), o.verifyRelease(reader.release))
-			})
-		}
-		if computeRoot := o.earlyRoot.addProgress(attempt.stripe, &reader); computeRoot != nil {
-			checks.Go(func() error { computeRoot(); return nil })
-		}
+	err := o.receiveStripe(ctx, attempt, &reader, &checks)
+	if err != nil {
+		attempt.cancel()
 	}
-	if err := checks.Wait(); err != nil {
+	if err = cmp.Or(err, checks.Wait()); err != nil {
 		return nil, err
 	}
 	if err := o.openRemaining(ctx, &reader); err != nil {
@@ -97,7 +84,68 @@ func (o *opening) readStripe(ctx context.Context, attempt *stripeAttempt) (*stri
 	return &reader.stripeResult, markInvalid(err)
 }
 
+// shareReader offers reader to work stealing until the returned function is called.
+func (o *opening) shareReader(reader *stripeReader) (withdraw func()) {
+	o.readersMutex.Lock()
+	defer o.readersMutex.Unlock()
+	o.readers = append(o.readers, reader)
+	return func() {
+		o.readersMutex.Lock()
+		defer o.readersMutex.Unlock()
+		o.readers = slices.DeleteFunc(o.readers, func(other *stripeReader) bool { return other == reader })
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		reader.isFinished = true
+	}
+}
+
+// receiveStripe fills reader until it has the summary and all keys, and starts the summary's checks.
+func (o *opening) receiveStripe(ctx context.Context, attempt *stripeAttempt, reader *stripeReader, checks *errgroup.Group) error {
+	request, err := newAuthorizedRequest(o.exchange, attempt.gateway, &tuvalov1.StreamBidKeysRequest{Round: uint64(o.round), Stripe: uint32(attempt.stripe), StripeCount: uint32(len(o.planned))})
+	if err != nil {
+		return err
+	}
+	streamContext, cancelStream := context.WithCancel(ctx)
+	defer cancelStream()
+	stream, err := attempt.gateway.exchange.StreamBidKeys(streamContext, request)
+	if err != nil {
+		return err
+	}
+	defer closeStream(stream, cancelStream)
+	reader.cancelStream = cancelStream
+	defer o.shareReader(reader)()
+	for !reader.isComplete() && stream.Receive() {
+		message, now := stream.Msg(), time.Now()
+		summary := message.GetSummary()
+		if len(message.GetKeys()) > 0 || summary != nil {
+			o.firstMessageAt.CompareAndSwap(nil, &now)
+		}
+		if o.firstMessageAt.Load() != nil && proto.Size(message) > 0 {
+			attempt.lastMessageAt.Store(&now)
+		}
+		if err := reader.addMessage(message, o.round); err != nil {
+			return markInvalid(err)
+		}
+		attempt.bidCount.Store(int64(min(len(reader.bids), maxTrustedStripeBids)))
+		if summary != nil {
+			o.summaryArrived.Notify()
+			checks.Go(func() error {
+				return errors.Join(o.exchange.client.verifyGatewayAnswer(ctx, attempt.gateway, reader.root.Gateway, reader.root.Verify), o.verifyRelease(reader.release))
+			})
+		}
+		if computeRoot := o.earlyRoot.addProgress(attempt.stripe, reader); computeRoot != nil {
+			checks.Go(func() error { computeRoot(); return nil })
+		}
+	}
+	if !reader.isComplete() {
+		return getStreamError(stream.Err())
+	}
+	return nil
+}
+
 func (r *stripeReader) addMessage(message *tuvalov1.StreamBidKeysResponse, round network.Round) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	sealedBids, summary := message.GetSealedBids(), message.GetSummary()
 	switch {
 	case len(sealedBids) != len(message.GetIndexes()):
@@ -123,8 +171,10 @@ func (r *stripeReader) addMessage(message *tuvalov1.StreamBidKeysResponse, round
 		if len(key) != len(bid.Key{}) || r.keyCount == len(r.bids) {
 			return fmt.Errorf("key %d has %d bytes, for a stripe of %d bids", r.keyCount, len(key), len(r.bids))
 		}
-		if payload, err := r.sealed[r.keyCount].Decrypt(bid.Key(key)); err == nil {
-			r.bids[r.keyCount].Payload, r.sealed[r.keyCount] = payload, nil
+		if sealed := r.sealed[r.keyCount]; sealed != nil {
+			if payload, err := sealed.Decrypt(bid.Key(key)); err == nil {
+				r.bids[r.keyCount].Payload, r.sealed[r.keyCount] = payload, nil
+			}
 		}
 		r.keyCount++
 	}
@@ -133,6 +183,7 @@ func (r *stripeReader) addMessage(message *tuvalov1.StreamBidKeysResponse, round
 	}
 	var reader convert.Reader
 	r.release, r.root, r.hasSummary = reader.ReadRelease(summary.GetRelease()), reader.ReadBidRoot(summary.GetRoot()), true
+	r.unclaimedEnd, r.missingEnd = len(r.bids), len(r.bids)
 	switch {
 	case reader.Err != nil:
 		return reader.Err

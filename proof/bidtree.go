@@ -108,16 +108,55 @@ func sortHashes(hashes []network.Hash) []network.Hash {
 	return sorted
 }
 
-// NewBidTree returns the tree of bidHashes, which may be in any order. It does not modify
-// them. A large tree is built on all cores, because the opening of its round waits for it.
-func NewBidTree(bidHashes []network.Hash) *BidTree {
-	tree := &BidTree{bidHashes: sortHashes(bidHashes), nodes: make(storedHashes, tlog.StoredHashCount(int64(len(bidHashes))))}
+// BidTreeBuilder sorts and hashes the leaves of a round while its bids still arrive, which
+// leaves only the inner nodes until after the close. Its zero value is empty.
+type BidTreeBuilder struct {
+	// leafHashes[i] is the leaf of bidHashes[i], which ascend.
+	bidHashes  []network.Hash
+	leafHashes []tlog.Hash
+}
+
+// GetCount returns the number of added hashes.
+func (b *BidTreeBuilder) GetCount() int { return len(b.bidHashes) }
+
+// AddHashes adds bidHashes, which may be in any order. It does not modify them. Each call moves most earlier leaves.
+func (b *BidTreeBuilder) AddHashes(bidHashes []network.Hash) {
+	added, addedLeaves := sortHashes(bidHashes), make([]tlog.Hash, len(bidHashes))
+	forEachRange(len(added), treeChunkSize, func(first, end int) {
+		for index := first; index < end; index++ {
+			addedLeaves[index] = tlog.RecordHash(added[index][:])
+		}
+	})
+	end := len(b.bidHashes)
+	if end == 0 {
+		b.bidHashes, b.leafHashes = added, addedLeaves
+		return
+	}
+	b.bidHashes, b.leafHashes = append(b.bidHashes, added...), append(b.leafHashes, addedLeaves...)
+	// Merge in place from the back. The earlier leaves below end have not moved yet.
+	for index, hash := range slices.Backward(added) {
+		first := end
+		for first > 0 && compareHashes(b.bidHashes[first-1], hash) > 0 {
+			first--
+		}
+		copy(b.bidHashes[first+index+1:], b.bidHashes[first:end])
+		copy(b.leafHashes[first+index+1:], b.leafHashes[first:end])
+		b.bidHashes[first+index], b.leafHashes[first+index], end = hash, addedLeaves[index], first
+	}
+}
+
+// BuildTree returns the tree of the added hashes and empties the builder. A large
+// tree is built on all cores, because the opening of its round waits for it.
+func (b *BidTreeBuilder) BuildTree() *BidTree {
+	count, leafHashes := b.GetCount(), b.leafHashes
+	tree := &BidTree{bidHashes: b.bidHashes, nodes: make(storedHashes, tlog.StoredHashCount(int64(count)))}
+	*b = BidTreeBuilder{}
 	getNode := func(level, index int) *tlog.Hash { return &tree.nodes[tlog.StoredHashIndex(level, int64(index))] }
-	for level := 0; len(bidHashes)>>level > 0; level++ {
-		forEachRange(len(bidHashes)>>level, treeChunkSize, func(first, end int) {
+	for level := 0; count>>level > 0; level++ {
+		forEachRange(count>>level, treeChunkSize, func(first, end int) {
 			for index := first; index < end; index++ {
 				if level == 0 {
-					*getNode(0, index) = tlog.RecordHash(tree.bidHashes[index][:])
+					*getNode(0, index) = leafHashes[index]
 				} else {
 					*getNode(level, index) = tlog.NodeHash(*getNode(level-1, 2*index), *getNode(level-1, 2*index+1))
 				}
@@ -125,6 +164,13 @@ func NewBidTree(bidHashes []network.Hash) *BidTree {
 		})
 	}
 	return tree
+}
+
+// NewBidTree returns the tree of bidHashes, which may be in any order. It does not modify them.
+func NewBidTree(bidHashes []network.Hash) *BidTree {
+	var builder BidTreeBuilder
+	builder.AddHashes(bidHashes)
+	return builder.BuildTree()
 }
 
 // ComputeRoot returns the unsigned root for round.

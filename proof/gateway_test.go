@@ -131,6 +131,34 @@ func TestTreeOfSeveralChunksMatchesTheReference(t *testing.T) {
 	}
 }
 
+func TestTreeDoesNotDependOnHowItsHashesWereAdded(t *testing.T) {
+	hashes := makeBidHashes(5000)
+	expected := NewBidTree(hashes)
+	for _, size := range []int{1, 7, 2500, 4999} {
+		var builder BidTreeBuilder
+		for chunk := range slices.Chunk(hashes, size) {
+			builder.AddHashes(chunk)
+			builder.AddHashes(nil)
+		}
+		if tree := builder.BuildTree(); !slices.Equal(tree.bidHashes, expected.bidHashes) || !slices.Equal(tree.nodes, expected.nodes) {
+			t.Errorf("chunks of %d hashes give another tree", size)
+		}
+	}
+}
+
+// BenchmarkFinishBidTree times what is left after the close if the last 1% of the bids are new.
+func BenchmarkFinishBidTree(b *testing.B) {
+	hashes := makeBidHashes(300_000)
+	for b.Loop() {
+		b.StopTimer()
+		var builder BidTreeBuilder
+		builder.AddHashes(hashes[3000:])
+		b.StartTimer()
+		builder.AddHashes(hashes[:3000])
+		builder.BuildTree()
+	}
+}
+
 func BenchmarkNewBidTree(b *testing.B) {
 	hashes := makeBidHashes(300_000)
 	for b.Loop() {

@@ -16,6 +16,9 @@ import (
 // maxRequestTraders bounds the traders of one request or response.
 const maxRequestTraders = 10_000
 
+// maxRequestKeys bounds the indexes of one GetBidKeys request.
+const maxRequestKeys = 4096
+
 // exchangeService is served only behind requireToken.
 type exchangeService struct{ *gateway }
 
@@ -81,6 +84,27 @@ func (s exchangeService) StreamBidKeys(ctx context.Context, request *connect.Req
 			return sendWithTimeout(ctx, stream, response)
 		})
 	})
+}
+
+func (s exchangeService) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
+	round, err := s.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	indexes := request.Msg.GetIndexes()
+	if len(indexes) > maxRequestKeys {
+		return nil, newArgumentError("request has %d indexes, expected at most %d", len(indexes), maxRequestKeys)
+	}
+	for i := 1; i < len(indexes); i++ {
+		if indexes[i] <= indexes[i-1] {
+			return nil, newArgumentError("index %d follows %d, expected strictly ascending indexes", indexes[i], indexes[i-1])
+		}
+	}
+	keys, err := s.opener.DeriveKeys(ctx, round, indexes)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetBidKeysResponse{Keys: keys}), nil
 }
 
 func encodeOpenedBids(bids []opening.Bid) []*tuvalov1.OpenedBid {

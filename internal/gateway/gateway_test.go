@@ -214,6 +214,12 @@ func TestBadRequestsAndExpiredRoundsGetSpecificCodes(t *testing.T) {
 	keys := requireValue(exchange.StreamBidKeys(n.ctx, connect.NewRequest(&tuvalov1.StreamBidKeysRequest{Round: uint64(sealed.Round)})))(t)
 	defer keys.Close()
 	requireCode("bid keys", connect.CodeUnauthenticated)(keys.Receive(), keys.Err())
+	requireCode("single bid keys", connect.CodeUnauthenticated)(callUntilAvailable(n, exchange.GetBidKeys, &tuvalov1.GetBidKeysRequest{Round: uint64(sealed.Round)}))
+	for name, indexes := range map[string][]uint64{"repeated index": {1, 1}, "too many indexes": make([]uint64, 4097)} {
+		request := connect.NewRequest(&tuvalov1.GetBidKeysRequest{Round: uint64(sealed.Round), Indexes: indexes})
+		request.Header().Set("Authorization", "Bearer "+token)
+		requireCode(name, connect.CodeInvalidArgument)(exchange.GetBidKeys(n.ctx, request))
+	}
 	requireCode("enrolment", connect.CodeUnauthenticated)(callUntilAvailable(n, exchange.EnrollTraders, &tuvalov1.EnrollTradersRequest{}))
 	requireCode("revocation", connect.CodeUnauthenticated)(callUntilAvailable(n, exchange.RevokeTraders, &tuvalov1.RevokeTradersRequest{}))
 	requireCode("trader list", connect.CodeUnauthenticated)(callUntilAvailable(n, exchange.ListTraders, &tuvalov1.ListTradersRequest{}))

@@ -34,7 +34,7 @@ func convertError(err error) error {
 		return connectErr
 	case errors.Is(err, bidlog.ErrExpired):
 		code = connect.CodeFailedPrecondition
-	case errors.Is(err, follower.ErrBeforeSchedule):
+	case errors.Is(err, follower.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
 		code = connect.CodeNotFound
 	case errors.Is(err, admission.ErrOverloaded), errors.Is(err, admission.ErrLowOnSpace),
 		errors.Is(err, opening.ErrTooManyStreams), errors.Is(err, replication.ErrOverloaded):

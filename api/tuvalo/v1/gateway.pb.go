@@ -1463,6 +1463,104 @@ func (x *StreamBidKeysResponse) GetSummary() *RoundSummary {
 	return nil
 }
 
+type GetBidKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// At most 4,096 indexes in the round's log order, strictly ascending.
+	Indexes       []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBidKeysRequest) Reset() {
+	*x = GetBidKeysRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBidKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBidKeysRequest) ProtoMessage() {}
+
+func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
+func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetBidKeysRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GetBidKeysRequest) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type GetBidKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A 32-byte key for each index, in the order of the request.
+	Keys          []byte `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBidKeysResponse) Reset() {
+	*x = GetBidKeysResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBidKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBidKeysResponse) ProtoMessage() {}
+
+func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
+func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetBidKeysResponse) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type Trader struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -1474,7 +1572,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1584,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1597,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -1526,7 +1624,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1636,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1649,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -1569,7 +1667,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1679,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1692,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 type RevokeTradersRequest struct {
@@ -1607,7 +1705,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1717,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1730,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -1650,7 +1748,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1760,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1773,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 type ListTradersRequest struct {
@@ -1688,7 +1786,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1798,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1811,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -1733,7 +1831,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1843,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1856,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -1862,7 +1960,12 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"sealedBids\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x121\n" +
-	"\asummary\x18\x04 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"L\n" +
+	"\asummary\x18\x04 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"C\n" +
+	"\x11GetBidKeysRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"(\n" +
+	"\x12GetBidKeysResponse\x12\x12\n" +
+	"\x04keys\x18\x01 \x01(\fR\x04keys\"L\n" +
 	"\x06Trader\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12&\n" +
 	"\x0fbids_per_second\x18\x02 \x01(\rR\rbidsPerSecond\"C\n" +
@@ -1901,10 +2004,12 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x012[\n" +
 	"\fProofService\x12K\n" +
-	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xa7\x03\n" +
+	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xf2\x03\n" +
 	"\x0fExchangeService\x12H\n" +
 	"\tOpenRound\x12\x1b.tuvalo.v1.OpenRoundRequest\x1a\x1c.tuvalo.v1.OpenRoundResponse0\x01\x12T\n" +
-	"\rStreamBidKeys\x12\x1f.tuvalo.v1.StreamBidKeysRequest\x1a .tuvalo.v1.StreamBidKeysResponse0\x01\x12R\n" +
+	"\rStreamBidKeys\x12\x1f.tuvalo.v1.StreamBidKeysRequest\x1a .tuvalo.v1.StreamBidKeysResponse0\x01\x12I\n" +
+	"\n" +
+	"GetBidKeys\x12\x1c.tuvalo.v1.GetBidKeysRequest\x1a\x1d.tuvalo.v1.GetBidKeysResponse\x12R\n" +
 	"\rEnrollTraders\x12\x1f.tuvalo.v1.EnrollTradersRequest\x1a .tuvalo.v1.EnrollTradersResponse\x12R\n" +
 	"\rRevokeTraders\x12\x1f.tuvalo.v1.RevokeTradersRequest\x1a .tuvalo.v1.RevokeTradersResponse\x12L\n" +
 	"\vListTraders\x12\x1d.tuvalo.v1.ListTradersRequest\x1a\x1e.tuvalo.v1.ListTradersResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
@@ -1922,7 +2027,7 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(RefusalReason)(0),            // 0: tuvalo.v1.RefusalReason
 	(*SubmitBidsRequest)(nil),     // 1: tuvalo.v1.SubmitBidsRequest
@@ -1947,15 +2052,17 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*RoundSummary)(nil),          // 20: tuvalo.v1.RoundSummary
 	(*StreamBidKeysRequest)(nil),  // 21: tuvalo.v1.StreamBidKeysRequest
 	(*StreamBidKeysResponse)(nil), // 22: tuvalo.v1.StreamBidKeysResponse
-	(*Trader)(nil),                // 23: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),  // 24: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil), // 25: tuvalo.v1.EnrollTradersResponse
-	(*RevokeTradersRequest)(nil),  // 26: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil), // 27: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),    // 28: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),   // 29: tuvalo.v1.ListTradersResponse
-	(*Release)(nil),               // 30: tuvalo.v1.Release
-	(*Attestation)(nil),           // 31: tuvalo.v1.Attestation
+	(*GetBidKeysRequest)(nil),     // 23: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),    // 24: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                // 25: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),  // 26: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil), // 27: tuvalo.v1.EnrollTradersResponse
+	(*RevokeTradersRequest)(nil),  // 28: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil), // 29: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),    // 30: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),   // 31: tuvalo.v1.ListTradersResponse
+	(*Release)(nil),               // 32: tuvalo.v1.Release
+	(*Attestation)(nil),           // 33: tuvalo.v1.Attestation
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -1967,16 +2074,16 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	8,  // 6: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
 	11, // 7: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
 	16, // 8: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	30, // 9: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	31, // 10: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	31, // 11: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	32, // 9: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	33, // 10: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	33, // 11: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
 	19, // 12: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
 	20, // 13: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	30, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	32, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
 	8,  // 15: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
 	20, // 16: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	23, // 17: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	23, // 18: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	25, // 17: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	25, // 18: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
 	1,  // 19: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
 	6,  // 20: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
 	12, // 21: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
@@ -1984,21 +2091,23 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	14, // 23: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
 	17, // 24: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
 	21, // 25: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	24, // 26: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	26, // 27: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	28, // 28: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	2,  // 29: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	7,  // 30: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	13, // 31: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	10, // 32: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	15, // 33: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	18, // 34: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	22, // 35: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	25, // 36: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	27, // 37: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	29, // 38: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
+	23, // 26: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	26, // 27: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	28, // 28: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	30, // 29: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	2,  // 30: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	7,  // 31: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	13, // 32: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	10, // 33: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	15, // 34: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	18, // 35: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	22, // 36: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	24, // 37: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	27, // 38: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	29, // 39: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	31, // 40: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	30, // [30:41] is the sub-list for method output_type
+	19, // [19:30] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2020,7 +2129,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -103,7 +103,7 @@ func TestBidHashesAreReadAcrossChunks(t *testing.T) {
 	// The bids get the last index of one chunk and the first two of the next.
 	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, 8191), nil))
 	cluster.Submit(bids...)
-	hashes, err := cluster.Leader.ReadBidHashes(5)
+	hashes, err := cluster.Leader.ReadBidHashes(5, 0)
 	if expected := []network.Hash{bids[0].Hash, bids[1].Hash, bids[2].Hash}; err != nil || !slices.Equal(hashes, expected) {
 		t.Fatalf("got hashes %v, %v, expected %v", hashes, err, expected)
 	}

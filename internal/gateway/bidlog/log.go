@@ -156,20 +156,29 @@ func (l *Log) ScanHeaders(round network.Round, firstIndex uint64, visit func(*He
 // hashChunkSize headers are read by one goroutine, in a few milliseconds.
 const hashChunkSize = 8192
 
-// ReadBidHashes returns the hashes of the bids of round in log order. It reads a large round on all cores.
-func (l *Log) ReadBidHashes(round network.Round) (hashes []network.Hash, err error) {
+// ReadBidCount returns the number of bids that this replica holds of round.
+func (l *Log) ReadBidCount(round network.Round) (count uint64, err error) {
+	err = l.viewRetained(round, func(state pebble.Reader) (err error) {
+		count, err = readUint64(state, makeRoundKey(prefixRound, round))
+		return err
+	})
+	return count, err
+}
+
+// ReadBidHashes returns the hashes of the bids of round from firstIndex on, in log order. It reads many on all cores.
+func (l *Log) ReadBidHashes(round network.Round, firstIndex uint64) (hashes []network.Hash, err error) {
 	err = l.viewRetained(round, func(state pebble.Reader) error {
 		count, err := readUint64(state, makeRoundKey(prefixRound, round))
-		if err != nil {
+		if err != nil || count <= firstIndex {
 			return err
 		}
-		chunks := make([][]network.Hash, (count+hashChunkSize-1)/hashChunkSize)
+		chunks := make([][]network.Hash, (count-firstIndex+hashChunkSize-1)/hashChunkSize)
 		var readers errgroup.Group
 		readers.SetLimit(runtime.GOMAXPROCS(0))
 		for chunk := range uint64(len(chunks)) {
 			readers.Go(func() error {
 				var header Header
-				first, end := chunk*hashChunkSize, min((chunk+1)*hashChunkSize, count)
+				first, end := firstIndex+chunk*hashChunkSize, min(firstIndex+(chunk+1)*hashChunkSize, count)
 				chunks[chunk] = make([]network.Hash, 0, end-first)
 				return scanRange(state, makeBidKey(prefixHeader, round, first), makeBidKey(prefixHeader, round, end), func(key, value []byte) (bool, error) {
 					err := decodeHeader(key, value, &header)
@@ -187,21 +196,44 @@ func (l *Log) ReadBidHashes(round network.Round) (hashes []network.Hash, err err
 
 // ReadBodies returns the sealed bids of round at indexes, which must ascend.
 func (l *Log) ReadBodies(round network.Round, indexes []uint64) ([][]byte, error) {
-	bodies := make([][]byte, len(indexes))
-	return bodies, l.viewRetained(round, func(state pebble.Reader) error {
-		iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: makeRoundKey(prefixBody, round), UpperBound: makeRoundKey(prefixBody, round+1)})
+	bodies := make([][]byte, 0, len(indexes))
+	err := l.seekBids(prefixBody, round, indexes, func(_, value []byte) error {
+		bodies = append(bodies, slices.Clone(value))
+		return nil
+	})
+	return bodies, err
+}
+
+// ReadHeaders visits the headers of round at indexes, which must ascend. The header is valid only during the call.
+func (l *Log) ReadHeaders(round network.Round, indexes []uint64, visit func(*Header)) error {
+	var header Header
+	return l.seekBids(prefixHeader, round, indexes, func(key, value []byte) error {
+		err := decodeHeader(key, value, &header)
+		if err == nil {
+			visit(&header)
+		}
+		return err
+	})
+}
+
+// seekBids visits the records with prefix of the bids of round at indexes.
+func (l *Log) seekBids(prefix byte, round network.Round, indexes []uint64, visit func(key, value []byte) error) error {
+	return l.viewRetained(round, func(state pebble.Reader) error {
+		iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: makeRoundKey(prefix, round), UpperBound: makeRoundKey(prefix, round+1)})
 		if err != nil {
 			return err
 		}
-		for i, index := range indexes {
-			if !iterator.SeekGE(makeBidKey(prefixBody, round, index)) || binary.BigEndian.Uint64(iterator.Key()[9:]) != index {
+		for _, index := range indexes {
+			if !iterator.SeekGE(makeBidKey(prefix, round, index)) || binary.BigEndian.Uint64(iterator.Key()[9:]) != index {
 				return errors.Join(fmt.Errorf("read round %d: no bid at index %d", round, index), iterator.Close())
 			}
 			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = visit(iterator.Key(), value)
+			}
 			if err != nil {
 				return errors.Join(fmt.Errorf("read round %d: bid %d: %w", round, index, err), iterator.Close())
 			}
-			bodies[i] = append([]byte(nil), value...)
 		}
 		return iterator.Close()
 	})

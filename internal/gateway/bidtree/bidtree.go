@@ -37,17 +37,19 @@ type Cache struct {
 	// publicBuilds keeps callers without a credential to one build at a time.
 	publicBuilds *semaphore.Weighted
 
-	mutex   sync.Mutex
-	entries []*entry // The most recently used is last.
+	mutex        sync.Mutex
+	entries      []*entry // The most recently used is last.
+	preparations map[network.Round]*preparation
 }
 
 // NewCache returns an empty cache of the trees of log.
 func NewCache(log *bidlog.Log) *Cache {
-	return &Cache{log: log, publicBuilds: semaphore.NewWeighted(1)}
+	return &Cache{log: log, publicBuilds: semaphore.NewWeighted(1), preparations: map[network.Round]*preparation{}}
 }
 
 // WaitRoot waits for the close of round and returns its unsigned root, also after its bids have expired.
 func (c *Cache) WaitRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
+	c.prepareUntilClosed(ctx, round)
 	return c.waitRoot(ctx, round, false)
 }
 
@@ -114,12 +116,15 @@ func (c *Cache) findEntry(round network.Round, create bool) *entry {
 }
 
 func (c *Cache) buildTree(built *entry) (*proof.BidTree, error) {
-	hashes, err := c.log.ReadBidHashes(built.round)
-	c.recordBuild(built, len(hashes), err)
+	prepared := c.takePreparation(built.round)
+	prepared.mutex.Lock()
+	defer prepared.mutex.Unlock()
+	err := c.addNewLeaves(prepared, built.round)
+	c.recordBuild(built, prepared.builder.GetCount(), err)
 	if err != nil {
 		return nil, err
 	}
-	return proof.NewBidTree(hashes), nil
+	return prepared.builder.BuildTree(), nil
 }
 
 // recordBuild forgets a failed entry, and evicts the least recently used ones beyond the limits.

@@ -24,6 +24,16 @@ func (s *Service) StreamKeys(ctx context.Context, stripe Stripe, deliver func(Ke
 	return s.runStream(ctx, stripe, &keyOutput{s, stripe.Round, deliver})
 }
 
+// DeriveKeys waits for the key and the close of round, and returns the concatenated keys of the bids at indexes, which must ascend.
+func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64) (keys []byte, err error) {
+	output := &keyOutput{s, round, func(message KeyMessage) error {
+		keys = append(keys, message.Keys...)
+		return nil
+	}}
+	err = s.useStream(Stripe{Round: round}, output, func(current *stream) error { return current.runIndexes(ctx, indexes) })
+	return keys, err
+}
+
 type keyOutput struct {
 	service *Service
 	round   network.Round

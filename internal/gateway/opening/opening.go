@@ -23,11 +23,14 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// MaxStreams bounds the concurrent calls of OpenStripe and StreamKeys.
+// MaxStreams bounds the concurrent calls of OpenStripe, StreamKeys and DeriveKeys.
 const MaxStreams = 128
 
 // ErrTooManyStreams refuses a call beyond MaxStreams.
 var ErrTooManyStreams = errors.New("too many rounds are being opened; retry later or at another gateway")
+
+// ErrNoSuchBid refuses an index beyond the end of a closed round.
+var ErrNoSuchBid = errors.New("no such bid")
 
 // Releases is the part of releaser.Releaser that opening uses.
 type Releases interface {
@@ -106,12 +109,18 @@ func (s *Service) GetStats() Stats {
 
 // runStream passes one stripe to output, on the calling goroutine.
 func (s *Service) runStream(ctx context.Context, stripe Stripe, output output) error {
+	return s.useStream(stripe, output, func(current *stream) error { return current.run(ctx) })
+}
+
+func (s *Service) useStream(stripe Stripe, output output, use func(*stream) error) error {
 	keys := s.acquireKeys(stripe.Round)
 	if keys == nil {
 		return ErrTooManyStreams
 	}
 	defer s.releaseKeys(stripe.Round, keys)
-	return (&stream{service: s, stripe: stripe, keys: keys, output: output}).run(ctx)
+	current := &stream{service: s, stripe: stripe, keys: keys, output: output}
+	defer func() { s.pendingCount.Add(-int64(len(current.pending))) }()
+	return use(current)
 }
 
 func (s *Service) acquireKeys(round network.Round) *roundKeys {

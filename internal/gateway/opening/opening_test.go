@@ -240,3 +240,25 @@ func TestExpiredRoundIsAnErrorAndNotAnEmptyRound(t *testing.T) {
 		t.Fatalf("got %v, expected ErrExpired", err)
 	}
 }
+
+func TestKeysOfSingleBidsDecryptThem(t *testing.T) {
+	f := newFixture(t)
+	submissions := f.submitBids(40, 1)
+	f.finishRound()
+	indexes := []uint64{0, 7, 8, 39}
+	keys, err := f.service.DeriveKeys(t.Context(), testRound, indexes)
+	if err != nil || len(keys) != len(indexes)*len(bid.Key{}) {
+		t.Fatalf("got %d bytes, %v, expected %d keys", len(keys), err, len(indexes))
+	}
+	for position, index := range indexes {
+		if _, err := submissions[index].Sealed.Decrypt(bid.Key(keys[position*len(bid.Key{}):])); err != nil {
+			t.Errorf("bid %d: %v", index, err)
+		}
+	}
+	if _, err := f.service.DeriveKeys(t.Context(), testRound, []uint64{39, 40}); !errors.Is(err, ErrNoSuchBid) {
+		t.Errorf("index 40 of 40 bids: got %v, expected ErrNoSuchBid", err)
+	}
+	if stats := f.service.GetStats(); stats.PairingCount != 4 || stats.StreamCount != 0 || f.service.pendingCount.Load() != 0 {
+		t.Errorf("stats are %+v with %d pending bids, expected 4 pairings and nothing left", stats, f.service.pendingCount.Load())
+	}
+}

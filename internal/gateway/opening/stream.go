@@ -81,19 +81,10 @@ type stream struct {
 
 func (s *stream) run(ctx context.Context) error {
 	service, round := s.service, s.stripe.Round
-	defer func() { service.pendingCount.Add(-int64(len(s.pending))) }()
 	group, ctx := errgroup.WithContext(ctx)
 	openers, summaries := make(chan *bid.Opener, 1), make(chan Summary, 1)
 	group.Go(func() error {
-		roundKey, err := service.Releases.WaitKey(ctx, round)
-		if err != nil {
-			return err
-		}
-		entry, err := service.FetchEntry(ctx, round)
-		if err != nil {
-			return err
-		}
-		opener, err := s.keys.getOpener(bid.NewTarget(service.NetworkID, entry.Epoch, round), roundKey)
+		opener, err := s.waitOpener(ctx)
 		if err == nil {
 			openers <- opener
 		}
@@ -114,6 +105,48 @@ func (s *stream) run(ctx context.Context) error {
 	err := s.deliverAll(ctx, openers, summaries)
 	group.Go(func() error { return err })
 	return group.Wait()
+}
+
+func (s *stream) waitOpener(ctx context.Context) (*bid.Opener, error) {
+	service, round := s.service, s.stripe.Round
+	roundKey, err := service.Releases.WaitKey(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := service.FetchEntry(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	return s.keys.getOpener(bid.NewTarget(service.NetworkID, entry.Epoch, round), roundKey)
+}
+
+// runIndexes replaces run: it passes the bids at indexes to handleKeyed only.
+func (s *stream) runIndexes(ctx context.Context, indexes []uint64) (err error) {
+	log, round := s.service.Log, s.stripe.Round
+	if s.opener, err = s.waitOpener(ctx); err != nil {
+		return err
+	}
+	if err := log.WaitClosed(ctx, round); err != nil {
+		return err
+	}
+	bidCount, err := log.ReadBidCount(round)
+	if err != nil {
+		return err
+	}
+	if len(indexes) > 0 && indexes[len(indexes)-1] >= bidCount {
+		return fmt.Errorf("%w: index is %d, but round %d has %d bids", ErrNoSuchBid, indexes[len(indexes)-1], round, bidCount)
+	}
+	err = log.ReadHeaders(round, indexes, s.addPending)
+	s.service.pendingCount.Add(int64(len(s.pending)))
+	if err != nil {
+		return err
+	}
+	s.loadedAll = true
+	return s.deliverAll(ctx, nil, nil)
+}
+
+func (s *stream) addPending(header *bidlog.Header) {
+	s.pending = append(s.pending, pendingBid{uint32(header.Index), header.Size, s.keys.assignSlot(header)})
 }
 
 func (s *stream) deliverAll(ctx context.Context, openers <-chan *bid.Opener, summaries <-chan Summary) (err error) {
@@ -164,7 +197,7 @@ func (s *stream) loadBids() error {
 	err := s.service.Log.ScanHeaders(s.stripe.Round, s.nextIndex, func(header *bidlog.Header) bool {
 		s.nextIndex = header.Index + 1
 		if s.stripe.contains(&header.Encapsulation) {
-			s.pending = append(s.pending, pendingBid{uint32(header.Index), header.Size, s.keys.assignSlot(header)})
+			s.addPending(header)
 			size += header.Size
 		}
 		return size < maxMessageBytes

@@ -55,6 +55,9 @@ const (
 	// ExchangeServiceStreamBidKeysProcedure is the fully-qualified name of the ExchangeService's
 	// StreamBidKeys RPC.
 	ExchangeServiceStreamBidKeysProcedure = "/tuvalo.v1.ExchangeService/StreamBidKeys"
+	// ExchangeServiceGetBidKeysProcedure is the fully-qualified name of the ExchangeService's
+	// GetBidKeys RPC.
+	ExchangeServiceGetBidKeysProcedure = "/tuvalo.v1.ExchangeService/GetBidKeys"
 	// ExchangeServiceEnrollTradersProcedure is the fully-qualified name of the ExchangeService's
 	// EnrollTraders RPC.
 	ExchangeServiceEnrollTradersProcedure = "/tuvalo.v1.ExchangeService/EnrollTraders"
@@ -308,6 +311,9 @@ type ExchangeServiceClient interface {
 	// Is OpenRound for a caller that decrypts by itself. The sealed bids are sent as they
 	// are committed, so only 32 bytes per bid have to cross the link after the trigger.
 	StreamBidKeys(context.Context, *connect.Request[v1.StreamBidKeysRequest]) (*connect.ServerStreamForClient[v1.StreamBidKeysResponse], error)
+	// Waits for the round's key and close, and returns the keys of single bids. With it, a
+	// gateway that has finished its stripe of StreamBidKeys takes work from a slower one.
+	GetBidKeys(context.Context, *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error)
 	// Idempotent. Enrolling a trader again replaces its rate limit.
 	EnrollTraders(context.Context, *connect.Request[v1.EnrollTradersRequest]) (*connect.Response[v1.EnrollTradersResponse], error)
 	// Idempotent. Bids that were acknowledged before stay in their rounds.
@@ -338,6 +344,12 @@ func NewExchangeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(exchangeServiceMethods.ByName("StreamBidKeys")),
 			connect.WithClientOptions(opts...),
 		),
+		getBidKeys: connect.NewClient[v1.GetBidKeysRequest, v1.GetBidKeysResponse](
+			httpClient,
+			baseURL+ExchangeServiceGetBidKeysProcedure,
+			connect.WithSchema(exchangeServiceMethods.ByName("GetBidKeys")),
+			connect.WithClientOptions(opts...),
+		),
 		enrollTraders: connect.NewClient[v1.EnrollTradersRequest, v1.EnrollTradersResponse](
 			httpClient,
 			baseURL+ExchangeServiceEnrollTradersProcedure,
@@ -363,6 +375,7 @@ func NewExchangeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type exchangeServiceClient struct {
 	openRound     *connect.Client[v1.OpenRoundRequest, v1.OpenRoundResponse]
 	streamBidKeys *connect.Client[v1.StreamBidKeysRequest, v1.StreamBidKeysResponse]
+	getBidKeys    *connect.Client[v1.GetBidKeysRequest, v1.GetBidKeysResponse]
 	enrollTraders *connect.Client[v1.EnrollTradersRequest, v1.EnrollTradersResponse]
 	revokeTraders *connect.Client[v1.RevokeTradersRequest, v1.RevokeTradersResponse]
 	listTraders   *connect.Client[v1.ListTradersRequest, v1.ListTradersResponse]
@@ -376,6 +389,11 @@ func (c *exchangeServiceClient) OpenRound(ctx context.Context, req *connect.Requ
 // StreamBidKeys calls tuvalo.v1.ExchangeService.StreamBidKeys.
 func (c *exchangeServiceClient) StreamBidKeys(ctx context.Context, req *connect.Request[v1.StreamBidKeysRequest]) (*connect.ServerStreamForClient[v1.StreamBidKeysResponse], error) {
 	return c.streamBidKeys.CallServerStream(ctx, req)
+}
+
+// GetBidKeys calls tuvalo.v1.ExchangeService.GetBidKeys.
+func (c *exchangeServiceClient) GetBidKeys(ctx context.Context, req *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error) {
+	return c.getBidKeys.CallUnary(ctx, req)
 }
 
 // EnrollTraders calls tuvalo.v1.ExchangeService.EnrollTraders.
@@ -401,6 +419,9 @@ type ExchangeServiceHandler interface {
 	// Is OpenRound for a caller that decrypts by itself. The sealed bids are sent as they
 	// are committed, so only 32 bytes per bid have to cross the link after the trigger.
 	StreamBidKeys(context.Context, *connect.Request[v1.StreamBidKeysRequest], *connect.ServerStream[v1.StreamBidKeysResponse]) error
+	// Waits for the round's key and close, and returns the keys of single bids. With it, a
+	// gateway that has finished its stripe of StreamBidKeys takes work from a slower one.
+	GetBidKeys(context.Context, *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error)
 	// Idempotent. Enrolling a trader again replaces its rate limit.
 	EnrollTraders(context.Context, *connect.Request[v1.EnrollTradersRequest]) (*connect.Response[v1.EnrollTradersResponse], error)
 	// Idempotent. Bids that were acknowledged before stay in their rounds.
@@ -427,6 +448,12 @@ func NewExchangeServiceHandler(svc ExchangeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(exchangeServiceMethods.ByName("StreamBidKeys")),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeServiceGetBidKeysHandler := connect.NewUnaryHandler(
+		ExchangeServiceGetBidKeysProcedure,
+		svc.GetBidKeys,
+		connect.WithSchema(exchangeServiceMethods.ByName("GetBidKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	exchangeServiceEnrollTradersHandler := connect.NewUnaryHandler(
 		ExchangeServiceEnrollTradersProcedure,
 		svc.EnrollTraders,
@@ -451,6 +478,8 @@ func NewExchangeServiceHandler(svc ExchangeServiceHandler, opts ...connect.Handl
 			exchangeServiceOpenRoundHandler.ServeHTTP(w, r)
 		case ExchangeServiceStreamBidKeysProcedure:
 			exchangeServiceStreamBidKeysHandler.ServeHTTP(w, r)
+		case ExchangeServiceGetBidKeysProcedure:
+			exchangeServiceGetBidKeysHandler.ServeHTTP(w, r)
 		case ExchangeServiceEnrollTradersProcedure:
 			exchangeServiceEnrollTradersHandler.ServeHTTP(w, r)
 		case ExchangeServiceRevokeTradersProcedure:
@@ -472,6 +501,10 @@ func (UnimplementedExchangeServiceHandler) OpenRound(context.Context, *connect.R
 
 func (UnimplementedExchangeServiceHandler) StreamBidKeys(context.Context, *connect.Request[v1.StreamBidKeysRequest], *connect.ServerStream[v1.StreamBidKeysResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ExchangeService.StreamBidKeys is not implemented"))
+}
+
+func (UnimplementedExchangeServiceHandler) GetBidKeys(context.Context, *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ExchangeService.GetBidKeys is not implemented"))
 }
 
 func (UnimplementedExchangeServiceHandler) EnrollTraders(context.Context, *connect.Request[v1.EnrollTradersRequest]) (*connect.Response[v1.EnrollTradersResponse], error) {
