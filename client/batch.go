@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -58,8 +57,6 @@ type batchOutcome struct {
 	err     error
 	// copyCount is the number of requests with the bid that may have reached a gateway.
 	copyCount int
-	// followedAdvice is set if the request went to gateway because that one was preferred.
-	followedAdvice bool
 }
 
 // batch is one request, which is repeated until a gateway answers it or all of
@@ -141,6 +138,7 @@ func (s *submission) abandon(ended context.Context) batchOutcome {
 func (c *Client) dispatchBatches(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
+	latency := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
 	hedges := rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)
 	slots := make(chan struct{}, maxActiveBatches)
 	for {
@@ -160,19 +158,17 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 		}
 		next.leave()
 		senders.Go(func() {
-			c.sendBatch(next, hedges)
+			c.sendBatch(next, &latency, hedges)
 			<-slots
 		})
 		if len(c.submissions) < fullBatchBids {
-			wakeup.Sleep(ctx, min(max(batchSpacing, c.latencies.getMean()/pacedBatchCount), maxBatchSpacing))
+			wakeup.Sleep(ctx, min(max(batchSpacing, latency.getMean()/pacedBatchCount), maxBatchSpacing))
 		}
 	}
 }
 
-func (c *Client) sendBatch(b *batch, hedges *rate.Limiter) {
+func (c *Client) sendBatch(b *batch, latency *submitLatencies, hedges *rate.Limiter) {
 	defer b.cancel()
-	latency := &c.latencies
-	preferred := latency.getPreferred()
 	request := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(b.submissions))}
 	for index, item := range b.submissions {
 		request.Bids[index] = item.data
@@ -183,7 +179,7 @@ func (c *Client) sendBatch(b *batch, hedges *rate.Limiter) {
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
 	plan := callPlan{
-		listNodes:  func() []*endpoint { return latency.preferNear(c.nodes.listGateways(), preferred) },
+		listNodes:  func() []*endpoint { return latency.preferNear(c.nodes.listGateways()) },
 		extraDelay: 2 * latency.getMean(),
 		allowHedge: func() bool { return hedges.AllowN(time.Now(), len(request.Bids)) },
 	}
@@ -207,13 +203,12 @@ func (c *Client) sendBatch(b *batch, hedges *rate.Limiter) {
 			return answer{}, err
 		}
 		latency.addSample(gateway, time.Since(start))
-		latency.setPreferred(response.Msg.GetPreferredGateway())
 		return answer{gateway, response.Msg.GetVerdicts()}, nil
 	})
 	for index, item := range b.submissions {
 		outcome := batchOutcome{gateway: result.gateway, err: err, copyCount: int(b.copyCount.Load())}
 		if err == nil {
-			outcome.verdict, outcome.followedAdvice = result.verdicts[index], bytes.Equal(result.gateway.member.Identity[:], preferred)
+			outcome.verdict = result.verdicts[index]
 		}
 		item.outcome <- outcome
 	}

@@ -47,7 +47,6 @@ type Client struct {
 	schedule         scheduleCache
 	sealers          sealerCache
 	submissions      chan *submission
-	latencies        submitLatencies
 	distanceSchedule rate.Sometimes
 
 	lifetime context.Context
@@ -62,7 +61,6 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	c := &Client{genesis: genesis, submissions: make(chan *submission, maxQueuedBids)}
-	c.latencies.gateways = map[*endpoint]gatewayLatency{}
 	c.distanceSchedule.Interval = distanceInterval
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}

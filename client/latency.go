@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"slices"
@@ -15,8 +14,6 @@ const (
 	nearMargin = 25 * time.Millisecond
 	// resampleInterval is how often one request measures a gateway that is not near.
 	resampleInterval = 5 * time.Second
-	// adviceSuspension is how long a rate limit at the preferred gateway spreads bids over all of them again.
-	adviceSuspension = time.Minute
 )
 
 // submitLatencies tracks how long submissions take, so that a client in one
@@ -26,9 +23,6 @@ type submitLatencies struct {
 	// mean is a moving average over all gateways.
 	mean     time.Duration
 	gateways map[*endpoint]gatewayLatency
-	// preferred is the identity that the latest answer advised, or empty.
-	preferred   []byte
-	suspendedAt time.Time
 }
 
 type gatewayLatency struct {
@@ -61,32 +55,9 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
-func (l *submitLatencies) setPreferred(identity []byte) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.preferred = identity
-}
-
-// getPreferred returns the advised identity, or nil if there is none or advice is suspended.
-func (l *submitLatencies) getPreferred() []byte {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if time.Since(l.suspendedAt) < adviceSuspension {
-		return nil
-	}
-	return l.preferred
-}
-
-func (l *submitLatencies) suspendAdvice() {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.suspendedAt = time.Now()
-}
-
-// preferNear moves to the front a healthy gateway that is near, has no sample yet or is due for one:
-// the one with the identity preferred if it qualifies, or else one with the fewest pending bids.
-// The other candidates keep their order.
-func (l *submitLatencies) preferNear(candidates []*endpoint, preferred []byte) []*endpoint {
+// preferNear moves to the front the healthy gateway with the fewest pending bids among those that
+// are near, have no sample yet or are due for one. The other candidates keep their order.
+func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lowest, now := attemptTimeout, time.Now()
@@ -104,9 +75,6 @@ func (l *submitLatencies) preferNear(candidates []*endpoint, preferred []byte) [
 	}
 	rand.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
 	chosen := slices.MinFunc(eligible, func(a, b *endpoint) int { return cmp.Compare(a.pendingBidCount.Load(), b.pendingBidCount.Load()) })
-	if index := slices.IndexFunc(eligible, func(gateway *endpoint) bool { return bytes.Equal(gateway.member.Identity[:], preferred) }); index >= 0 {
-		chosen = eligible[index]
-	}
 	if latency, found := l.gateways[chosen]; found {
 		latency.chosenAt = now
 		l.gateways[chosen] = latency

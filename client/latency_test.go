@@ -15,7 +15,7 @@ func TestSubmissionsPreferNearGateways(t *testing.T) {
 		latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
 		countRequests := func() (counts [3]int) {
 			for range 2000 {
-				ordered := latencies.preferNear(slices.Clone(gateways), nil)
+				ordered := latencies.preferNear(slices.Clone(gateways))
 				if slices.ContainsFunc(gateways, func(gateway *endpoint) bool { return !slices.Contains(ordered, gateway) }) {
 					t.Fatal("a candidate was dropped")
 				}
@@ -53,35 +53,11 @@ func TestQueuesDoNotMakeAGatewayFar(t *testing.T) {
 		}
 		busy.pendingBidCount.Store(100)
 		for range 20 {
-			if latencies.preferNear([]*endpoint{busy, recovered}, nil)[0] != recovered {
+			if latencies.preferNear([]*endpoint{busy, recovered})[0] != recovered {
 				t.Fatal("the gateway with 100 pending bids is first, expected the one with none")
 			}
 		}
 	})
-}
-
-func TestPreferredGatewayIsChosenOnlyWhileHealthyAndNear(t *testing.T) {
-	other, preferred := &endpoint{}, &endpoint{}
-	preferred.member.Identity[0] = 1
-	for name, test := range map[string]struct {
-		latency  time.Duration
-		isFailed bool
-		expected *endpoint
-	}{"near": {20 * time.Millisecond, false, preferred}, "far": {time.Second, false, other}, "failed": {time.Millisecond, true, other}} {
-		synctest.Test(t, func(t *testing.T) {
-			latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
-			latencies.addSample(other, 10*time.Millisecond)
-			latencies.addSample(preferred, test.latency)
-			if preferred.markHealthy(); test.isFailed {
-				preferred.markFailed()
-			}
-			for range 20 {
-				if latencies.preferNear([]*endpoint{other, preferred}, preferred.member.Identity[:])[0] != test.expected {
-					t.Fatalf("%s: the wrong gateway is first", name)
-				}
-			}
-		})
-	}
 }
 
 func TestReleasesAreReadFromNearGatewaysFirst(t *testing.T) {

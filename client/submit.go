@@ -44,11 +44,6 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 			if message.GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED {
 				return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("%w: %s", ErrExpired, message.GetMessage())}
 			}
-			if message.GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED && outcome.followedAdvice {
-				// Each gateway has its own budget for the trader, and the advice must not reduce their sum to one.
-				c.latencies.suspendAdvice()
-				continue
-			}
 			refusal := newRefusalError(message)
 			if unansweredCount == 0 || refusal.isFinal() {
 				return nil, refusal

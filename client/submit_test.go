@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -124,26 +123,5 @@ func TestCloseEndsCalls(t *testing.T) {
 		if err := <-results; !errors.Is(err, client.ErrClosed) {
 			t.Errorf("error is %v, expected ErrClosed", err)
 		}
-	}
-}
-
-func TestAdviceIsFollowedUntilItCostsRate(t *testing.T) {
-	var isLimited atomic.Bool
-	m := startMockNetwork(t, func(_ context.Context, m *mockNetwork, answer proto.Message) bool {
-		if verdicts, ok := answer.(*tuvalov1.SubmitBidsResponse); ok {
-			verdicts.PreferredGateway = m.Genesis.Roster.Gateways[0].Identity[:]
-			if bytes.Equal(verdicts.Verdicts[0].GetReceipt().GetGateway(), verdicts.PreferredGateway) && isLimited.Swap(false) {
-				verdicts.Verdicts[0].Outcome = &tuvalov1.Verdict_Refusal{Refusal: &tuvalov1.Refusal{Reason: tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED}}
-			}
-		}
-		return false
-	}, 0)
-	ctx, sealed := devnettest.NewContext(t), m.sealBid(t)
-	_, err := m.client.Submit(ctx, sealed)
-	for isLimited.Store(true); err == nil && isLimited.Load(); {
-		_, err = m.client.Submit(ctx, sealed)
-	}
-	if err != nil {
-		t.Fatalf("Submit returned %v, expected a retry after the preferred gateway's rate limit", err)
 	}
 }

@@ -73,7 +73,7 @@ func (s bidService) submitBids(ctx context.Context, bids [][]byte) (*tuvalov1.Su
 	for range stored {
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, PreferredGateway: s.getPreferredGateway()}, nil
+	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts}, nil
 }
 
 func encodeRefusal(refusal *admission.Refusal) *tuvalov1.Refusal {

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,8 +49,6 @@ type gateway struct {
 	opener   *opening.Service
 	archive  *archive.Archive
 	metrics  *metrics
-
-	isLoadHeavy atomic.Bool
 }
 
 // Setup makes nodeRuntime a gateway.
@@ -86,7 +83,6 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	retentionRounds := uint64(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)/chain.Genesis.GetPeriod()) + 1
 	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })
 	nodeRuntime.Go("retention", func(ctx context.Context) error { return g.runRetention(ctx, retentionRounds) })
-	nodeRuntime.Go("load samples", func(ctx context.Context) error { return g.runLoadSampler(ctx, g.opener.WorkerCount) })
 	nodeRuntime.Go("opening", g.opener.Run)
 	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
 	nodeRuntime.Go("attestation pulls", g.archive.RunPuller)

@@ -150,12 +150,9 @@ func (x *SubmitBidsRequest) GetBids() [][]byte {
 type SubmitBidsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One verdict per bid, in the order of the request.
-	Verdicts []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The identity of the gateways' leader, while it can admit all bids by itself. A bid that
-	// is sent there saves one round trip. It is only advice: any gateway accepts any bid.
-	PreferredGateway []byte `protobuf:"bytes,2,opt,name=preferred_gateway,json=preferredGateway,proto3" json:"preferred_gateway,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Verdicts      []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBidsResponse) Reset() {
@@ -191,13 +188,6 @@ func (*SubmitBidsResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitBidsResponse) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
-	}
-	return nil
-}
-
-func (x *SubmitBidsResponse) GetPreferredGateway() []byte {
-	if x != nil {
-		return x.PreferredGateway
 	}
 	return nil
 }
@@ -1882,10 +1872,9 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"'\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
-	"\x04bids\x18\x01 \x03(\fR\x04bids\"q\n" +
+	"\x04bids\x18\x01 \x03(\fR\x04bids\"D\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\x12+\n" +
-	"\x11preferred_gateway\x18\x02 \x01(\fR\x10preferredGateway\"t\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\"t\n" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +

@@ -37,11 +37,6 @@ func NewLog(machine *Machine, group Group) *Log { return &Log{machine, group} }
 // GetProgress returns the watermarks. Later reads see a state that is at least as new.
 func (l *Log) GetProgress() Progress { return *l.machine.visibleProgress.Load() }
 
-// GetSubmitCounts returns how many submit commands, and bids in them, this process has applied.
-func (l *Log) GetSubmitCounts() (commandCount, bidCount uint64) {
-	return l.machine.submitCommandCount.Load(), l.machine.submittedBidCount.Load()
-}
-
 // WatchProgress returns a channel that is closed when the watermarks next change.
 func (l *Log) WatchProgress() <-chan struct{} { return l.machine.progressChanged.GetChannel() }
 

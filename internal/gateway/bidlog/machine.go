@@ -29,8 +29,6 @@ type Machine struct {
 	tradersMutex sync.RWMutex
 	traders      map[network.Identity]uint32
 
-	submittedBidCount, submitCommandCount atomic.Uint64
-
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
 	attestationsChanged wakeup.Broadcast
@@ -195,8 +193,6 @@ func (m *Machine) applySubmit(batch *pebble.Batch, body []byte, absentAt network
 	if !valid {
 		return nil, nil
 	}
-	m.submitCommandCount.Add(1)
-	m.submittedBidCount.Add(uint64(len(items)))
 	verdicts := make([]byte, len(items))
 	var changedRounds []network.Round
 	for i, item := range items {
