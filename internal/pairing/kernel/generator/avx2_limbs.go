@@ -164,7 +164,7 @@ func (e floatEmitter) reduce(z *operand, x limbReader) {
 		}
 		e.finishChain(&c)
 		upper := x(radixLimbCount + j)
-		if j < e.topLimb { // estimateQuotient omits these limbs of x, and the first carry.
+		if j < e.topLimb { // estimateQuotient omits these limbs of x, and the carry into the first.
 			deviation.Add(deviation, shiftUp(addIntegers(upper.bound, carry.bound), j*e.limbBits))
 		}
 		total := e.subtract(e.add(c.low, upper), e.loadLimb(buffer, 0))

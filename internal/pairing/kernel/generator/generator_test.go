@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 )
 
@@ -24,6 +25,19 @@ func TestGeneratedCodeIsCurrent(t *testing.T) {
 		if !bytes.Equal(actual, expected) {
 			t.Errorf("%s differs from the output of the generator: run go generate ./internal/pairing/kernel", target.getFileName())
 		}
+	}
+}
+
+// archsimd also offers AVX-512 instructions on 256-bit vectors, which no other test would notice on a CPU
+// that has them. Mul is one of those for integers, so it is allowed only on a float that was just loaded.
+func TestAVX2CodeNeedsNoAVX512(t *testing.T) {
+	source, err := generateSource(avx2Target, definitions)
+	if err != nil {
+		t.Fatal(err)
+	}
+	allowed := regexp.MustCompile(`\.(LoadFloat64x4\(&f\[\d+\]\)\.Mul|(Load|As|Broadcast)(Float|Uint)64x4|Store|Add|Sub|MulAdd|And|Or|ShiftRight)\(`)
+	if call := regexp.MustCompile(`\.[A-Z]\w*\(`).Find(allowed.ReplaceAll(source, nil)); call != nil {
+		t.Errorf("%s calls %s), which is not known to need only AVX2 and FMA", avx2Target.getFileName(), call)
 	}
 }
 
@@ -51,7 +65,7 @@ func TestProofRejectsUnsafeFormulas(t *testing.T) {
 		{avx2Target, "sum is outside the range of conversion", normalizeScaled(8)},
 		{avx2Target, "limb product is outside the range of a chain", multiplyScaled(3)},
 		{avx2Target, "product sum overflows", reduceScaled(4096)},
-		{avx2Target, "quotient is too coarse", func(f *formula, x, _ vector) {
+		{avx2Target, "quotient is too large", func(f *formula, x, _ vector) {
 			large := f.normalize(scale(6, f.normalize(scale(6, f.normalize(scale(6, x))))))
 			f.reduce(f.square(large))
 		}},
@@ -62,7 +76,6 @@ func TestProofRejectsUnsafeFormulas(t *testing.T) {
 		if !errors.As(err, &boundError{}) {
 			t.Errorf("%s: %s: error is %v, expected a failed proof", test.target.name, test.name, err)
 		}
-		t.Log(err)
 	}
 }
 
