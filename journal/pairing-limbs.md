@@ -63,4 +63,5 @@ pairing and decoding tests, and took 780 to 803 µs per pairing against gnark-cr
 the same run. I dropped it.
 
 The all-float form needs none of those emulations. By instruction count it could be about 1.4 times
-faster than gnark-crypto on AVX2, for a second arithmetic and a second proof. Not built.
+faster than gnark-crypto on AVX2, for a second arithmetic and a second proof. It was built later, and is
+2.8 times faster: see [pairing-avx2.md](pairing-avx2.md).
