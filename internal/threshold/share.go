@@ -46,7 +46,7 @@ func HashRound(round network.Round) *Message {
 func HashRelease(digest network.Hash) *Message { return hashMessage(digest[:], releaseTag) }
 
 func hashMessage(input []byte, tag string) *Message {
-	point, err := bls12381.HashToG2(input, []byte(tag))
+	point, err := curve.HashToG2(input, tag)
 	if err != nil {
 		panic(err) // HashToG2 fails only for a tag of more than 255 bytes.
 	}
