@@ -35,7 +35,9 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 	switch selector := request.GetSelector().(type) {
 	case *peerpb.ScheduleRequest_Round:
 		if entry, err := f.lookUpInTurn(ctx, network.Round(selector.Round), f.lookUpEntry); err == nil {
-			update.Entries = append(update.Entries, encodeEntry(entry))
+			// A node that lacks one entry of an outage lacks the following ones too.
+			following := f.ReadEntries(entry.Assignment.Index + 1)
+			update.Entries = append([]*peerpb.ScheduleEntry{encodeEntry(entry)}, following...)
 		}
 	case *peerpb.ScheduleRequest_FirstIndex:
 		update.Entries = f.ReadEntries(selector.FirstIndex)

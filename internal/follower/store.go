@@ -39,7 +39,9 @@ type store struct {
 	source Source
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
 	storedCount atomic.Uint64
-	cache       entrycache.Cache
+	// unstoredRound is 0, or a round from which on no entry is in the prefix.
+	unstoredRound atomic.Uint64
+	cache         entrycache.Cache
 }
 
 func formatEntryFileName(index uint64) string {
@@ -84,6 +86,9 @@ func (s *store) logDamage(name string, err error) {
 func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (*network.ScheduleEntry, error) {
 	if entry := s.cache.FindEntry(round); entry != nil {
 		return entry, nil
+	}
+	if first := s.unstoredRound.Load(); first > 0 && uint64(round) >= first {
+		return nil, errNotStored
 	}
 	for low, high := uint64(0), s.storedCount.Load(); low < high; {
 		middle := low + (high-low)/2
@@ -186,7 +191,8 @@ func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bo
 		if index >= current.getEntryCount() {
 			break
 		}
-		if _, err := f.store.readEntry(index); datadir.IsLost(err) {
+		message, err := f.store.readEntry(index)
+		if datadir.IsLost(err) {
 			hasIndex := func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }
 			if !slices.ContainsFunc(available, hasIndex) {
 				available = append(f.fetchEntries(ctx, index), current.recent...)
@@ -195,12 +201,13 @@ func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bo
 			if position < 0 {
 				break
 			}
-			if err := f.store.writeFile(formatEntryFileName(index), encodeEntry(available[position])); err != nil {
-				return false, err
-			}
-		} else if err != nil {
+			message = encodeEntry(available[position])
+			err = f.store.writeFile(formatEntryFileName(index), message)
+		}
+		if err != nil {
 			return false, err
 		}
+		f.store.unstoredRound.Store(message.GetAssignment().GetLastRound() + 1)
 		progressed = f.store.storedCount.CompareAndSwap(index, index+1) || progressed
 	}
 	return progressed, nil

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// BatchEntryCount bounds the entries of one update, apart from entry 0.
+	// BatchEntryCount bounds the entries of one update, apart from its first.
 	BatchEntryCount = 16
 	// batchChangeCount bounds the roster changes of one response.
 	batchChangeCount = 16

@@ -64,16 +64,16 @@ func openKeyShares(runtime *node.Runtime, source *follower.Follower) (*keyShares
 
 // LoadKeyShares implements release.Secrets. Every share that it returns was read
 // from the store, which demands a verified trigger and returns only synced shares.
-func (k *keyShares) LoadKeyShares(entry *network.ScheduleEntry, first network.Round, count int, hashRound func(network.Round) *threshold.Message) []*release.Share {
+func (k *keyShares) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*release.Share {
 	var err error
 	if hashRound != nil {
-		err = k.computeShares(entry.Assignment.Epoch, first, count, hashRound, k.computedOnDemand)
+		err = k.computeShares(entries[0].Assignment.Epoch, first, len(entries), hashRound, k.computedOnDemand)
 	}
 	due, _ := k.follower.GetTrigger()
-	shares := make([]*release.Share, count)
-	for index := 0; index < count && err == nil; index++ {
+	shares := make([]*release.Share, len(entries))
+	for index := 0; index < len(entries) && err == nil; index++ {
 		var encoded []byte
-		if encoded, err = k.store.Read(due, entry, first+network.Round(index)); err == nil {
+		if encoded, err = k.store.Read(due, entries[index], first+network.Round(index)); err == nil {
 			shares[index] = new(release.Share(encoded))
 		} else if errors.Is(err, keystore.ErrNotFound) {
 			err = nil

@@ -21,9 +21,10 @@ type Backend interface {
 	// statement. All statements belong to one epoch.
 	Verify(statements []Statement, values []network.G2) bool
 	// LoadKeyShares returns the node's saved key shares of the statements, which are
-	// consecutive rounds of entry from first, with nil for each that it lacks. If compute
-	// is set, it first computes and saves the missing ones, provided it has the secret share.
-	LoadKeyShares(entry *network.ScheduleEntry, first network.Round, statements []Statement, compute bool) []*Share
+	// consecutive rounds of one epoch from first, with nil for each that it lacks. entries
+	// has one element per round. If compute is set, it first computes and saves the missing
+	// shares, provided it has the secret share.
+	LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, statements []Statement, compute bool) []*Share
 }
 
 // Statement is one message that a committee signs.

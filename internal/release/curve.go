@@ -14,9 +14,9 @@ const maxCachedCommittees = 16
 // Secrets supplies a keyper's own shares. Its methods are called concurrently.
 type Secrets interface {
 	GetSecretShare(epoch network.Epoch) (*threshold.SecretShare, bool)
-	// LoadKeyShares is Backend.LoadKeyShares for count rounds. hashRound is nil if
+	// LoadKeyShares is Backend.LoadKeyShares. hashRound is nil if
 	// nothing may be computed, and otherwise replaces threshold.HashRound.
-	LoadKeyShares(entry *network.ScheduleEntry, first network.Round, count int, hashRound func(network.Round) *threshold.Message) []*Share
+	LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*Share
 }
 
 // OperationCounts counts the curve operations of a CurveBackend.
@@ -72,11 +72,11 @@ func (b *CurveBackend) NewStatement(epoch *network.VerifiedEpoch, round network.
 }
 
 // LoadKeyShares implements Backend. The statements keep the hashes for the keys' verification.
-func (b *CurveBackend) LoadKeyShares(entry *network.ScheduleEntry, first network.Round, statements []Statement, compute bool) []*Share {
+func (b *CurveBackend) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, statements []Statement, compute bool) []*Share {
 	if !compute {
-		return b.secrets.LoadKeyShares(entry, first, len(statements), nil)
+		return b.secrets.LoadKeyShares(entries, first, nil)
 	}
-	return b.secrets.LoadKeyShares(entry, first, len(statements), func(round network.Round) *threshold.Message {
+	return b.secrets.LoadKeyShares(entries, first, func(round network.Round) *threshold.Message {
 		return statements[round-first].(*curveStatement).getMessage()
 	})
 }

@@ -61,6 +61,7 @@ func (m *Machine) HasLargeBacklog() bool {
 // recordProgress notes that the share exchange has yielded a key or release.
 func (m *Machine) recordProgress(now time.Time, state *roundState) {
 	if state.divided {
+		m.output.BacklogAdvanced = true
 		m.backlog.stallAt = now.Add(min(max(m.backlog.stallAt.Sub(now), 0)+progressCredit, stallDelay))
 	}
 }

@@ -87,6 +87,8 @@ type Output struct {
 	// Shares belong to stalled rounds. The driver may log them and pass them to
 	// HandleLoggedShare after a restart; nothing waits for that write.
 	Shares []LoggedShare
+	// BacklogAdvanced is set if a large backlog has gained a share of this node, a key or a release.
+	BacklogAdvanced bool
 	// Deadline is the time of the next Flush if no event occurs; zero for none.
 	Deadline time.Time
 }
@@ -106,6 +108,7 @@ type Machine struct {
 	scheduled         roundset.Set
 	erasedThrough     network.Round
 	lastEntry         *network.ScheduleEntry
+	missedEntry       bool                  // Config.GetEntry has returned nil since the last HandleSchedule.
 	committees        map[uint64]*committee // by roster version
 
 	held            roundset.Set
@@ -143,11 +146,13 @@ func New(config Config) *Machine {
 	}
 }
 
-// HandleSchedule sets the rounds for which Config.GetEntry has entries.
+// HandleSchedule sets the scheduled rounds. The driver also calls it when
+// Config.GetEntry has obtained an entry that it lacked.
 func (m *Machine) HandleSchedule(first, last network.Round) {
-	if scheduled := roundset.New(first, last); !slices.Equal(scheduled, m.scheduled) {
-		m.scheduled = scheduled
+	if scheduled := roundset.New(first, last); m.missedEntry || !slices.Equal(scheduled, m.scheduled) {
+		m.scheduled, m.missedEntry = scheduled, false
 		m.requestScan()
+		m.answerDeferredRequests()
 	}
 }
 
@@ -253,6 +258,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.advanceReleasedThrough()
 	m.flushSync(now)
 	m.flushOutboxes(now)
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.HasLargeBacklog()
 	output := m.output
 	m.output = Output{}
 	return output
@@ -374,6 +380,7 @@ func (m *Machine) getEntry(round network.Round) *network.ScheduleEntry {
 	if entry != nil {
 		m.lastEntry = entry
 	}
+	m.missedEntry = m.missedEntry || entry == nil
 	return entry
 }
 

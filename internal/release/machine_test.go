@@ -317,7 +317,7 @@ func TestLoggedSharesOutliveTheirAuthors(t *testing.T) {
 	survivor.Start()
 	third := cluster.Nodes[2]
 	third.Model.SavedKeyShares[1] = true
-	share := third.Model.LoadKeyShares(cluster.GetEntry(1), 1, make([]release.Statement, 1), false)[0]
+	share := third.Model.LoadKeyShares([]*network.ScheduleEntry{cluster.GetEntry(1)}, 1, make([]release.Statement, 1), false)[0]
 	survivor.After(10*time.Millisecond, func() {
 		survivor.Machine.HandleMessage(cluster.GetNow(), third.Identity, &release.Message{Shares: []release.RoundShare{{Round: 1, Share: share}}})
 	})

@@ -2,6 +2,8 @@ package release
 
 import (
 	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -32,21 +34,21 @@ func (m *Machine) loadKeyShares(now time.Time) {
 		}
 		batch := []*roundState{first}
 		for _, next := range m.rounds[index+1 : min(index+maxLoadBatch, len(m.rounds))] {
-			if next.round != batch[len(batch)-1].round+1 || !first.entry.Assignment.Contains(next.round) || next.confirmed != first.confirmed || !needsLoad(next) {
+			if next.round != batch[len(batch)-1].round+1 || next.entry.Epoch.Hash != first.entry.Epoch.Hash || next.confirmed != first.confirmed || !needsLoad(next) {
 				break
 			}
 			batch = append(batch, next)
 		}
-		entry, round, compute := first.entry, first.round, first.confirmed
-		statements := make([]Statement, len(batch))
+		round, compute := first.round, first.confirmed
+		entries, statements := make([]*network.ScheduleEntry, len(batch)), make([]Statement, len(batch))
 		for position, state := range batch {
-			statements[position] = state.stages[StageKey].statement
+			entries[position], statements[position] = state.entry, state.stages[StageKey].statement
 		}
 		retryDelay := time.Duration(0)
 		if compute {
 			retryDelay = ownShareRetryDelay
 		}
-		m.produceShares(batch, StageKey, retryDelay, func() []*Share { return m.config.Backend.LoadKeyShares(entry, round, statements, compute) })
+		m.produceShares(batch, StageKey, retryDelay, func() []*Share { return m.config.Backend.LoadKeyShares(entries, round, statements, compute) })
 	}
 }
 
@@ -119,6 +121,7 @@ func (m *Machine) produceShares(batch []*roundState, stage Stage, retryDelay tim
 func (m *Machine) publishShare(now time.Time, state *roundState, stage Stage) {
 	progress := &state.stages[stage]
 	state.putShare(stage, state.committee.self, progress.own)
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced || state.divided
 	if stage == StageKey {
 		m.counts.KeySharesSent++
 	}

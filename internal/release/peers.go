@@ -39,7 +39,9 @@ type peer struct {
 	suspect bool
 	// ignoreClaimsUntil is set after an invalid combined value.
 	ignoreClaimsUntil time.Time
-	outbox            []*Message
+	// deferredRequests wait for their rounds' schedule entries.
+	deferredRequests []ShareRequest
+	outbox           []*Message
 }
 
 // committee is the keypers of one roster version.
@@ -111,7 +113,7 @@ func (m *Machine) HandleDisconnect(identity network.Identity) {
 }
 
 func (m *Machine) markDown(target *peer) {
-	target.live, target.advertised = false, nil
+	target.live, target.advertised, target.deferredRequests = false, nil, nil
 	m.sync.syncer.SetAdvertised(target.identity, nil)
 }
 

@@ -13,6 +13,9 @@ const (
 	maxRetransmitDelay = time.Second
 )
 
+// maxDeferredRequests is one peer's requests for a whole backlog window.
+const maxDeferredRequests = int(stageCount) * backlogWindow
+
 // getFirstRetransmitDelay returns about twice the time that a live round is
 // expected to take, so that a large or distant committee sends no request without a loss.
 func (m *Machine) getFirstRetransmitDelay() time.Duration {
@@ -82,6 +85,12 @@ func (m *Machine) answerRequest(requester *peer, request ShareRequest) {
 		}
 		return
 	}
+	if m.lacksEntry(request.Round) {
+		if len(requester.deferredRequests) < maxDeferredRequests {
+			requester.deferredRequests = append(requester.deferredRequests, request)
+		}
+		return
+	}
 	state := m.admitRound(request.Round)
 	if state == nil || !state.committee.isMember {
 		return
@@ -94,5 +103,25 @@ func (m *Machine) answerRequest(requester *peer, request ShareRequest) {
 		state.sendOwnShare(request.Stage, requester)
 	} else if !slices.Contains(progress.requesters, requester) {
 		progress.requesters = append(progress.requesters, requester)
+	}
+}
+
+// lacksEntry reports whether round is unfinished and may be due, but the node has no
+// schedule entry for it yet. A returning keyper is asked for a backlog in that state.
+func (m *Machine) lacksEntry(round network.Round) bool {
+	if _, found := m.findRound(round); found || round <= m.erasedThrough || (m.trigger > 0 && round > m.trigger+headWindow) {
+		return false
+	}
+	return round > m.scheduled.GetHighest() || (m.scheduled.Contains(round) && m.getEntry(round) == nil)
+}
+
+// answerDeferredRequests answers each peer's deferred requests up to the first that still lacks its entry.
+func (m *Machine) answerDeferredRequests() {
+	for _, requester := range m.peers {
+		for len(requester.deferredRequests) > 0 && !m.lacksEntry(requester.deferredRequests[0].Round) {
+			request := requester.deferredRequests[0]
+			requester.deferredRequests = requester.deferredRequests[1:]
+			m.answerRequest(requester, request)
+		}
 	}
 }

@@ -28,10 +28,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// backlogYieldTime is how long other work stays paused after a backlog's latest key or release.
+// backlogYieldTime is how long other work stays paused after a backlog's latest progress.
 const backlogYieldTime = 700 * time.Millisecond
 
 // Releaser is safe for concurrent use.
@@ -43,6 +44,8 @@ type Releaser struct {
 	metrics  *metrics
 	reports  reportLog
 	view     atomic.Pointer[view]
+	// busyUntil is in the future while a large backlog is advancing.
+	busyUntil atomic.Pointer[time.Time]
 
 	attestations attestationState
 	syncServer   syncServer
@@ -65,8 +68,6 @@ type view struct {
 	releasedThrough network.Round
 	// keys holds the verified keys of unfinished rounds.
 	keys map[network.Round]network.G2
-	// busyUntil is in the future while a large backlog is advancing.
-	busyUntil time.Time
 	// replaced is closed by the next view; releasesChanged, by the next view
 	// that differs in held or releasedThrough.
 	replaced, releasesChanged chan struct{}
@@ -207,6 +208,11 @@ func (r *Releaser) update(apply func(now time.Time)) {
 		})
 	}
 	r.store.enqueue(output.Records, output.Shares)
+	if output.BacklogAdvanced {
+		r.busyUntil.Store(new(now.Add(backlogYieldTime)))
+	} else if len(output.Records) > 0 && !r.machine.HasLargeBacklog() {
+		r.busyUntil.Store(nil)
+	}
 	r.publish(output.Keys)
 	for _, envelope := range output.Messages {
 		if !r.runtime.Mesh.Send(envelope.To, transport.KindRelease, envelope.Message.Encode()) {
@@ -237,9 +243,6 @@ func (r *Releaser) publish(keys []release.RoundKey) {
 		return
 	}
 	next := &view{held: held, releasedThrough: releasedThrough, keys: map[network.Round]network.G2{}, replaced: make(chan struct{}), releasesChanged: previous.releasesChanged}
-	if r.machine.HasLargeBacklog() {
-		next.busyUntil = time.Now().Add(backlogYieldTime)
-	}
 	maps.Copy(next.keys, previous.keys)
 	for _, key := range keys {
 		next.keys[key.Round] = key.Key
@@ -270,12 +273,12 @@ func (r *Releaser) GetDurableThrough() network.Round {
 // YieldToBacklog waits while a large backlog is advancing. Its releases are due
 // within 3 s, so work without a deadline should leave them the cores.
 func (r *Releaser) YieldToBacklog(ctx context.Context) {
-	for current := r.view.Load(); ctx.Err() == nil && time.Until(current.busyUntil) > 0; current = r.view.Load() {
-		select {
-		case <-current.releasesChanged:
-		case <-time.After(time.Until(current.busyUntil)):
-		case <-ctx.Done():
+	for ctx.Err() == nil {
+		changed, until := r.view.Load().releasesChanged, r.busyUntil.Load()
+		if until == nil || time.Until(*until) <= 0 {
+			return
 		}
+		wakeup.Wait(ctx, changed, time.Until(*until))
 	}
 }
 

@@ -69,11 +69,11 @@ func (k *epochKeys) GetSecretShare(epoch network.Epoch) (*threshold.SecretShare,
 }
 
 // LoadKeyShares implements release.Secrets. The model decides which shares are saved.
-func (k *epochKeys) LoadKeyShares(entry *network.ScheduleEntry, first network.Round, count int, hashRound func(network.Round) *threshold.Message) []*release.Share {
-	shares := k.releaser.Model.LoadKeyShares(entry, first, make([]release.Statement, count), hashRound != nil)
+func (k *epochKeys) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*release.Share {
+	shares := k.releaser.Model.LoadKeyShares(entries, first, make([]release.Statement, len(entries)), hashRound != nil)
 	for index := range shares {
 		if shares[index] != nil {
-			secret := k.checker.secretShares[epochOfNode{entry.Assignment.Epoch, k.node}]
+			secret := k.checker.secretShares[epochOfNode{entries[index].Assignment.Epoch, k.node}]
 			shares[index] = new(secret.Sign(threshold.HashRound(first + network.Round(index))))
 		}
 	}

@@ -75,8 +75,8 @@ func (m *Model) Verify(statements []release.Statement, values []network.G2) bool
 }
 
 // LoadKeyShares implements release.Backend.
-func (m *Model) LoadKeyShares(entry *network.ScheduleEntry, first network.Round, statements []release.Statement, compute bool) []*release.Share {
-	shares, epoch := make([]*release.Share, len(statements)), entry.Assignment.Epoch
+func (m *Model) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, statements []release.Statement, compute bool) []*release.Share {
+	shares, epoch := make([]*release.Share, len(statements)), entries[0].Assignment.Epoch
 	for index := range shares {
 		round := first + network.Round(index)
 		if compute && !m.SavedKeyShares[round] && m.hasSecret(epoch) {
