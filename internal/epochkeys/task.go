@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
@@ -61,33 +62,22 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) erro
 			return err
 		}
 		entries := make([]*dkg.Entry, len(encoded))
-		var verifiers errgroup.Group
-		verifiers.SetLimit(workerCount)
-		for index, data := range encoded {
-			verifiers.Go(func() (err error) {
-				if yield(); ctx.Err() != nil {
-					return ctx.Err()
-				}
-				entries[index], err = board.Verify(data)
-				return err
-			})
-		}
-		if err := verifiers.Wait(); err != nil {
+		verify := func(index int) (err error) {
+			entries[index], err = board.Verify(encoded[index])
 			return err
 		}
-		for _, entry := range entries {
-			yield()
-			if err := board.Apply(entry); err != nil {
-				return err
-			}
+		if err := m.runUnits(ctx, len(encoded), workerCount, yield, verify); err != nil {
+			return err
+		}
+		if err := m.runUnits(ctx, len(entries), 1, yield, func(index int) error { return board.Apply(entries[index]) }); err != nil {
+			return err
 		}
 	}
 	if !board.HasStep(task) {
 		return nil
 	}
-	yield()
-	step, err := board.ComputeStep(task)
-	if err != nil {
+	var step Step
+	if err := m.runUnits(ctx, 1, 1, yield, func(int) (err error) { step, err = board.ComputeStep(task); return err }); err != nil {
 		return err
 	}
 	if step.SecretShare != nil && readLedger(m, func(ledger *Ledger) bool { return ledger.NeedsShare(task.Epoch, step.EpochHash) }) {
@@ -106,4 +96,25 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) erro
 	}
 	board.FinishStep(task)
 	return nil
+}
+
+// runUnits calls run for each index below count, on up to workerCount threads of low
+// priority, and yield before each call. With one worker the indexes are in order.
+func (m *Manager) runUnits(ctx context.Context, count, workerCount int, yield func(), run func(index int) error) error {
+	var workers errgroup.Group
+	for first := range min(workerCount, count) {
+		workers.Go(func() (err error) {
+			priority.RunLow(m.runtime.Log, func() {
+				for index := first; index < count && err == nil; index += workerCount {
+					if yield(); ctx.Err() != nil {
+						err = ctx.Err()
+					} else {
+						err = run(index)
+					}
+				}
+			})
+			return err
+		})
+	}
+	return workers.Wait()
 }

@@ -16,6 +16,9 @@ import (
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
 func Setup(runtime *node.Runtime) error {
+	if err := tuneRuntime(); err != nil {
+		runtime.Log.Debug("timer slack not set", "error", err)
+	}
 	source, err := follower.New(runtime)
 	if err != nil {
 		return err

@@ -43,6 +43,8 @@ type Statement interface {
 // Job is work that the machine hands to its driver. The driver calls Run once,
 // on any goroutine, and then passes the job to Machine.HandleJob.
 type Job struct {
+	// IsBackground is set if no other node waits for the result.
+	IsBackground bool
 	// run must not touch the machine's state.
 	run   func()
 	apply func(now time.Time)
@@ -56,10 +58,12 @@ func (j *Job) Run() { j.run() }
 // batches grow with the load.
 func (m *Machine) hasIdleWorker() bool { return m.runningJobCount < m.config.WorkerCount }
 
-func (m *Machine) startJob(run func(), apply func(now time.Time)) {
+func (m *Machine) startJob(run func(), apply func(now time.Time)) *Job {
 	m.runningJobCount++
-	m.output.Jobs = append(m.output.Jobs, &Job{run: run, apply: func(now time.Time) {
+	job := &Job{run: run, apply: func(now time.Time) {
 		m.runningJobCount--
 		apply(now)
-	}})
+	}}
+	m.output.Jobs = append(m.output.Jobs, job)
+	return job
 }

@@ -118,7 +118,7 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 		}
 		claims[index], items[index] = chosen, item
 	}
-	m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
+	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
 		for index, state := range batch {
 			state.verifyingClaim = false
 			m.recordProgress(now, state)
@@ -133,4 +133,6 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 			}
 		}
 	})
+	// Clients read a backlog's releases from the gateways, which verify them themselves.
+	job.IsBackground = len(batch) > 1 && batch[0].divided && batch[0].key != nil && batch[0].committee.isMember
 }

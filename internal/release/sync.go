@@ -110,7 +110,7 @@ func (m *Machine) verifyResponse(fetched response) {
 		batches[len(batches)-1], releases = append(batches[len(batches)-1], item), append(releases, release)
 	}
 	m.sync.verifying = true
-	m.output.Jobs = append(m.output.Jobs, &Job{run: func() {
+	m.output.Jobs = append(m.output.Jobs, &Job{IsBackground: true, run: func() {
 		for _, batch := range batches {
 			verifyAll(m.config.Backend, batch)
 		}

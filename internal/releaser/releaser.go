@@ -25,6 +25,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/transport"
@@ -203,7 +204,11 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	output := r.machine.Flush(now)
 	for _, job := range output.Jobs {
 		r.workers.Go(func() {
-			job.Run()
+			if job.IsBackground {
+				priority.RunLow(r.runtime.Log, job.Run)
+			} else {
+				job.Run()
+			}
 			r.update(func(now time.Time) { r.machine.HandleJob(now, job) })
 		})
 	}

@@ -3,8 +3,9 @@ package opening
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/priority"
 )
 
 // maxQueuedTasks is above what the streams' limits let them queue in normal use. Beyond it, a stream waits.
@@ -35,19 +36,16 @@ func (p *pool) runWorkers(ctx context.Context, logger *slog.Logger) {
 	var workers sync.WaitGroup
 	for range p.workerCount {
 		workers.Go(func() {
-			// The thread is never unlocked, so it ends with the worker and no other goroutine inherits its priority.
-			runtime.LockOSThread()
-			if err := lowerThreadPriority(); err != nil {
-				logger.Warn("opening runs at normal priority and may delay acknowledgements", "error", err)
-			}
-			for {
-				select {
-				case task := <-p.tasks:
-					task()
-				case <-ctx.Done():
-					return
+			priority.RunLow(logger, func() {
+				for {
+					select {
+					case task := <-p.tasks:
+						task()
+					case <-ctx.Done():
+						return
+					}
 				}
-			}
+			})
 		})
 	}
 	workers.Wait()

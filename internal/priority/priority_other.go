@@ -1,0 +1,10 @@
+//go:build !linux
+
+package priority
+
+import "time"
+
+func lowerThreadPriority() error { return nil }
+
+// SetTimerSlack does nothing.
+func SetTimerSlack(time.Duration) error { return nil }
