@@ -109,6 +109,9 @@ func (m *Machine) produceShares(batch []*roundState, stage Stage, retryDelay tim
 			progress.producingOwn, progress.own = false, shares[index]
 			if progress.own == nil {
 				progress.ownRetryAt = now.Add(retryDelay)
+				if state.live && m.sync.joinUntil.IsZero() {
+					m.sync.joinUntil = now.Add(joinTime)
+				}
 			} else {
 				m.publishShare(now, state, stage)
 			}

@@ -14,6 +14,8 @@ const (
 	// quietTime is the time before an expected trigger in which no range is
 	// verified. It is about the duration of one such job.
 	quietTime = 40 * time.Millisecond
+	// joinTime is how long ranges wait for a starting keyper's first key share.
+	joinTime = 2 * time.Second
 )
 
 type syncState struct {
@@ -24,6 +26,8 @@ type syncState struct {
 	// responses await verification. The syncer bounds their number.
 	responses []response
 	verifying bool
+	// joinUntil is joinTime after the node first lacked the key share of a live round.
+	joinUntil time.Time
 }
 
 type response struct {
@@ -76,8 +80,12 @@ func (m *Machine) flushSync(now time.Time) {
 }
 
 // mustYield reports whether verification of a range would compete with a live
-// round. At least a quarter of each period remains for it.
+// round, or with the derivation of the secret share that those rounds need. After
+// that, at least a quarter of each period remains for it.
 func (m *Machine) mustYield(now time.Time) bool {
+	if m.counts.KeySharesSent == 0 && !m.isDue(now, m.sync.joinUntil) {
+		return true
+	}
 	period := m.config.Genesis.GetPeriod()
 	if index, found := m.findRound(m.trigger); found && m.rounds[index].live && !m.isDue(now, m.triggerReceivedAt.Add(min(period/2, syncDelay))) {
 		return true

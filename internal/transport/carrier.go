@@ -34,10 +34,14 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	}
 	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == target.Identity })
 	config.NextProtos = []string{m.getProtocol(lane)}
-	conn := newFramedConnection(tls.Client(socket, config), socket, lane)
-
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
+	stream, err := m.runHandshake(ctx, socket, tls.Client, config)
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	conn := newFramedConnection(stream, socket, lane)
 	defer context.AfterFunc(ctx, conn.close)()
 	// In TLS 1.3 the client finishes before the server has checked it, so the
 	// connection counts only once the server has answered a ping.
@@ -85,8 +89,8 @@ func (m *Mesh) accept(ctx context.Context) {
 }
 
 func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, config *tls.Config) error {
-	stream := tls.Server(socket, config)
-	if err := stream.HandshakeContext(handshakeContext); err != nil {
+	stream, err := m.runHandshake(handshakeContext, socket, tls.Server, config)
+	if err != nil {
 		return err
 	}
 	state := stream.ConnectionState()

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -76,6 +77,10 @@ type Mesh struct {
 	droppedFrames   *prometheus.CounterVec
 	goroutines      sync.WaitGroup
 
+	// handshakeTurn is full while a handshake computes.
+	handshakeTurn    chan struct{}
+	handshakeThreads *semaphore.Weighted
+
 	mutex              sync.Mutex
 	running            bool
 	connectHandlers    []peerHandler
@@ -88,7 +93,10 @@ func New(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{config: config, self: network.GetIdentity(config.Key), certificate: certificate}
+	mesh := &Mesh{
+		config: config, self: network.GetIdentity(config.Key), certificate: certificate,
+		handshakeTurn: make(chan struct{}, 1), handshakeThreads: semaphore.NewWeighted(maxHandshakeThreads),
+	}
 	mesh.peers.Store(&map[network.Identity]*peer{})
 	mesh.SetPeers(nil)
 	factory := promauto.With(config.Metrics)

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/priority"
+)
+
+// maxHandshakeThreads bounds the threads of low priority. Each waits for its peer,
+// so idle sockets can occupy all of them. Further handshakes have the normal priority.
+const maxHandshakeThreads = 128
+
+// handshakeSocket is a socket whose handshake computes only while it holds the mesh's
+// one turn. Twenty returning peers then delay a live round by one step, not by forty
+// handshakes. See journal/mass-restart.md.
+type handshakeSocket struct {
+	net.Conn
+	// turn is nil outside the handshake.
+	turn chan struct{}
+}
+
+func (s *handshakeSocket) Read(buffer []byte) (int, error) { return s.transfer(s.Conn.Read, buffer) }
+
+func (s *handshakeSocket) Write(buffer []byte) (int, error) { return s.transfer(s.Conn.Write, buffer) }
+
+// transfer gives up the turn during call, so a stalled peer delays no other handshake.
+func (s *handshakeSocket) transfer(call func([]byte) (int, error), buffer []byte) (int, error) {
+	if s.turn != nil {
+		<-s.turn
+		defer func() { s.turn <- struct{}{} }()
+	}
+	return call(buffer)
+}
+
+// runHandshake runs the handshake of tls.Client or tls.Server, which is newStream, on conn.
+func (m *Mesh) runHandshake(ctx context.Context, conn net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (stream *tls.Conn, err error) {
+	socket := &handshakeSocket{Conn: conn, turn: m.handshakeTurn}
+	stream = newStream(socket, config)
+	run := func() {
+		m.handshakeTurn <- struct{}{}
+		err = stream.HandshakeContext(ctx)
+		socket.turn = nil
+		<-m.handshakeTurn
+	}
+	if !m.handshakeThreads.TryAcquire(1) {
+		run()
+		return stream, err
+	}
+	defer m.handshakeThreads.Release(1)
+	priority.RunLow(m.config.Log, run)
+	return stream, err
+}
