@@ -39,7 +39,7 @@ func newAuction(count int) (a *auction, err error) {
 	const round = 1000
 	secret := curve.NewScalar()
 	identity := threshold.HashRound(round).GetPoint()
-	publicKey, roundKey := curve.MultiplyGenerator(&secret), curve.MultiplySecretG2(&identity, &secret)
+	publicKey, roundKey := curve.MultiplyGenerator(&secret), curve.MultiplySecretG2(&identity, new(curve.DecomposeSecret(&secret)))
 	a = &auction{
 		target:   bid.Target{Round: round, Epoch: 1, PublicKey: publicKey.Bytes()},
 		roundKey: roundKey.Bytes(),

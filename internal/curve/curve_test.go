@@ -24,7 +24,7 @@ func TestMultiplicationsMatchGnark(t *testing.T) {
 		if MultiplyGenerator(&scalar) != expected || MultiplySecretGenerator(&scalar) != expected || MultiplySecretG1(&g1, &scalar) != expected {
 			t.Errorf("G1 multiple %v differs", integer)
 		}
-		if MultiplySecretG2(&g2, &scalar) != *new(bls12381.G2Affine).ScalarMultiplicationBase(integer) {
+		if MultiplySecretG2(&g2, new(DecomposeSecret(&scalar))) != *new(bls12381.G2Affine).ScalarMultiplicationBase(integer) {
 			t.Errorf("G2 multiple %v differs", integer)
 		}
 		if table.Raise(&scalar) != *new(bls12381.GT).Exp(base, integer) {

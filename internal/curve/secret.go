@@ -34,15 +34,6 @@ func MultiplySecretG1(point *bls12381.G1Affine, secret *fr.Element) (product bls
 	return product
 }
 
-// MultiplySecretG2 returns secret·point for a point of the subgroup, with a fresh split of secret.
-func MultiplySecretG2(point *bls12381.G2Affine, secret *fr.Element) (product bls12381.G2Affine) {
-	first, second := splitSecret(secret)
-	var base, left, right bls12381.G2Jac
-	base.FromAffine(point)
-	product.FromJacobian(left.ScalarMultiplication(&base, first).AddAssign(right.ScalarMultiplication(&base, second)))
-	return product
-}
-
 // MultiplySecretGenerator returns secret·G1 with a fresh split of secret. It is
 // for a secret that is used more than once.
 func MultiplySecretGenerator(secret *fr.Element) (product bls12381.G1Affine) {

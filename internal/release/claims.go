@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	maxClaimBatch = 32
+	maxClaimBatch = 64
 	// partialBatchInterval separates the smaller batches of a large backlog.
 	partialBatchInterval = 100 * time.Millisecond
 	// claimPenalty is how long a peer's combined values are ignored after an

@@ -88,7 +88,7 @@ func (c *Committee) VerifyShare(message *Message, index network.KeyperIndex, sha
 }
 
 // VerifyBatch reports whether every signatures[i] is the epoch's signature on
-// messages[i]. It uses one pairing check and errs with probability 2⁻¹²⁸.
+// messages[i]. It uses one pairing check and errs with probability 2⁻⁶⁴.
 func (c *Committee) VerifyBatch(messages []*Message, signatures []Signature) bool {
 	if len(messages) != len(signatures) {
 		return false
@@ -99,7 +99,7 @@ func (c *Committee) VerifyBatch(messages []*Message, signatures []Signature) boo
 	weights := make([]big.Int, len(messages))
 	messagePoints, signaturePoints := make([]bls12381.G2Affine, len(messages)), make([]bls12381.G2Affine, len(messages))
 	for i := range messages {
-		var weight [16]byte
+		var weight [8]byte
 		_, _ = rand.Read(weight[:]) // Read never returns an error.
 		weights[i].SetBytes(weight[:])
 		messagePoints[i], signaturePoints[i] = messages[i].point, signatures[i].point

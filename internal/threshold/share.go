@@ -62,7 +62,10 @@ type Share [ShareSize]byte
 
 // SecretShare is a keyper's share of an epoch's secret. It is immutable, and no
 // format verb prints its value.
-type SecretShare struct{ scalar *fr.Element }
+type SecretShare struct {
+	scalar *fr.Element
+	digits *curve.SecretDigits
+}
 
 // ParseSecretShare parses the output of SecretShare.Bytes.
 func ParseSecretShare(data []byte) (*SecretShare, error) {
@@ -73,7 +76,11 @@ func ParseSecretShare(data []byte) (*SecretShare, error) {
 	if scalar.SetBytesCanonical(data) != nil || scalar.IsZero() {
 		return nil, errors.New("secret share is zero or not below the group order")
 	}
-	return &SecretShare{scalar: scalar}, nil
+	return newSecretShare(scalar), nil
+}
+
+func newSecretShare(scalar *fr.Element) *SecretShare {
+	return &SecretShare{scalar: scalar, digits: new(curve.DecomposeSecret(scalar))}
 }
 
 // Bytes returns the secret as a big-endian integer.
@@ -93,7 +100,7 @@ func (s *SecretShare) ComputeVerificationKey() network.G1 {
 // Sign returns the keyper's share of the signature on message. The result is
 // deterministic, although the computation is blinded.
 func (s *SecretShare) Sign(message *Message) Share {
-	point := curve.MultiplySecretG2(&message.point, s.scalar)
+	point := curve.MultiplySecretG2(&message.point, s.digits)
 	return point.RawBytes()
 }
 

@@ -31,11 +31,11 @@ func newSharing(t testing.TB, size, threshold int) *sharing {
 	for i := range coefficients {
 		coefficients[i] = curve.NewScalar()
 	}
-	s := &sharing{epoch: &network.VerifiedEpoch{Roster: &network.Roster{Threshold: threshold}}, secret: &SecretShare{&coefficients[0]}}
+	s := &sharing{epoch: &network.VerifiedEpoch{Roster: &network.Roster{Threshold: threshold}}, secret: newSecretShare(&coefficients[0])}
 	s.epoch.Record.PublicKey = s.secret.ComputeVerificationKey()
 	for i := range size {
 		value := coefficients.Eval(new(fr.Element).SetInt64(int64(i + 1)))
-		s.shares = append(s.shares, &SecretShare{&value})
+		s.shares = append(s.shares, newSecretShare(&value))
 		s.epoch.Record.VerificationKeys = append(s.epoch.Record.VerificationKeys, s.shares[i].ComputeVerificationKey())
 	}
 	var err error
@@ -74,7 +74,7 @@ func TestAnyThresholdCombinesToTheSameSignature(t *testing.T) {
 func (s *sharing) signRounds(count int) (messages []*Message, signatures []Signature) {
 	for round := range network.Round(count) {
 		message := HashRound(round + 1)
-		messages, signatures = append(messages, message), append(signatures, Signature{curve.MultiplySecretG2(&message.point, s.secret.scalar)})
+		messages, signatures = append(messages, message), append(signatures, Signature{curve.MultiplySecretG2(&message.point, s.secret.digits)})
 	}
 	return messages, signatures
 }
@@ -161,7 +161,7 @@ func TestBatchRefusesErrorsThatCancel(t *testing.T) {
 
 func TestSecretShareIsNeverPrinted(t *testing.T) {
 	scalar := fr.NewElement(123456789)
-	secret := &SecretShare{&scalar}
+	secret := newSecretShare(&scalar)
 	text := fmt.Sprintf("%v %+v %#v %x %d %+v", secret, *secret, secret, secret, secret, struct{ hidden SecretShare }{*secret})
 	if strings.Contains(text, "123456789") || strings.Contains(text, fmt.Sprint(scalar[0])) || strings.Count(text, "redacted") != 5 {
 		t.Errorf("printed %s", text)

@@ -1,0 +1,145 @@
+package curve
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/binary"
+	"math/big"
+	"math/bits"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
+
+const (
+	// seed is z, the absolute value of the curve's parameter. The group order is z⁴ − z² + 1.
+	seed = 0xd201000000010000
+	// columnCount exceeds the bit length of a blinded digit, which is below 2³²·z + 2⁶⁵ < 2⁹⁶.
+	columnCount = 97
+)
+
+// SecretDigits is a secret scalar in base z, least significant digit first.
+type SecretDigits [4]uint64
+
+// DecomposeSecret returns the digits of secret. Its running time depends on
+// secret, so a caller keeps the result.
+func DecomposeSecret(secret *fr.Element) (digits SecretDigits) {
+	rest, base, digit := ToInteger(secret), new(big.Int).SetUint64(seed), new(big.Int)
+	for index := range digits {
+		rest.QuoRem(rest, base, digit)
+		digits[index] = digit.Uint64()
+	}
+	return digits
+}
+
+// MultiplySecretG2 returns secret·point for a public point of the subgroup.
+//
+// The secret is blinded with 123 fresh random bits. Whatever its value, the same doublings
+// and additions run, and each table lookup reads the whole table.
+func MultiplySecretG2(point *bls12381.G2Affine, secret *SecretDigits) bls12381.G2Affine {
+	var random [16]byte
+	_, _ = rand.Read(random[:]) // Read never returns an error.
+	var masks [4]uint32
+	for index := range masks {
+		masks[index] = binary.LittleEndian.Uint32(random[4*index:])
+	}
+	return multiplyDigits(point, blindDigits(secret, masks))
+}
+
+// wideDigit is an unsigned 128-bit integer.
+type wideDigit struct{ high, low uint64 }
+
+func (d *wideDigit) add(value int64) {
+	var carry uint64
+	d.low, carry = bits.Add64(d.low, uint64(value), 0)
+	d.high, _ = bits.Add64(d.high, uint64(value>>63), carry)
+}
+
+func (d *wideDigit) halve() { d.high, d.low = d.high>>1, d.low>>1|d.high<<63 }
+
+// blindDigits returns other digits of the same scalar, of which the first is odd.
+// Each digit gains mask·z, and the next one loses that mask. The last mask moves to
+// digits 0 and 2, because z⁴ = z² − 1 modulo the group order.
+func blindDigits(secret *SecretDigits, random [4]uint32) (blinded [4]wideDigit) {
+	var masks [4]int64
+	for index := range masks {
+		masks[index] = int64(random[index] | 1<<31) // The top bit keeps every digit positive.
+	}
+	masks[3] = masks[3]&^1 | int64(^secret[0]&1) // z is even, so this mask decides the parity of digit 0.
+	for index, correction := range [4]int64{masks[3], -masks[0], -masks[1] - masks[3], -masks[2]} {
+		high, low := bits.Mul64(uint64(masks[index]), seed)
+		low, carry := bits.Add64(low, secret[index], 0)
+		blinded[index] = wideDigit{high + carry, low}
+		blinded[index].add(correction)
+	}
+	return blinded
+}
+
+// column stands for adding or subtracting one table entry.
+type column struct{ tableIndex, isNegative uint8 }
+
+// recodeDigits returns the sign-aligned columns of Faz-Hernández, Longa and Sánchez, least
+// significant first. Digit 0 has ±1 in every column, and the others have that sign or 0.
+func recodeDigits(digits [4]wideDigit) (columns [columnCount]column) {
+	for position := range columns {
+		current := &columns[position]
+		if digits[0].halve(); position < columnCount-1 {
+			current.isNegative = uint8(^digits[0].low & 1)
+		}
+		for index := 1; index < len(digits); index++ {
+			bit := uint8(digits[index].low & 1)
+			current.tableIndex |= bit << (index - 1)
+			digits[index].halve()
+			digits[index].add(int64(bit & current.isNegative))
+		}
+	}
+	return columns
+}
+
+// multiplyDigits returns Σ digits[i]·zⁱ·point for an odd digits[0].
+func multiplyDigits(point *bls12381.G2Affine, digits [4]wideDigit) (product bls12381.G2Affine) {
+	table, columns := computeTable(point), recodeDigits(digits)
+	var sum bls12381.G2Jac
+	sum.FromAffine(&product)
+	for position := columnCount - 1; position >= 0; position-- {
+		var entry bls12381.G2Affine
+		for index := range table {
+			isSelected := subtle.ConstantTimeByteEq(uint8(index), columns[position].tableIndex)
+			entry.X.Select(isSelected, &entry.X, &table[index].X)
+			entry.Y.Select(isSelected, &entry.Y, &table[index].Y)
+		}
+		var negated bls12381.E2
+		entry.Y.Select(int(columns[position].isNegative), &entry.Y, negated.Neg(&entry.Y))
+		sum.DoubleAssign().AddMixed(&entry)
+	}
+	product.FromJacobian(&sum)
+	return product
+}
+
+// computeTable returns (1 + b₀·z + b₁·z² + b₂·z³)·point at the index with bits b₂b₁b₀.
+func computeTable(point *bls12381.G2Affine) (table [8]bls12381.G2Affine) {
+	table[0] = *point
+	power := *point
+	var batch additionBatch
+	for size := 1; size < len(table); size *= 2 {
+		power.X.Conjugate(&power.X).Mul(&power.X, &seedFactors.X)
+		power.Y.Conjugate(&power.Y).Mul(&power.Y, &seedFactors.Y)
+		for index := range size {
+			table[size+index] = table[index]
+			batch.queueAddition(&table[size+index], &power)
+		}
+		batch.flush()
+	}
+	return table
+}
+
+// seedFactors multiply the conjugated coordinates of a subgroup point to give z·point.
+// That map is the negated Frobenius endomorphism, so one point determines them.
+var seedFactors = func() (factors struct{ X, Y bls12381.E2 }) {
+	_, _, _, generator := bls12381.Generators()
+	var multiple bls12381.G2Affine
+	multiple.ScalarMultiplication(&generator, new(big.Int).SetUint64(seed))
+	factors.X.Div(&multiple.X, generator.X.Conjugate(&generator.X))
+	factors.Y.Div(&multiple.Y, generator.Y.Conjugate(&generator.Y))
+	return factors
+}()
