@@ -41,7 +41,9 @@ type store struct {
 	storedCount atomic.Uint64
 	// unstoredRound is 0, or a round from which on no entry is in the prefix.
 	unstoredRound atomic.Uint64
-	cache         entrycache.Cache
+	// nextIndex follows the entry that findEntry read last.
+	nextIndex atomic.Uint64
+	cache     entrycache.Cache
 }
 
 func formatEntryFileName(index uint64) string {
@@ -82,7 +84,8 @@ func (s *store) logDamage(name string, err error) {
 	s.runtime.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
 }
 
-// findEntry searches the cache, then the files by bisection.
+// findEntry searches the cache, then the files by bisection. It starts at
+// nextIndex, so a pass over consecutive entries reads each file once.
 func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (*network.ScheduleEntry, error) {
 	if entry := s.cache.FindEntry(round); entry != nil {
 		return entry, nil
@@ -92,6 +95,9 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 	}
 	for low, high := uint64(0), s.storedCount.Load(); low < high; {
 		middle := low + (high-low)/2
+		if next := s.nextIndex.Load(); next >= low && next < high {
+			middle = next
+		}
 		message, err := s.readEntry(middle)
 		switch {
 		case err != nil:
@@ -101,6 +107,7 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 		case uint64(round) > message.GetAssignment().GetLastRound():
 			low = middle + 1
 		default:
+			s.nextIndex.Store(middle + 1)
 			entry, err := verifyEntry(getChain(), message)
 			if err == nil {
 				s.cache.AddEntry(entry)

@@ -65,6 +65,12 @@ func verifyAll(backend Backend, items []*verification) {
 	}
 }
 
+// isReleaseDeferrable reports whether the round is in a backlog and only a member's own copy
+// of its release is missing. Clients read the gateways' copies, so one job at a time suffices.
+func (s *roundState) isReleaseDeferrable() bool {
+	return s.divided && s.key != nil && s.committee.isMember
+}
+
 // verifyClaims starts jobs that verify one claim for each round at stage, oldest first.
 func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 	var batch []*roundState
@@ -79,7 +85,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 			m.startClaimBatch(batch)
 			batch = nil
 		}
-		if !m.hasIdleWorker() {
+		if !m.hasIdleWorker() || (m.backlog.verifyingReleases && state.isReleaseDeferrable()) {
 			break
 		}
 		state.claims = slices.DeleteFunc(state.claims, func(candidate claim) bool {
@@ -118,7 +124,10 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 		}
 		claims[index], items[index] = chosen, item
 	}
+	isBackground := len(batch) > 1 && batch[0].isReleaseDeferrable()
+	m.backlog.verifyingReleases = m.backlog.verifyingReleases || isBackground
 	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
+		m.backlog.verifyingReleases = m.backlog.verifyingReleases && !isBackground
 		for index, state := range batch {
 			state.verifyingClaim = false
 			m.recordProgress(now, state)
@@ -133,6 +142,5 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 			}
 		}
 	})
-	// Clients read a backlog's releases from the gateways, which verify them themselves.
-	job.IsBackground = len(batch) > 1 && batch[0].divided && batch[0].key != nil && batch[0].committee.isMember
+	job.IsBackground = isBackground
 }

@@ -47,8 +47,8 @@ func (m *Machine) divideRound(now time.Time, state *roundState) {
 	}
 }
 
-// HasLargeBacklog reports whether the network is working on a large backlog.
-func (m *Machine) HasLargeBacklog() bool {
+// hasLargeBacklog reports whether the network is working on a large backlog.
+func (m *Machine) hasLargeBacklog() bool {
 	count := 0
 	for _, state := range m.rounds {
 		if state.confirmed && state.divided {

@@ -258,7 +258,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.advanceReleasedThrough()
 	m.flushSync(now)
 	m.flushOutboxes(now)
-	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.HasLargeBacklog()
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
 	output := m.output
 	m.output = Output{}
 	return output

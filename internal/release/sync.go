@@ -1,6 +1,7 @@
 package release
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/rangesync"
@@ -56,9 +57,11 @@ func (m *Machine) HandleFetch(now time.Time, request rangesync.Request, releases
 }
 
 func (m *Machine) flushSync(now time.Time) {
-	if len(m.sync.responses) > 0 && !m.sync.verifying && !m.mustYield(now) {
-		m.verifyResponse(m.sync.responses[0])
-		m.sync.responses = m.sync.responses[1:]
+	if len(m.sync.responses) > 0 && !m.sync.verifying {
+		if isUrgent := m.isBacklogWaitingForSync(); isUrgent || !m.mustYield(now) {
+			m.verifyResponse(m.sync.responses[0], !isUrgent)
+			m.sync.responses = m.sync.responses[1:]
+		}
 	}
 	if !m.sync.needsPlan && (m.sync.planAt.IsZero() || !m.isDue(now, m.sync.planAt)) {
 		return
@@ -79,6 +82,13 @@ func (m *Machine) flushSync(now time.Time) {
 	m.isDue(now, planAt)
 }
 
+// isBacklogWaitingForSync reports whether the node cannot sign a backlog because it
+// lacks a round before it that the network has finished.
+func (m *Machine) isBacklogWaitingForSync() bool {
+	first := slices.IndexFunc(m.rounds, func(state *roundState) bool { return state.confirmed && state.round > m.signableThrough })
+	return first >= 0 && m.rounds[first].divided && m.rounds[first].round > m.signableThrough+1
+}
+
 // mustYield reports whether verification of a range would compete with a live
 // round, or with the derivation of the secret share that those rounds need. After
 // that, at least a quarter of each period remains for it.
@@ -94,9 +104,9 @@ func (m *Machine) mustYield(now time.Time) bool {
 	return now.After(expectedAt.Add(-margin)) && !m.isDue(now, expectedAt.Add(margin))
 }
 
-// verifyResponse starts the one background job, which verifies a response in
+// verifyResponse starts the one job of range sync, which verifies a response in
 // one batch per epoch.
-func (m *Machine) verifyResponse(fetched response) {
+func (m *Machine) verifyResponse(fetched response, isBackground bool) {
 	var batches [][]*verification
 	var releases []network.Release
 	complete := uint64(len(fetched.releases)) == fetched.request.Count()
@@ -118,7 +128,7 @@ func (m *Machine) verifyResponse(fetched response) {
 		batches[len(batches)-1], releases = append(batches[len(batches)-1], item), append(releases, release)
 	}
 	m.sync.verifying = true
-	m.output.Jobs = append(m.output.Jobs, &Job{IsBackground: true, run: func() {
+	m.output.Jobs = append(m.output.Jobs, &Job{IsBackground: isBackground, run: func() {
 		for _, batch := range batches {
 			verifyAll(m.config.Backend, batch)
 		}

@@ -34,7 +34,8 @@ import (
 )
 
 // backlogYieldTime is how long other work stays paused after a backlog's latest progress.
-const backlogYieldTime = 700 * time.Millisecond
+// Clients verify its last releases in that time.
+const backlogYieldTime = 600 * time.Millisecond
 
 // Releaser is safe for concurrent use.
 type Releaser struct {
@@ -215,8 +216,6 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	r.store.enqueue(output.Records, output.Shares)
 	if output.BacklogAdvanced {
 		r.busyUntil.Store(new(now.Add(backlogYieldTime)))
-	} else if len(output.Records) > 0 && !r.machine.HasLargeBacklog() {
-		r.busyUntil.Store(nil)
 	}
 	r.publish(output.Keys)
 	for _, envelope := range output.Messages {
@@ -278,12 +277,8 @@ func (r *Releaser) GetDurableThrough() network.Round {
 // YieldToBacklog waits while a large backlog is advancing. Its releases are due
 // within 3 s, so work without a deadline should leave them the cores.
 func (r *Releaser) YieldToBacklog(ctx context.Context) {
-	for ctx.Err() == nil {
-		changed, until := r.view.Load().releasesChanged, r.busyUntil.Load()
-		if until == nil || time.Until(*until) <= 0 {
-			return
-		}
-		wakeup.Wait(ctx, changed, time.Until(*until))
+	for until := r.busyUntil.Load(); until != nil && time.Until(*until) > 0 && wakeup.Sleep(ctx, time.Until(*until)); {
+		until = r.busyUntil.Load()
 	}
 }
 

@@ -4,13 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/priority"
 )
-
-// maxHandshakeThreads bounds the threads of low priority. Each waits for its peer,
-// so idle sockets can occupy all of them. Further handshakes have the normal priority.
-const maxHandshakeThreads = 128
 
 // handshakeSocket is a socket whose handshake computes only while it holds the mesh's
 // one turn. Twenty returning peers then delay a live round by one step, not by forty
@@ -35,20 +29,12 @@ func (s *handshakeSocket) transfer(call func([]byte) (int, error), buffer []byte
 }
 
 // runHandshake runs the handshake of tls.Client or tls.Server, which is newStream, on conn.
-func (m *Mesh) runHandshake(ctx context.Context, conn net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (stream *tls.Conn, err error) {
+func (m *Mesh) runHandshake(ctx context.Context, conn net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*tls.Conn, error) {
 	socket := &handshakeSocket{Conn: conn, turn: m.handshakeTurn}
-	stream = newStream(socket, config)
-	run := func() {
-		m.handshakeTurn <- struct{}{}
-		err = stream.HandshakeContext(ctx)
-		socket.turn = nil
-		<-m.handshakeTurn
-	}
-	if !m.handshakeThreads.TryAcquire(1) {
-		run()
-		return stream, err
-	}
-	defer m.handshakeThreads.Release(1)
-	priority.RunLow(m.config.Log, run)
+	stream := newStream(socket, config)
+	m.handshakeTurn <- struct{}{}
+	err := stream.HandshakeContext(ctx)
+	socket.turn = nil
+	<-m.handshakeTurn
 	return stream, err
 }

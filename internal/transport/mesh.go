@@ -23,7 +23,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -78,8 +77,7 @@ type Mesh struct {
 	goroutines      sync.WaitGroup
 
 	// handshakeTurn is full while a handshake computes.
-	handshakeTurn    chan struct{}
-	handshakeThreads *semaphore.Weighted
+	handshakeTurn chan struct{}
 
 	mutex              sync.Mutex
 	running            bool
@@ -93,10 +91,7 @@ func New(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{
-		config: config, self: network.GetIdentity(config.Key), certificate: certificate,
-		handshakeTurn: make(chan struct{}, 1), handshakeThreads: semaphore.NewWeighted(maxHandshakeThreads),
-	}
+	mesh := &Mesh{config: config, self: network.GetIdentity(config.Key), certificate: certificate, handshakeTurn: make(chan struct{}, 1)}
 	mesh.peers.Store(&map[network.Identity]*peer{})
 	mesh.SetPeers(nil)
 	factory := promauto.With(config.Metrics)
