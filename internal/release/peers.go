@@ -1,6 +1,7 @@
 package release
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	idleHeartbeatInterval = 1200 * time.Millisecond
 	// livenessTimeout is the silence after which a peer counts as down.
 	livenessTimeout = 4 * time.Second
+	// maxLiveLag is the number of triggered rounds that a node in step with the network may lack.
+	maxLiveLag = 1
 
 	// A peer's messages are dropped beyond this many items per second. A whole
 	// backlog window needs six items per round.
@@ -33,8 +36,10 @@ type peer struct {
 	// connected is set if messages to the peer may arrive; live, if its messages do.
 	connected, live bool
 	heardAt, sentAt time.Time
-	advertised      roundset.Set
-	budget          *rate.Limiter
+	// heardTrigger is the node's trigger at heardAt.
+	heardTrigger network.Round
+	advertised   roundset.Set
+	budget       *rate.Limiter
 	// suspect is set if the peer's last share that was checked singly was invalid.
 	suspect bool
 	// ignoreClaimsUntil is set after an invalid combined value.
@@ -118,7 +123,7 @@ func (m *Machine) markDown(target *peer) {
 }
 
 func (m *Machine) updatePeer(now time.Time, sender *peer, advertised roundset.Set) {
-	sender.heardAt = now
+	sender.heardAt, sender.heardTrigger = now, m.trigger
 	if sender.live && slices.Equal(advertised, sender.advertised) {
 		return
 	}
@@ -130,6 +135,21 @@ func (m *Machine) updatePeer(now time.Time, sender *peer, advertised roundset.Se
 	sender.advertised = advertised
 	m.sync.syncer.SetAdvertised(sender.identity, advertised)
 	m.requestScan()
+}
+
+// IsNetworkStalled reports whether the node lacks the latest rounds, and most of the
+// peers that it hears from lacked them too in their last message.
+func (m *Machine) IsNetworkStalled() bool {
+	isBehind := func(held roundset.Set, trigger network.Round) bool { return held.GetHighest()+maxLiveLag < trigger }
+	margin := 0
+	for _, source := range m.peers {
+		if source.live && isBehind(source.advertised, cmp.Or(source.heardTrigger, m.trigger)) {
+			margin++
+		} else if source.live {
+			margin--
+		}
+	}
+	return margin > 0 && isBehind(m.held, m.trigger)
 }
 
 // getOutbox returns the message to which the next item for the peer is added.

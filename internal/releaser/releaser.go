@@ -107,6 +107,9 @@ func New(runtime *node.Runtime, source *follower.Follower, secrets release.Secre
 	runtime.Mesh.Handle(transport.KindRelease, r.receiveMessage)
 	runtime.Mesh.HandleConnect(r.updateConnection)
 	runtime.Mesh.HandleDisconnect(r.updateConnection)
+	if runtime.Role == network.RoleKeyper {
+		runtime.Mesh.PaceDials(r.isNetworkReleasing)
+	}
 	r.registerMetrics()
 	r.registerSync()
 	r.registerAttestations()
@@ -141,6 +144,13 @@ func (r *Releaser) run(ctx context.Context, changes <-chan struct{}) error {
 			return nil
 		}
 	}
+}
+
+// isNetworkReleasing is true while no round waits for the node's connections.
+func (r *Releaser) isNetworkReleasing() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.machine.IsNetworkStalled()
 }
 
 // isKeyperOrGateway consults the chain, which lists a new member before the mesh connects to it.

@@ -32,6 +32,9 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	if err != nil {
 		return nil, err
 	}
+	if lane == Live {
+		m.waitToDial(ctx, target)
+	}
 	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == target.Identity })
 	config.NextProtos = []string{m.getProtocol(lane)}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)

@@ -4,7 +4,33 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
+
+// Paced connections to keypers start dialInterval apart, but all within maxPacingTime.
+const (
+	dialInterval  = 15 * time.Millisecond
+	maxPacingTime = time.Second
+)
+
+// PaceDials spreads the handshakes with keypers over up to a second while isPaced
+// returns true. It may be called only before Run.
+func (m *Mesh) PaceDials(isPaced func() bool) { m.isPaced = isPaced }
+
+// waitToDial is called with a connected socket, so a peer that is down delays no other.
+func (m *Mesh) waitToDial(ctx context.Context, target Peer) {
+	if m.isPaced == nil || target.Role != network.RoleKeyper {
+		return
+	}
+	m.dialTurn <- struct{}{}
+	if m.isPaced() {
+		wakeup.Sleep(ctx, min(dialInterval, maxPacingTime/time.Duration(len(*m.peers.Load()))))
+	}
+	<-m.dialTurn
+}
 
 // handshakeSocket is a socket whose handshake computes only while it holds the mesh's
 // one turn. Twenty returning peers then delay a live round by one step, not by forty

@@ -78,6 +78,9 @@ type Mesh struct {
 
 	// handshakeTurn is full while a handshake computes.
 	handshakeTurn chan struct{}
+	// dialTurn is full while a dial waits for its interval.
+	dialTurn chan struct{}
+	isPaced  func() bool
 
 	mutex              sync.Mutex
 	running            bool
@@ -91,7 +94,10 @@ func New(config Config) (*Mesh, error) {
 	if err != nil {
 		return nil, err
 	}
-	mesh := &Mesh{config: config, self: network.GetIdentity(config.Key), certificate: certificate, handshakeTurn: make(chan struct{}, 1)}
+	mesh := &Mesh{
+		config: config, self: network.GetIdentity(config.Key), certificate: certificate,
+		handshakeTurn: make(chan struct{}, 1), dialTurn: make(chan struct{}, 1),
+	}
 	mesh.peers.Store(&map[network.Identity]*peer{})
 	mesh.SetPeers(nil)
 	factory := promauto.With(config.Metrics)
