@@ -20,6 +20,8 @@ const (
 	livenessTimeout = 4 * time.Second
 	// maxLiveLag is the number of triggered rounds that a node in step with the network may lack.
 	maxLiveLag = 1
+	// stalledPeerMargin keeps the first few peers, which may have restarted too, from suggesting an outage.
+	stalledPeerMargin = 8
 
 	// A peer's messages are dropped beyond this many items per second. A whole
 	// backlog window needs six items per round.
@@ -137,7 +139,7 @@ func (m *Machine) updatePeer(now time.Time, sender *peer, advertised roundset.Se
 	m.requestScan()
 }
 
-// IsNetworkStalled reports whether the node lacks the latest rounds, and most of the
+// IsNetworkStalled reports whether the node lacks the latest rounds, and a clear majority of the
 // peers that it hears from lacked them too in their last message.
 func (m *Machine) IsNetworkStalled() bool {
 	isBehind := func(held roundset.Set, trigger network.Round) bool { return held.GetHighest()+maxLiveLag < trigger }
@@ -149,7 +151,7 @@ func (m *Machine) IsNetworkStalled() bool {
 			margin--
 		}
 	}
-	return margin > 0 && isBehind(m.held, m.trigger)
+	return margin >= stalledPeerMargin && isBehind(m.held, m.trigger)
 }
 
 // getOutbox returns the message to which the next item for the peer is added.
