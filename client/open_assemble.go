@@ -18,6 +18,9 @@ type earlyRoot struct {
 	hashes      [][]network.Hash
 	bidCounts   []uint64
 	computeRoot func() network.Hash
+	// allocateBids is set with computeRoot, and returns the slice for the round's bids.
+	allocateBids func() []OpenedBid
+	areBidsTaken bool
 }
 
 func computeMerkleRoot(stripes [][]network.Hash) network.Hash {
@@ -25,7 +28,7 @@ func computeMerkleRoot(stripes [][]network.Hash) network.Hash {
 }
 
 // addProgress notes what a stripe has received. It returns the computation to the one caller that should start it.
-func (e *earlyRoot) addProgress(stripe int, reader *stripeReader) (computeRoot func() network.Hash) {
+func (e *earlyRoot) addProgress(stripe int, reader *stripeReader) (prepare func()) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.computeRoot != nil {
@@ -43,8 +46,28 @@ func (e *earlyRoot) addProgress(stripe int, reader *stripeReader) (computeRoot f
 	}
 	if slices.Contains(e.bidCounts, receivedCount) {
 		e.computeRoot = sync.OnceValue(func() network.Hash { return computeMerkleRoot(e.hashes) })
+		e.allocateBids = sync.OnceValue(func() []OpenedBid { return allocateResident(receivedCount) })
+		return func() { e.computeRoot(); e.allocateBids() }
 	}
-	return e.computeRoot
+	return nil
+}
+
+// allocateResident takes the page faults of a large slice now, while the keys are still being computed.
+func allocateResident(bidCount uint64) []OpenedBid {
+	bids := make([]OpenedBid, bidCount)
+	clear(bids)
+	return bids
+}
+
+// takeBids returns a slice of bidCount bids that no other caller gets.
+func (e *earlyRoot) takeBids(bidCount uint64) []OpenedBid {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.allocateBids != nil && !e.areBidsTaken && uint64(len(e.allocateBids())) == bidCount {
+		e.areBidsTaken = true
+		return e.allocateBids()
+	}
+	return make([]OpenedBid, bidCount)
 }
 
 // getRoot returns the root of complete stripes. They differ from the early ones only if a gateway is faulty.
@@ -82,7 +105,7 @@ func (o *opening) assembleRound(stripes []*stripeResult) (*OpenedRound, error) {
 		}
 	}
 	// A large round takes tens of megabytes, which one core would be slow to write.
-	bids := make([]OpenedBid, bidCount)
+	bids := o.earlyRoot.takeBids(bidCount)
 	var copies sync.WaitGroup
 	for _, stripe := range stripes {
 		copies.Go(func() {

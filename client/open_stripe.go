@@ -133,8 +133,8 @@ func (o *opening) receiveStripe(ctx context.Context, attempt *stripeAttempt, rea
 				return errors.Join(o.exchange.client.verifyGatewayAnswer(ctx, attempt.gateway, reader.root.Gateway, reader.root.Verify), o.verifyRelease(reader.release))
 			})
 		}
-		if computeRoot := o.earlyRoot.addProgress(attempt.stripe, reader); computeRoot != nil {
-			checks.Go(func() error { computeRoot(); return nil })
+		if prepare := o.earlyRoot.addProgress(attempt.stripe, reader); prepare != nil {
+			checks.Go(func() error { prepare(); return nil })
 		}
 	}
 	if !reader.isComplete() {
