@@ -63,7 +63,6 @@ type replica struct {
 
 	storageQueues
 	peerTable
-	commitNotices
 	leaderState
 	electionState
 	recoveryState
@@ -134,7 +133,6 @@ func (g *Group) newReplica() (*replica, error) {
 		applied:       applied,
 		replayIndex:   metadata.Commit,
 		cancelRoute:   func() {},
-		commitNotices: newCommitNotices(),
 	}
 	_, r.last = r.raftLog.GetBounds()
 	r.metadata, r.durableTerm = metadata, metadata.Term
@@ -190,8 +188,6 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 			}
 		case <-ticker.C:
 			r.handleTick()
-		case <-r.noticeTimer.C:
-			r.sendHeldNotices()
 		case task := <-r.tasks:
 			task()
 		case message := <-g.inbox:
@@ -336,10 +332,6 @@ func (r *replica) handleReady() {
 				r.queueAppend(message)
 			case raftpb.MsgStorageApply:
 				r.queuedApplies = append(r.queuedApplies, applyJob{message: message})
-			case raftpb.MsgApp:
-				if !r.holdNotice(message) {
-					r.sendRaftMessage(message)
-				}
 			case raftpb.MsgSnap:
 				r.startSnapshotTransfer(message)
 			case raftpb.MsgTimeoutNow:
