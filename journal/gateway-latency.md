@@ -113,3 +113,60 @@ at 814 MiB, and releases during the opening took at most 29 ms.
 At 50,000 bids/s, a profile on the shared machine showed gateways at under 3 cores each, answering in 140 to 180 ms, with only about 7 requests of 400 bids in flight, while the one
 client's bids waited 2 s. So the first limit is in the client process, which also ran a second behind its send schedule. The next is the applying goroutine, at about 16 µs per bid or 60,000 bids/s. The next
 experiment is several client processes on their own machines.
+
+## A second attempt at the acknowledgement p99
+
+The target is still missed. These runs used five 8-core gateways and five registry nodes on separate machines in one site, four keypers, and the load of `peak`.
+An idle round trip was 1.7 to 3.1 ms and an fsync 0.6 to 1.4 ms, so the bound is about 18 ms. Figures are p50/p99 in ms.
+
+A trace of every request, outside the 150 ms after a trigger:
+
+| Stage | |
+|---|---|
+| Waiting for the SDK's next request, and checking receipts | 1.4 at the median |
+| Client to gateway and back | About 3.5 at the median, by subtraction |
+| Signatures, lookups and points, beside the probe | 0.9/2.3 |
+| The rest of the probe | 1.5/4 |
+| Commit, at the leader | 4.0/14, of which the fsync is 0.7/5.5 |
+| Commit, at a follower | 6.6/19 |
+| In all | 14/36 |
+
+So the p99 of one fsync and of one round trip are three to eight times their medians on these machines, and the bound allows a factor of two. Bids sent in the 50 ms around a
+trigger take about 5 ms longer at the median. They are 5% of all bids.
+
+**Whole runs cannot compare variants here.** With the same leader, the median was 10 ms in one run and 25 ms a few minutes later, and another run had 15 s at twice
+its latency. The leader's machine also matters: the first comparison of the advice below showed 14/28 against 19/36, but with different leaders. Variants were therefore switched by the wall clock within one run of 62 s, with a fixed leader.
+
+| Variant | Without | With | Decision |
+|---|---|---|---|
+| The gateways advise the SDK to send to the leader, two leaders | 12.4/26.7; 16.4/37.4 | 11.6/26.2; 17.9/51.4 | Removed. Built in 132f493 |
+| An append without entries waits 2 ms for one with entries, two leaders | 12.0/23.5; 15.1/29.8 | 12.0/24.3; 14.8/28.9 | Removed. Built in 142f0b2 |
+| Probes 0.2 ms apart instead of 1 ms, two leaders | 11.9/23.8; 14.8/28.2 | 12.1/24.0; 15.1/30.4 | No gain |
+| Seven pairing threads instead of eight, two leaders | 12.1/26.5; 17.2/47.1 | 11.9/26.2; 16.7/47.3 | No gain |
+| Pairing threads at `SCHED_IDLE`, two leaders | 11.9/26.5; 16.5/45.8 | 12.1/26.4; 17.6/48.2 | No gain |
+| A 0.1 ms kernel time slice for the gateways' other threads and the registry | 13.8/39.8 | 14.1/40.3 | No gain |
+| SDK requests 2 ms apart instead of 0.9 ms | 13.3/41.6 | 14.5/37.5 | Not established, and 1.2 ms worse at the median |
+
+- **Sending to the leader** removes a round trip on paper. It also moves all client and probe traffic to the machine that already sends every append, and there each hop became slower: the wait for the
+  probe was 2.3 ms instead of 1.4. It further reduces a trader's rate from five token buckets to one, which needed a retry in the SDK.
+- **Holding empty appends** first seemed to gain 2 to 5 ms at p99, and then to lose 12. Those runs switched it every 15 s, as long as the machines' slow phases. The table has the runs that switched every second.
+  The last four rows were switched every 1 to 4 s.
+- **The Go runtime is not the cause.** In an execution trace of 4 s at a follower, runnable goroutines waited 0.15 ms at p99, and 1.1 ms in the 40 ms after a trigger. One collection ran. Applying an entry took 0.2/0.8 ms, so Pebble did not stall.
+  An fsync took 3 to 6 ms while the pairings ran, whatever their priority or thread count. That points to the hosts of the virtual machines, which could not be observed.
+- **On one machine** with 64 keypers, the bids sent in the 50 ms around a trigger take about 30 ms at the median, against 5 for all. The keypers then use every core at normal priority.
+  The same switches showed no consistent gain there, but the machine had other work, so small gains would have been missed. A registry node still takes 250 ms of CPU per second; nothing that was kept changes it.
+- **Not built:** registry nodes could answer a follower's probe to the leader, while the follower forwards the bids. That saves half a round trip of four, and needs new messages that old nodes do not know.
+
+## The gateway's memory is bounded
+
+After a soak of 67 minutes the resident set was 760 MiB and still rising. A second soak ran 1,500 bids/s for 45 minutes, which is 4 million bids against the first one's 1.2 million, and
+read the heap after a forced collection every minute.
+
+| Minute | 0 | 2 | 5 | 10 | 15 | 20 | 30 | 40 | 44 |
+|---|---|---|---|---|---|---|---|---|---|
+| Live heap, MiB | 50 | 88 | 122 | 120 | 160 | 160 | 158 | 164 | 158 |
+| Resident set, MiB | 167 | 509 | 588 | 732 | 762 | 757 | 767 | 761 | 765 |
+
+From minute 14 on, the live heap stayed between 158 and 174 MiB, with 144 to 152 goroutines. Every large part has a limit: Pebble's memtables and block cache (102 to 112 MB), the recent IDs
+(14 to 18 MB), the Raft log's cache (9 to 15 MB) and the tree cache (5 to 8 MB). They fill with the number of bids, which is why the slower soak had not levelled off. With `GOGC=500` the resident set follows six
+times the live heap until it meets the limit of 800 MiB. Pebble's metadata grows with its file count; it did not show in the profile at 2.4 GB of data, and terabytes were not run.

@@ -175,3 +175,57 @@ These needed no change at the design's headroom.
 - A run with bids sealed 38 s ahead on a network with 10 s epochs reported 1,844 wrong refusals. The refusals were right: the schedule did not reach that far.
   Its round of 145,000 bids is the 719 ms above.
 - With 10,000 subscribers in the generator's own process, the figures were the generator's (`send_lag_ms` p99 32, maximum 189).
+
+## Second series: regions, 50,000 bids/s and 20 gateways
+
+New machines of the same sizes, with four one-core keypers and five registry nodes. "Before" is 18f1e5e on these machines. The builds carried tracing, and some had the held appends of 142f0b2, which made no measurable difference.
+
+### The extra round trip was BBR
+
+A trace showed that in each slow round one far gateway's summary was 55 to 140 ms late, while its first keys were on time. The machines default to BBR, which limits a connection to four packets for 200 ms every 10 s
+to measure its round trip. That fits a Raft or result connection that stalls for one round trip; packets were not captured. The load of `peak` for 62 s:
+
+| Congestion control | Open | Rounds above 250 ms | Release | Acknowledgement |
+|---|---|---|---|---|
+| BBR | 220/351 | 5 of 70 | 135/143 | 182/229 |
+| CUBIC, by sysctl on every machine | 212/226 | 0 | 134/138 | 177/218 |
+| CUBIC on the nodes' sockets only (96b7fac) | 206/215 | 0 | 133/139 | 170/206 |
+| The same, with the gateways' leader in another region | 204/214 | 0 | 132/137 | 252/306 |
+
+The first two rows also had the advice to send to the leader. The SDK's sockets keep the host's default. In one site CUBIC showed no clear effect. The close still takes 200 ms.
+
+### The SDK overloaded single gateways
+
+At 50,000 bids/s the gateways averaged five busy cores of eight, but checking a request took up to 900 ms. The SDK took a gateway for far if its mean latency was 25 ms or an eighth above the lowest, and then avoided it for 5 s.
+Under load that measures queues, so most bids went to whichever gateways had been quick a moment ago. The first series blamed the cores and the link, which was wrong. Distance is now the minimum latency of the last
+few seconds, and a request goes to the near gateway with the fewest pending bids (c108be6). Two generators; latencies are the worse one's.
+
+| Code | Duration | Too late | Acknowledgement | Open |
+|---|---|---|---|---|
+| Before | 20 s | 2.7% | 313/1,343 | 652/1,349 |
+| With work stealing and early leaves | 20 s | 4.1% | 434/1,432 | 501/955 |
+| + the new choice of gateway | 20 s | 0.11% | 140/431 | 610/867 |
+| + CUBIC, two runs | 20 s | 0.16%; 0.05% | 95/462; 87/255 | 531/819; 556/690 |
+| The same | 60 s | 1.3% | 205/1,199 | 598/996 |
+
+At `peak`, 0.015% of the bids lose the race with their trigger. **The longer run is worse**, and runs above 60 s were not made. On the slowest gateway, Pebble's flushes, compactions and their writes grew from 1.1 cores after 14 s
+to 1.9 after 48 s, beside 1.4 for pairings. Compaction rewrites the sealed bids, which never change, so the next step is to store them outside the LSM tree.
+
+### Work stealing and early leaves
+
+One round of 146,000 bids, with the release at about 22 ms.
+
+| Code | 5 gateways | 10 | 20 |
+|---|---|---|---|
+| Before | | | 305 |
+| With CUBIC and the new choice of gateway | | | 242 |
+| + leaves sorted and hashed before the close | | | 201 |
+| + work stealing (both in da8bf9b) | 536 | | 193 |
+| + the result allocated before the last key | | 281 | 166, 195, 169 |
+
+- These are single runs on machines whose speed varies. Nothing in the second row should speed up opening by 63 ms, so differences of that size between single runs can be noise. The traces are firmer.
+- **Early leaves.** Summaries arrived between 82 and 194 ms, and now between 28 and 67. The tree is sorted by hash, so its inner nodes depend on the last bid and cannot be computed earlier. On one core, what is left
+  after the close takes 92 ms for 300,000 bids, against 183. Asking only some gateways for the root would save the rest, but fewer signatures would then confirm it.
+- **Work stealing.** The last stripe ended at 186 and 220 ms without it, and at 164 to 169 with it (three traces). Weighted stripes were rejected: a machine's speed changes within seconds, and ordinary rounds are too small to measure it.
+  A stripe can be stolen from only after its summary, so this does not help a gateway that lags in the log; the second attempt after 150 ms still covers that.
+- **The result's page faults** took 14 ms after the last key. The copy now takes 1 ms.
