@@ -157,6 +157,13 @@ its latency. The leader's machine also matters: the first comparison of the advi
   The same switches showed no consistent gain there, but the machine had other work, so small gains would have been missed. A registry node still takes 250 ms of CPU per second; nothing that was kept changes it.
 - **Not built:** registry nodes could answer a follower's probe to the leader, while the follower forwards the bids. That saves half a round trip of four, and needs new messages that old nodes do not know.
 
+With everything that was kept, 30 s of `peak` ran alternately with 18f1e5e, three times each and with any leader. The difference is within the noise.
+
+| | Acknowledgement | Open |
+|---|---|---|
+| 18f1e5e | 16.0/36.1, 14.0/29.0, 15.8/32.8 | 38/93, 39/97, 39/92 |
+| Now | 12.2/24.1, 15.3/31.5, 14.9/37.5 | 37/84, 38/89, 36/128 |
+
 ## The gateway's memory is bounded
 
 After a soak of 67 minutes the resident set was 760 MiB and still rising. A second soak ran 1,500 bids/s for 45 minutes, which is 4 million bids against the first one's 1.2 million, and

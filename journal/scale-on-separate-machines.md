@@ -178,7 +178,7 @@ These needed no change at the design's headroom.
 
 ## Second series: regions, 50,000 bids/s and 20 gateways
 
-New machines of the same sizes, with four one-core keypers and five registry nodes. "Before" is 18f1e5e on these machines. The builds carried tracing, and some had the held appends of 142f0b2, which made no measurable difference.
+New machines of the same sizes, with four one-core keypers and five registry nodes. "Before" is 18f1e5e on these machines. The builds carried tracing, and most had the held appends of 142f0b2, which made no measurable difference at `peak` and were then removed.
 
 ### The extra round trip was BBR
 
