@@ -37,6 +37,11 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	}
 	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == target.Identity })
 	config.NextProtos = []string{m.getProtocol(lane)}
+	// A keyper's connections carry no bid, and nothing that stays secret after its round. They
+	// need no post-quantum key exchange, which is nearly half of a handshake's cost.
+	if m.config.Role == network.RoleKeyper || target.Role == network.RoleKeyper {
+		config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stream, err := m.runHandshake(ctx, socket, tls.Client, config)
