@@ -115,6 +115,13 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 		t.Fatalf("rounds %d to %d after opening %d files, expected the whole schedule from 3 files", first, last, openCount.Load())
 	}
 	c.requireEntry(source, 77)
+	openCount.Store(0)
+	for index := uint64(78); index < 98; index++ {
+		c.requireEntry(source, index)
+	}
+	if count := openCount.Load(); count != 20 {
+		t.Fatalf("20 consecutive entries opened %d files", count)
+	}
 }
 
 func TestOwnLookupDoesNotQueueBehindAClientsLookup(t *testing.T) {

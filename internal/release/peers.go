@@ -139,19 +139,26 @@ func (m *Machine) updatePeer(now time.Time, sender *peer, advertised roundset.Se
 	m.requestScan()
 }
 
-// IsNetworkStalled reports whether the node lacks the latest rounds, and a clear majority of the
-// peers that it hears from lacked them too in their last message.
-func (m *Machine) IsNetworkStalled() bool {
-	isBehind := func(held roundset.Set, trigger network.Round) bool { return held.GetHighest()+maxLiveLag < trigger }
-	margin := 0
+func isBehind(held roundset.Set, trigger network.Round) bool {
+	return held.GetHighest()+maxLiveLag < trigger
+}
+
+// countPeersByLag counts the live peers that held the latest rounds in their last message, and the others.
+func (m *Machine) countPeersByLag() (currentCount, behindCount int) {
 	for _, source := range m.peers {
 		if source.live && isBehind(source.advertised, cmp.Or(source.heardTrigger, m.trigger)) {
-			margin++
+			behindCount++
 		} else if source.live {
-			margin--
+			currentCount++
 		}
 	}
-	return margin >= stalledPeerMargin && isBehind(m.held, m.trigger)
+	return currentCount, behindCount
+}
+
+// IsNetworkStalled reports whether the node and a clear majority of the peers that it hears from lack the latest rounds.
+func (m *Machine) IsNetworkStalled() bool {
+	currentCount, behindCount := m.countPeersByLag()
+	return behindCount >= currentCount+stalledPeerMargin && isBehind(m.held, m.trigger)
 }
 
 // getOutbox returns the message to which the next item for the peer is added.

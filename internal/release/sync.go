@@ -58,7 +58,9 @@ func (m *Machine) HandleFetch(now time.Time, request rangesync.Request, releases
 
 func (m *Machine) flushSync(now time.Time) {
 	if len(m.sync.responses) > 0 && !m.sync.verifying {
-		if isUrgent := m.isBacklogWaitingForSync(); isUrgent || !m.mustYield(now) {
+		// Without a current peer, a backlog is about to be confirmed.
+		currentCount, _ := m.countPeersByLag()
+		if isUrgent := currentCount == 0 || m.isBacklogWaitingForSync(); isUrgent || !m.mustYield(now) {
 			m.verifyResponse(m.sync.responses[0], !isUrgent)
 			m.sync.responses = m.sync.responses[1:]
 		}
