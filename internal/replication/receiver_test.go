@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -123,5 +124,39 @@ func TestStagingDatabaseIsDeletedOnceOvertaken(t *testing.T) {
 		if names, err := c.nodes[c.receiver].disk.List("/data/replication/current"); err != nil || len(names) != 2 {
 			c.t.Fatalf("directory has %v with error %v, expected the log and one database", names, err)
 		}
+	})
+}
+
+// A chunk of a cancelled transfer may arrive after its successors.
+func TestStaleChunkIsIgnored(t *testing.T) {
+	runTransferTest(t, 3, 1, 20, func(c *transferTest) {
+		var requests [][]byte
+		c.wipe(c.receiver)
+		c.network.setFilter(func(_, to int, kind transport.Kind, payload []byte) verdict {
+			if kind != transport.KindSnapshotChunk || to != c.receiver {
+				return deliverMessage
+			}
+			if len(requests) == 6 {
+				return holdMessage
+			}
+			requests = append(requests, payload)
+			return deliverMessage
+		})
+		c.start(c.receiver)
+		<-time.After(peerTimeout)
+		var delivered, cursors [][]byte
+		c.network.update(func() { delivered = requests })
+		for _, request := range delivered {
+			cursor, err := c.getGroup(c.receiver).handleSnapshotChunk(c.t.Context(), getTestIdentity(c.listOthers(c.receiver)[0]), request)
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			cursors = append(cursors, cursor)
+		}
+		if distinctCount := len(slices.CompactFunc(cursors, bytes.Equal)); len(delivered) != 6 || distinctCount != 1 {
+			c.t.Fatalf("%d repeated chunks gave %d cursors, expected 6 and 1", len(delivered), distinctCount)
+		}
+		c.network.heal()
+		c.checkEqualStates()
 	})
 }
