@@ -1,5 +1,7 @@
 package transport
 
+import "net"
+
 // Kinds that exist only in tests.
 const (
 	KindTestLive Kind = 250 + iota
@@ -11,4 +13,14 @@ func init() {
 	kindSpecs[KindTestLive] = kindSpec{"test live", Live, anyRole, 1024}
 	kindSpecs[KindTestBulk] = kindSpec{"test bulk", Bulk, anyRole, MaxMessageSize}
 	kindSpecs[KindTestRegistryOnly] = kindSpec{"test registry only", Live, registries, 1024}
+}
+
+// Ping sends a ping on conn and waits for the answer.
+func Ping(conn net.Conn) error {
+	framed := newFramedConnection(conn, conn, Live)
+	err := framed.send([]frame{{frameType: framePing}})
+	if err == nil {
+		_, err = framed.receive(admitControl)
+	}
+	return err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"time"
 
@@ -15,6 +16,10 @@ const (
 	dialInterval  = 15 * time.Millisecond
 	maxPacingTime = time.Second
 )
+
+// maxHandshakeBytes bounds what a handshake reads, and so the certificates that an anonymous
+// client can have parsed during the turn. A peer sends under 4 KiB.
+const maxHandshakeBytes = 8 << 10
 
 // PaceDials spreads the handshakes with keypers over up to a second while isPaced
 // returns true. It may be called only before Run.
@@ -38,10 +43,21 @@ func (m *Mesh) waitToDial(ctx context.Context, target Peer) {
 type handshakeSocket struct {
 	net.Conn
 	// turn is nil outside the handshake.
-	turn chan struct{}
+	turn      chan struct{}
+	readCount int
 }
 
-func (s *handshakeSocket) Read(buffer []byte) (int, error) { return s.transfer(s.Conn.Read, buffer) }
+func (s *handshakeSocket) Read(buffer []byte) (int, error) {
+	if s.turn == nil {
+		return s.Conn.Read(buffer)
+	}
+	if s.readCount == maxHandshakeBytes {
+		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
+	}
+	count, err := s.transfer(s.Conn.Read, buffer[:min(len(buffer), maxHandshakeBytes-s.readCount)])
+	s.readCount += count
+	return count, err
+}
 
 func (s *handshakeSocket) Write(buffer []byte) (int, error) { return s.transfer(s.Conn.Write, buffer) }
 

@@ -37,6 +37,8 @@ func (m *Mesh) createTLSConfig(isExpected func(network.Identity) bool) *tls.Conf
 		Certificates:           []tls.Certificate{m.certificate},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
+		// An anonymous client would choose P-521, which holds the handshake turn far longer.
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
 		// VerifyConnection pins the key in place of a certificate authority.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
