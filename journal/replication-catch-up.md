@@ -90,6 +90,9 @@ Eleven bugs were planted, one at a time.
 | The chunk's base is not compared | None at first; `TestStaleChunkIsIgnored` was added |
 | The staging directory's rename is not synced | None. The likely reason is that `pebble.Open` syncs the parent directory next |
 
+One run of the package's tests hung until its timeout. Its trace was lost, and repeated runs did not reproduce it. The search found one cause of such a hang: a failure of the staging
+database was noticed only by a timer, and Pebble's retries of the flush stop simulated time. The failure now stops the replica at once (`TestFailedStagingFlushStopsNode`).
+
 The two tests of malformed and foreign chunks were rewritten for the new message.
 
 ## Not done

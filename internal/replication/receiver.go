@@ -158,7 +158,7 @@ func (s *snapshotReceiver) refreshCursor() (current *snapshotCursor, err error) 
 	return current, s.deleteStaging()
 }
 
-// maintainStaging reports a failure of an idle staging database, and deletes an obsolete one.
+// maintainStaging deletes an obsolete staging database.
 func (s *snapshotReceiver) maintainStaging() (err error) {
 	select {
 	case s.lock <- struct{}{}:
@@ -192,6 +192,9 @@ func (s *snapshotReceiver) loadStaging() error {
 	}
 	if err == nil {
 		_, err = readCursor(s.staging)
+	}
+	if err == nil {
+		s.watchStaging()
 	}
 	if !isDamage(err) {
 		return err
@@ -228,10 +231,24 @@ func (s *snapshotReceiver) createStaging(isEmpty bool) (err error) {
 	if err == nil {
 		err = g.renameState(temporaryPath, s.getStagingPath())
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = s.openStaging()
 	}
-	return s.openStaging()
+	if err == nil {
+		s.watchStaging()
+	}
+	return err
+}
+
+// watchStaging stops the replica as soon as the staging database fails, because
+// Pebble retries a failed flush without a delay until it is closed.
+func (s *snapshotReceiver) watchStaging() {
+	failure := s.staging.failure
+	context.AfterFunc(failure, func() {
+		if err := context.Cause(failure); !errors.Is(err, errReplaced) {
+			s.replica.stop(fmt.Errorf("store snapshot: %w", err))
+		}
+	})
 }
 
 // deleteStaging renames first, so that a crash leaves no partial database under the staging name.

@@ -2,12 +2,15 @@ package replication
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/transport"
@@ -157,6 +160,28 @@ func TestStaleChunkIsIgnored(t *testing.T) {
 			c.t.Fatalf("%d repeated chunks gave %d cursors, expected 6 and 1", len(delivered), distinctCount)
 		}
 		c.network.heal()
+		c.checkEqualStates()
+	})
+}
+
+// Pebble retries a failed flush without a delay, so the replica must stop without a timer.
+func TestFailedStagingFlushStopsNode(t *testing.T) {
+	runTransferTest(t, 3, 1, 20, func(c *transferTest) {
+		c.wipe(c.receiver)
+		node := c.nodes[c.receiver]
+		node.disk.SetHook(func(operation errorfs.Op) error {
+			if strings.Contains(operation.Path, getStateName(2)) && strings.HasSuffix(operation.Path, ".sst") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		c.start(c.receiver)
+		<-node.stopped
+		if err := c.shutDown(c.receiver); !errors.Is(err, syscall.ENOSPC) {
+			c.t.Fatalf("got %v, expected the injected error", err)
+		}
+		c.restore(c.receiver, node.disk.LosePower())
+		c.start(c.receiver)
 		c.checkEqualStates()
 	})
 }
