@@ -14,7 +14,7 @@ import (
 const (
 	// seed is z, the absolute value of the curve's parameter. The group order is z⁴ − z² + 1.
 	seed = 0xd201000000010000
-	// columnCount exceeds the bit length of a blinded digit, which is below 2³²·z + 2⁶⁵ < 2⁹⁶.
+	// columnCount exceeds the bit length of a blinded digit, which is below 2³²·z + 2⁶⁶ < 2⁹⁶.
 	columnCount = 97
 )
 
@@ -34,7 +34,7 @@ func DecomposeSecret(secret *fr.Element) (digits SecretDigits) {
 
 // MultiplySecretG2 returns secret·point for a public point of the subgroup.
 //
-// The secret is blinded with 123 fresh random bits. Whatever its value, the same doublings
+// The secret is blinded with 128 fresh random bits. Whatever its value, the same doublings
 // and additions run, and each table lookup reads the whole table.
 func MultiplySecretG2(point *bls12381.G2Affine, secret *SecretDigits) bls12381.G2Affine {
 	var random [16]byte
@@ -57,15 +57,15 @@ func (d *wideDigit) add(value int64) {
 
 func (d *wideDigit) halve() { d.high, d.low = d.high>>1, d.low>>1|d.high<<63 }
 
-// blindDigits returns other digits of the same scalar, of which the first is odd.
+// blindDigits returns other digits of the same scalar.
 // Each digit gains mask·z, and the next one loses that mask. The last mask moves to
 // digits 0 and 2, because z⁴ = z² − 1 modulo the group order.
 func blindDigits(secret *SecretDigits, random [4]uint32) (blinded [4]wideDigit) {
+	// The offset keeps every digit positive. No bit of a mask may be fixed: the secret would bias columns 46 to 48.
 	var masks [4]int64
 	for index := range masks {
-		masks[index] = int64(random[index] | 1<<31) // The top bit keeps every digit positive.
+		masks[index] = int64(random[index]) + 1
 	}
-	masks[3] = masks[3]&^1 | int64(^secret[0]&1) // z is even, so this mask decides the parity of digit 0.
 	for index, correction := range [4]int64{masks[3], -masks[0], -masks[1] - masks[3], -masks[2]} {
 		high, low := bits.Mul64(uint64(masks[index]), seed)
 		low, carry := bits.Add64(low, secret[index], 0)
@@ -80,6 +80,7 @@ type column struct{ tableIndex, isNegative uint8 }
 
 // recodeDigits returns the sign-aligned columns of Faz-Hernández, Longa and Sánchez, least
 // significant first. Digit 0 has ±1 in every column, and the others have that sign or 0.
+// It counts as odd, whatever its lowest bit.
 func recodeDigits(digits [4]wideDigit) (columns [columnCount]column) {
 	for position := range columns {
 		current := &columns[position]
@@ -96,7 +97,7 @@ func recodeDigits(digits [4]wideDigit) (columns [columnCount]column) {
 	return columns
 }
 
-// multiplyDigits returns Σ digits[i]·zⁱ·point for an odd digits[0].
+// multiplyDigits returns Σ digits[i]·zⁱ·point.
 func multiplyDigits(point *bls12381.G2Affine, digits [4]wideDigit) (product bls12381.G2Affine) {
 	table, columns := computeTable(point), recodeDigits(digits)
 	var sum bls12381.G2Jac
@@ -112,6 +113,12 @@ func multiplyDigits(point *bls12381.G2Affine, digits [4]wideDigit) (product bls1
 		entry.Y.Select(int(columns[position].isNegative), &entry.Y, negated.Neg(&entry.Y))
 		sum.DoubleAssign().AddMixed(&entry)
 	}
+	// The columns added point once too often if digits[0] is even.
+	corrected, isOdd := sum, int(digits[0].low&1)
+	corrected.AddMixed(new(bls12381.G2Affine).Neg(point))
+	sum.X.Select(isOdd, &corrected.X, &sum.X)
+	sum.Y.Select(isOdd, &corrected.Y, &sum.Y)
+	sum.Z.Select(isOdd, &corrected.Z, &sum.Z)
 	product.FromJacobian(&sum)
 	return product
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -36,21 +37,26 @@ func TestBlindedMultiplicationMatchesTheReference(t *testing.T) {
 	})
 }
 
-func TestBlindingVariesEveryColumn(t *testing.T) {
-	secret, random := DecomposeSecret(new(NewScalar())), rand.New(rand.NewPCG(1, 2))
-	var seen [columnCount]map[column]bool
-	for range 2000 {
-		for position, value := range recodeDigits(blindDigits(&secret, [4]uint32{random.Uint32(), random.Uint32(), random.Uint32(), random.Uint32()})) {
-			if seen[position] == nil {
-				seen[position] = map[column]bool{}
-			}
-			seen[position][value] = true
-		}
+// A column whose distribution depends on the secret would leak it to an observer who averages many signatures.
+func TestBlindedColumnsAreUniformForEverySecret(t *testing.T) {
+	const sampleCount, valueCount = 8000, 16
+	random := rand.New(rand.NewPCG(1, 2))
+	secrets := []SecretDigits{{}, {seed - 1, seed - 1, seed - 1, seed - 1}}
+	for range 8 {
+		secrets = append(secrets, SecretDigits{random.Uint64N(seed), random.Uint64N(seed), random.Uint64N(seed), random.Uint64N(seed)})
 	}
-	// The last two columns have a fixed sign, and the first depends on the parity of the digits.
-	for position := 1; position < columnCount-2; position++ {
-		if len(seen[position]) != 16 {
-			t.Errorf("column %d took %d of its 16 values", position, len(seen[position]))
+	for _, secret := range secrets {
+		var counts [columnCount][valueCount]int
+		for range sampleCount {
+			for position, value := range recodeDigits(blindDigits(&secret, [4]uint32{random.Uint32(), random.Uint32(), random.Uint32(), random.Uint32()})) {
+				counts[position][2*value.tableIndex+value.isNegative]++
+			}
+		}
+		// The highest columns are not uniform, but they follow the masks alone. The tolerance is about six standard deviations.
+		for position, frequencies := range counts[:columnCount-8] {
+			if low, high := slices.Min(frequencies[:]), slices.Max(frequencies[:]); low < sampleCount/valueCount*3/4 || high > sampleCount/valueCount*5/4 {
+				t.Errorf("secret %x: the values of column %d occur %d to %d times, expected about %d", secret, position, low, high, sampleCount/valueCount)
+			}
 		}
 	}
 }
