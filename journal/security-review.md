@@ -101,3 +101,60 @@ draft source (cfrg/draft-irtf-cfrg-hash-to-curve); quotations of RFC 5869 sectio
 section 2.1 and RFC 7519 section 4.1.3; a description of BasicIdent (owiki.org/wiki/BonehFranklinScheme); and the abstract of
 "Distributed Private-Key Generators for Identity-Based Cryptography". The original papers on Boneh-Franklin encryption,
 threshold BLS and joint Feldman were not opened, so those parts were checked by reasoning and not against a text.
+
+## Second review: the changes since 18f1e5e
+
+A model that had not written them read the snapshot transfer, the signing ladder, the hash to G2, the changes to the gateways,
+the SDKs, the release machine and the mesh, and the AVX2 generator. It found nothing that loses data, gives a wrong answer or
+reveals a bid. The admission code, and with it the cutoff, did not change.
+
+### Fixed
+
+| # | Severity | Finding | Fix | Test |
+|---|---|---|---|---|
+| 16 | Medium | Handshakes compute one at a time, and an anonymous client chose their cost: a P-521 key exchange, or a certificate chain of up to 256 KiB. The node's own dials wait in the same queue | Only X25519MLKEM768, X25519 and P-256, and 8 KiB per handshake | `TestHandshakeRefusesExpensiveInput` |
+| 17 | Low | The ladder's masks had a fixed top bit, and one had a fixed parity. The secret share therefore biased columns 46 to 48: a value that should occur 500 times in 8,000 occurred from 0 to over 2,000 times. That matters only if a masked table read leaks. The ladder's own test drew a random secret and sometimes failed for this reason | Whole 32-bit masks, and one masked addition that corrects an even first digit | `TestBlindedColumnsAreUniformForEverySecret` |
+
+Both tests failed before their fixes. For 17, freeing only the top bit was tried first and left column 48 biased.
+
+For 16, 1,000 loopback sockets repeated a ClientHello at one mesh while it reconnected to a peer. These are single runs, with
+the clients and both meshes on four shared cores.
+
+| Mesh | ClientHello | Inbound reconnection | Outbound |
+|---|---|---|---|
+| Concurrent handshakes, as at 18f1e5e | P-521 | 2.0 s | 0.6 s |
+| One at a time | P-521 | 5.4 s | 7.7 s |
+| With the fix | P-521, now refused | 0.2 s | 0.2 s |
+| With the fix | P-256 or X25519MLKEM768 | 0.7 to 0.8 s | 0.9 to 1.0 s |
+
+### Left as they are
+
+| Severity | Finding | Why it stays |
+|---|---|---|
+| Medium | A flood of handshakes still delays a reconnection, as the table shows, and up to 2,048 can queue | The firewall is the defence. Established connections do not use the queue |
+| Low | Lying keypers can advertise current rounds during an outage, so a returning keyper keeps pacing its dials. That adds up to 1 s (computed) | Believing a few peers that they are behind would let the liars turn the pacing off |
+| Low | The change log keeps the keys and small values of expired bids, such as the trader and bid ID, until it is trimmed | It holds no sealed bid |
+| Low | A trader's bid that is valid under two AES-GCM keys can now get its second key from any gateway, through `GetBidKeys` | It is the limit listed above, and needs a lying gateway |
+| Low | With a majority of the gateways unreachable, a wrong token or an expired round ends in a timeout, not in its own error | A single refusal may be a proxy's. The timeout's message quotes the last error |
+
+### Checked and found sound
+
+- **Snapshots.** The invariant in `chunk.go` holds for every order of inline values, references and deletions, also when a chunk ends
+  inside an entry. Both state machines write only with `Set` and `Delete`, so retention is in the change log. There are no digests:
+  local data is reused only if the group, index and term of its source match the sender's history, and Pebble's checksums cover the bytes.
+  Each chunk is one batch with its cursor, and the database is flushed before Raft sees it.
+- **Rolling upgrade.** A devnet of 18f1e5e with 4 keypers, 5 registry nodes and 5 gateways was upgraded one node of each role at a time, across a
+  key change. The old and the new command line each submitted 6 bids, and each opened all 12. An upgraded gateway that was wiped under an old leader
+  stayed `not_ready`, the leader logged "upgrade the sender", and it recovered by the end of the upgrade.
+- **Ladder.** The blinded digits are positive and below 2⁹⁶. gnark-crypto's `AddMixed` handles the identity and equal points, and its formula
+  gives the identity for opposite points. `Select` is branch-free.
+- **Hash to G2.** It uses gnark-crypto's field hash, isogeny and cofactor clearing, and reproduces the five vectors of RFC 9380. `E2.Sqrt`
+  handles a real input. Only rounds and release digests, which are public, are hashed.
+- **64-bit batch weights.** They are drawn after the inputs are fixed, and every `Signature` is in the subgroup, so no small factor
+  of the cofactor lowers the bound of 2⁻⁶⁴ per batch.
+- **Work stealing.** `GetBidKeys` is behind the token and waits for the key and the close. Its keys can only add a payload that
+  authenticates; the signed root still decides completeness.
+- **Deferred requests.** A peer has at most 2,048. They count against its budget and block only its own.
+- **AVX2.** It needs AVX2 and FMA, which Go reports only with the operating system's support, and the generated code calls no AVX-512 method.
+  The rules for the FMA chains, carries and quotient were read. The Winograd step and the last limb's bound were not derived again; they rest
+  on the tests against gnark-crypto.
