@@ -80,8 +80,8 @@ func (n *Node) Start() error {
 }
 
 // getThreadLimit keeps dozens of runtimes from each spinning on every core.
-// Gateways share twice the machine, so that the survivors of a failure can fill it. After an
-// outage the whole network waits for one keyper, which needs more than an equal share.
+// Gateways share twice the machine, so that the survivors of a failure can fill it. A keyper
+// has the two cores that the runbook gives it.
 func (n *Node) getThreadLimit() int {
 	cores := runtime.GOMAXPROCS(0)
 	switch n.Role {
@@ -90,7 +90,7 @@ func (n *Node) getThreadLimit() int {
 	case network.RoleRegistry:
 		return min(4, cores)
 	}
-	return min(8, cores)
+	return min(2, cores)
 }
 
 // IsRunning reports whether the process that Start started last is alive or paused.
