@@ -31,9 +31,10 @@ const (
 // stateDatabase is a Pebble database without a write-ahead log: after a crash it
 // is at its last flush, and the Raft log replays the rest.
 type stateDatabase struct {
-	db         *pebble.DB
-	generation uint64
-	readers    sync.WaitGroup
+	db          *pebble.DB
+	generation  uint64
+	readers     sync.WaitGroup
+	compactions *compactionScheduler
 	// failure ends with the first background error or corruption as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -60,7 +61,7 @@ func markDamage(err error) error {
 
 // openState completes options, which name the file system and the mode.
 func openState(path string, generation uint64, options *pebble.Options, log *slog.Logger) (*stateDatabase, error) {
-	s := &stateDatabase{generation: generation}
+	s := &stateDatabase{generation: generation, compactions: newCompactionScheduler()}
 	s.failure, s.fail = context.WithCancelCause(context.Background())
 	options.DisableWAL = true
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
@@ -73,6 +74,7 @@ func openState(path string, generation uint64, options *pebble.Options, log *slo
 	options.LBaseMaxBytes = 256 << 20
 	options.TargetFileSizes[0] = 8 << 20
 	options.CompactionConcurrencyRange = func() (int, int) { return 1, 3 }
+	options.Experimental.CompactionScheduler = s.compactions
 	options.Levels[0].BlockSize = 16 << 10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Ciphertexts and curve points do not compress.
@@ -89,6 +91,7 @@ func openState(path string, generation uint64, options *pebble.Options, log *slo
 	if err := s.openDatabase(path, options, log); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
+	s.compactions.grantWaiting()
 	return s, nil
 }
 
@@ -141,6 +144,7 @@ func (s *stateDatabase) commitBatch(ctx context.Context, batch *pebble.Batch) er
 	}
 	const checkIntervalBytes, maxSublevels = 2 << 20, 40
 	for s.uncheckedBytes >= checkIntervalBytes {
+		s.compactions.grantWaiting()
 		if metrics := s.db.Metrics(); metrics.MemTable.Size < maxMemTableBytes && metrics.Levels[0].Sublevels < maxSublevels {
 			s.uncheckedBytes = 0
 			break
