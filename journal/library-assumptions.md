@@ -115,3 +115,9 @@ gateway, so it catches up first.
 A damaged replica on a disk that was more than half full could never be replaced, because its old files stayed until the end.
 On a nearly full disk they now go once a leader has contacted the new Raft ID. An intact but outdated replica still needs room
 for two copies.
+
+## Pebble: a failed Open does not wait for compactions
+
+One of 96 parallel runs of the replication tests panicked in Pebble's file cache. `pebble.Open` can start a compaction before it has written its options file. If that write fails, it frees its caches while the compaction runs.
+A test with eight overlapping tables and a failing write reproduced the panic at once. No data was at risk, but the node died without naming the disk error. The state database now has a compaction scheduler that
+grants nothing until `Open` has returned. Pebble exports its default scheduler only without the timer that raises the concurrency, so the write path does that every 2 MiB.

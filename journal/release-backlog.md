@@ -114,3 +114,30 @@ on one machine and with two cores per keyper, which is what the runbook asks for
 
 On an idle machine at 8b09468, `mass-restart` still misses its latency bound: release p99 264 ms during the restart against 60 ms before it. `mass-restart-10m`, at b153a65 on a busy machine, met that
 bound (60 against 95 ms) and missed the 2 s for the first share by 5 ms.
+
+## The returning keyper, profiled
+
+The conclusion above, that the returning keyper has 3 CPU-seconds of curve work, was wrong by half. Pinned to one core, with 150 schedule entries to fetch, it reproduced the miss (5.1 s) and spent 1.5 s on the curve.
+Much of the rest was waiting.
+
+| Cause | Change |
+|---|---|
+| It dropped the peers' requests until it had their rounds' schedule entries, and the peers repeat a request only after a stall | Such requests wait, up to a window's worth for each peer |
+| It looked for missing entries again only at the next trigger. At a period of 100 ms that hid; at 1 s it is the likely cause of the 3.1 s before the first release | Each arriving entry causes a scan |
+| It fetched one entry per round trip | A response carries the 16 following entries too |
+| Each miss bisected the entry files under the machine's mutex: 0.35 s | A round beyond the stored prefix needs no read, and a search starts at the entry after the last one found |
+| A batch of key shares ended with its entry, so 300 entries were 300 fsyncs | A batch spans an epoch |
+| Its own DKG work did not pause, because only keys and releases counted as progress | Its own shares count too |
+
+These were measured only together, with the faster hash of [signing-and-hashing.md](signing-and-hashing.md): the pinned keyper had sent all its shares after 2.5 s. The last round still took 4.6 to 5.9 s, because the 42 others
+shared about 20 cores. On that slower machine 18f1e5e needed 5.8 s for `quorum-outage-extensions`, which it had passed in 2.3 s. With faster signing too it was 4.0 and 3.9 s.
+
+Totals had misled twice, so each node then logged its backlog's state every 100 ms. That showed three waits that no profile shows:
+
+- The keyper that lost power lacked two rounds that the network had finished, and may sign nothing after a hole. Range sync fetched them, but as background work that yields to live rounds. All 600 signatures waited a
+  second for it. A range is now urgent if a backlog waits for it, or if no peer is current.
+- Its handshakes ran at low priority, a change made for [mass-restart.md](mass-restart.md) and taken back.
+- Keypers verified their own copies of the releases on every worker, so the combinations that the gateways wait for queued behind them. That is now one job at a time, at low priority.
+
+With those three, the scenario took 1.5 s. Opening also stays paused for 600 ms after the last release, since the SDK's watch had trailed the gateways by 0.5 s once their pairings began; afterwards it trailed by 0.15 s.
+A devnet's keypers went back to two threads, and `quorum-outage` took 1.4 s.

@@ -79,3 +79,21 @@ arithmetic. At 10 rounds a second the same code meets the target, so the excess 
 | Eight threads instead of two (one run) | 19.4 to 20.8 ms | Yes, for the backlog; see [release-backlog.md](release-backlog.md) |
 
 Rarer heartbeats would not help, since the mesh then pings a silent peer itself.
+
+## A second attempt at the CPU target
+
+64/43 without bids, 15 rounds a run, CPU per keyper and round. A round is about 90 writes, 180 reads and 160 futex calls. Sending, receiving and the scheduler are about 60% of the samples.
+
+| Version | CPU, ms | Release p50, ms | Kept |
+|---|---|---|---|
+| 18f1e5e | 23.0, 22.3 | 25.8, 27.5 | |
+| With the faster hash | 21.2 | 24.4 | Yes |
+| And a timer slack of 0.3, 1 or 5 ms, which the keyper sets on all its threads | 19.2, 18.7, 17.5 | 26.3, 25.1, 25.5 | 1 ms |
+| 1 ms and `GOGC=400` | 18.9 | 25.4 | No |
+| 1 ms, faster signing and everything else | 18.9, 19.0 | 20.7, 20.4 | Yes |
+| The same with two threads in every node, or one | 16.7, 16.0 | 18.2, 19.5 | Two, for keypers |
+| Eight threads, and no heartbeats or pings at all | 13.3, 13.6 | 20.8, 20.5 | No |
+
+So heartbeats cost 5.5 ms, and without them two threads might just reach 12. They could be sent only while a node is behind. But they are also how the mesh notices, within 3 s, a connection that a partition has left in TCP's back-off. A
+node that is not behind would keep such a connection, and lose those 3 s if other keypers failed just as the partition healed. TCP keepalive would notice without waking the process, but not a paused peer or a proxy in between.
+Half a percent of one core does not pay for that risk to the third promise, so the target stays missed.

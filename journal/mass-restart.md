@@ -1,0 +1,45 @@
+# Twenty keypers return together
+
+## Problem
+
+`mass-restart` demands that the release p99 in the 10 s after the restart stays within 1.5 times the undisturbed one. At 8b09468 it was 264 ms against 60. The guess was range
+verification, which is most of the work: 600 rounds on each of 20 keypers.
+
+A profile of the whole machine in steps of 200 ms showed two phases. The worst rounds were in the first, before any range had been fetched.
+
+| Phase | Work | CPU, all nodes |
+|---|---|---|
+| 0 to 0.6 s | 2,500 TLS handshakes, 1.6 ms each for both ends on a busy machine | 4 s |
+| | Starting 20 processes and verifying their schedules | 1.5 s |
+| 0.6 to 2 s | Three missed DKG boards and the ranges | About 14 s, with 8 threads in each keyper |
+
+The handshakes are not an artefact of one machine. A live keyper with one core would answer 40 of them in a burst, about 30 ms, which is as long as a release.
+
+## Changes
+
+Single runs of the scenario, each adding to the row above. The machine had other work and its speed varied by up to 2x, so compare within a row. In ms.
+
+| Change | Undisturbed p99 | Restart p99 | First share |
+|---|---|---|---|
+| None (8b09468) | 60 | 264 | 1,600 |
+| Ranges and DKG work on threads at niceness +10; faster hash | 73 | 218 | 1,967 |
+| Handshakes one at a time **and** at niceness +10; ranges wait for the first key share; heap ballast | 54 | 167 | **5,331** |
+| Handshakes one at a time at normal priority; faster signing | 31 | 59 | 881 |
+| Connections between keypers start 15 ms apart | 48 | 71 | 1,106 |
+| Pacing needs a margin of 8 lagging peers to end | 41 | 71 | 1,033 |
+| P-256 instead of X25519MLKEM768 on a keyper's connections | 38 | 46 | 697 |
+
+A smaller experiment, 250 missed rounds without bids and a median of about 21 ms, separates the handshake changes. Its three worst rounds were 204, 194 and 147 ms before them; 55, 48 and 45 with the
+turn and pacing; 49, 45 and 38 with the margin; and 41, 36 and 30 with P-256. The heap ballast cut a returning keyper's collector time from about 1.1 cores, summed over twenty, to about 0.3.
+
+- **Low priority for handshakes failed.** It gave good latencies in the small experiment (at most 50 ms) and starved under real load. It was worst where it matters most: the first
+  connections of a returning 43rd keyper start the backlog, which fills every core, and its last connections then took 1.2 s. Pacing has a bound, and a priority has none.
+- **Pacing ended by mistake.** It ends when the network is stalled, so that an outage's recovery does not wait for it. The first rule was a simple majority of the peers heard so far. The first of those are
+  often other returning keypers, and one wrong answer released the whole queue.
+- **Only outgoing connections are paced.** A queue for incoming ones would let anonymous sockets keep peers out. The one-at-a-time turn had a milder form of that fault; see
+  [security-review.md](security-review.md).
+- **The key exchange.** ML-KEM also grows each handshake's stack several times, which a new process pays for in page faults. Nothing on a keyper's connections stays secret after its round, and
+  a quantum computer would break BLS12-381 first. Connections among gateways carry sealed bids whose keys are public later, so they keep ML-KEM.
+
+Not built: one connection for both directions would halve the handshakes. A keyper could also derive a scheduled epoch's share from 64 decryptions and one comparison with its verification key,
+about 25 ms instead of 150, but it would then decrypt dealings whose proofs it has not checked.
