@@ -71,6 +71,8 @@ A + after a commit means that the change named in the section below was applied 
 | bf20516 | A key change every 2 s for 20 s, even rounds | 49/57 | 38/44 | 11/25 |
 | 6bbe14f | `peak` | 42/119 | 36/50 | 11/24 |
 | 6bbe14f | `peak`, regions | 210/285 | 149/158 | 170/206 |
+| ab523f9 | `peak`, two runs, on new machines | 45/111, 51/142 | 35/64, 30/36 | 15/36, 22/46 |
+| 0a23b16 | `peak`, regions, two runs; the gateways' leader in another region | 209/227, 209/221 | 145/152, 145/152 | 254/308, 254/288 |
 
 ## What broke, and each change's own gain
 
@@ -229,3 +231,30 @@ One round of 146,000 bids, with the release at about 22 ms.
 - **Work stealing.** The last stripe ended at 186 and 220 ms without it, and at 164 to 169 with it (three traces). Weighted stripes were rejected: a machine's speed changes within seconds, and ordinary rounds are too small to measure it.
   A stripe can be stolen from only after its summary, so this does not help a gateway that lags in the log; the second attempt after 150 ms still covers that.
 - **The result's page faults** took 14 ms after the last key. The copy now takes 1 ms.
+
+## Third series: 64 keypers again
+
+New machines of the first series' sizes. The rows of ab523f9 and 0a23b16 under "Every run" are from this series.
+
+- **Regions.** With CUBIC the open p99 fell from 285 to 324 ms to 221 and 227 ms, now also with 64 keypers. The release p99 of 152 ms still misses 145 ms.
+- **One site.** The acknowledgement p99 of 36 and 46 ms is worse than the first series' 24 to 31 ms. The old code was not run on these machines, so the cause may be either.
+  The second run began over a minute after the clocks were aligned, on the first run's data, so its release figures can be 1 to 2 ms too low.
+
+### The true ten-minute outage
+
+`quorum-outage-10m` at ab523f9, in one site, with one core per keyper. The kills were real, and the keyper that was killed 0.7 s into the recovery lost its unsynced writes 0.3 s later.
+
+| | 8b09468 | ab523f9 |
+|---|---|---|
+| `backlog_ms`, target 3,000 | 5,365 | **3,243** |
+| Rounds reported as `late_release` | 607 | 162 |
+| Acknowledged bids, which all opened | 3,297,938 | 3,172,526 |
+| From the end of the outage to its last bid | 31 s | 29 s |
+
+There was no other violation, and no node logged a warning. The first three rounds were out 1.03 s after the 43rd keyper's restart. After the second restart, from which `backlog_ms` counts,
+the next round took 1.5 s and the other 600 a further 1.7 s. It is a single run.
+
+### A wrong set-up
+
+Two runs between regions never started. The script wiped all nodes and reused the genesis, and the near nodes restarted before the far ones had stopped. They fetched the old schedule,
+the new registry's DKGs got no dealing, and no round was released. That is the loss of all registry disks, which is outside the fault model. Every later run had a new genesis.
