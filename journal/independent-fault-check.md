@@ -80,3 +80,79 @@ block cache up to the memory limit. One key change cannot show whether anything 
 - **A wiped gateway can stay out for minutes.** Its 1.5 GB took 15 to 45 s, and the transfer starts over with each change of leader and each restart. With a fault every 12 s one
   needed 3 minutes. No promise bounds this, but the group has one spare member fewer meanwhile, and a state of terabytes would need hours under one leader.
 - **With the gateways cut off from half of the keypers**, releases reached the client after 1.3 s instead of 0.1 s.
+
+## Second check, at 0a23b16
+
+Since the first check, snapshot transfers became resumable and incremental, and a keyper's return and a backlog's release were reworked. The checker and the six promises are the same.
+Every test that docs/promises.md names exists, and every check of the record is listed there.
+
+### Set-up
+
+The same 75 machine sizes, now with 80 ms between every two regions. The client shares a region with two gateways.
+
+The load and the seeds were new: 5,000 bids/s from 20,000 traders for 1,830 s. 3,000 were for up to 5 s ahead, 1,200 for every eleventh round, 700 for up to 18 s ahead, and 100 had payloads of up to 16 KiB in a
+heavier mix. There were 25 subscribers, 15 stalled ones and 12 follow-ups a second. Epochs lasted 24 s and the retention was 150 s.
+
+A seeded timeline again hit up to five keypers in every 10 s, except around a mass restart. Beside it ran 19 minutes of random faults of nodes, roles and regions, about one in 12 s, and 11 minutes of fixed sequences.
+Outages were computed as before, and from the times of the partitions.
+
+Two faults were not planned: the provider took away a gateway's machine and a keyper's. Each was replaced by an empty one. Their last minutes of logs were lost, so the counts are lower bounds.
+
+### Results
+
+| | |
+|---|---|
+| Load, rounds, key changes | 30.5 minutes, 1,848, 75 |
+| Power losses of a keyper, registry node, gateway | 419, 36, 34 |
+| Of these, of the whole network | 2 |
+| Wipes | 50, 4, 3 |
+| Stale restores | 30, 2, 0 |
+| Restarts with three flipped bits | 64, 4, 1 |
+| Other kills | 292, 13, 17 |
+| Of these, restarts of 20, 21 and 22 keypers together | 7, 1, 1 |
+| Pauses | 82, 4, 2 |
+| Clock steps | 63, 2, 5 |
+| Partitions, of which one-way | 16, 5 |
+| Slow disks, packet loss | 6, 3 |
+| Outages, longest | 7, 70 s |
+| Bids acknowledged | 5,617,796 |
+| Too late, refused, unknown | 456,560, 0, 3,075,379 |
+| Follow-ups answered | 81,535 |
+| Median release, open and acknowledgement latency | 141, 216, 247 ms |
+| Slowest release in the 5 s after 20 or 21 keypers restarted | 172 ms |
+| Longest time from the end of an outage to a release | 1.77 s |
+| Exits that no fault explains | 0 |
+| Violations | 0; two in a later run (below) |
+
+Every acknowledged bid opened, and so did 484 with an unknown outcome. Each of the four errors in the nodes' logs reports a flipped bit. One keyper exited on a locked data directory, because the script had started it twice.
+
+**The gateways acknowledged bids for only 20 of the 30 minutes** (first finding). They had a member in a snapshot transfer for most of the rest, so most planned wipes, restores and damage of gateways became plain kills.
+Two short runs with new seeds followed on the same network, for the cases that this had left out. Neither was repeated.
+
+| Load | Faults | Acknowledged bids, which all opened | Violations |
+|---|---|---|---|
+| 280 s | A gateway down for 85 s, then six kills of the leader and two power losses during its transfer; a restart of 20 keypers; a further gateway's kills and power loss | 1,376,232 | 0 |
+| 50 s | A gateway restored from a backup of 2.5 minutes before | 248,106 | **2**, both `no_recovery` |
+
+### Findings
+
+- **The gateways had no leader for 632 s.** One gateway was wiped and still in its transfer, a second lost its machine, and then a fault killed the leader. Three of five were up with all their data, but the restarted one
+  needs four witnesses, or an answer from all five. This is the documented wait, and nobody ran `tuvalo admin declare-lost`. A leader was elected 1.1 s after the empty replacement started, and no bid was lost. Keys were released
+  throughout. The waiting gateways' logs do not give the reason. Unknown outcomes are about the bids of this interval; the record was not split by cause.
+- **A snapshot transfer across 80 ms ran at 12.6 MB/s**, a quarter of the 50 MB/s that had been computed, and at 46 MB/s within a region. A 4 MiB chunk took four round trips: the sender's one CUBIC connection retransmitted 1% of its bytes in the tunnels
+  and kept a window of about 1.8 MB. The load's own changes take about half of that rate, so a gateway in another region stays out for minutes, which is what made the first finding possible. At twice the load the transfer would hardly end (computed).
+- **The two violations** are that slow transfer. The restored gateway had not caught up 60 s after the run, and so could not reopen a round. It installed its snapshot seconds after the final checks, and voted again.
+- **A gateway's state took 3.7 to 4.8 GB** at the end, for about 1.2 GB of retained bids (computed). The cause was not investigated. One receiver logged that its disk of 8 GiB was nearly full, and finished its transfer.
+- **Transfers do resume.** None started over, through any change of leader or power loss.
+
+| Gateway | Leader's region | Raft terms | Receiver's restarts | Received | Time |
+|---|---|---|---|---|---|
+| Wiped | The same | 1 | 0 | 0.65 GB | 14 s |
+| Wiped | The same | 1 | 0 | 1.10 GB | 23 s |
+| Damaged | Another | 6 | 2 | 2.62 GB | 237 s |
+| Replaced, beside the next row's transfer | Another | 13 | 0 | 4.85 GB | 499 s |
+| Wiped | Another | 16 | 10 | 5.21 GB | 1,218 s, with the 632 s |
+| Down for 85 s; incremental | Another | 11 | 2 | 1.89 GB | 191 s |
+| Restored; incremental | Another | 1 | 0 | 1.00 GB | 109 s |
+
+The true ten-minute outage ran on the same machines, and still breaks promise 3: see [scale-on-separate-machines.md](scale-on-separate-machines.md#the-true-ten-minute-outage).
