@@ -54,9 +54,9 @@ tools:
 	GOBIN=$(TOOLS) go install google.golang.org/protobuf/cmd/protoc-gen-go connectrpc.com/connect/cmd/protoc-gen-connect-go
 	GOBIN=$(TOOLS) go install github.com/bufbuild/buf/cmd/buf@v1.75.0
 
-# Times opening or sealing on one core against drand/kyber. The last line is JSON.
-.PHONY: bench-open bench-seal
-bench-open bench-seal:
+# Times opening or sealing against drand/kyber, or a round against drand, on one core. The last line is JSON.
+.PHONY: bench-open bench-seal bench-release
+bench-open bench-seal bench-release:
 	@go -C benchmarks/peers run . $(@:bench-%=%)
 
 $(NODE_MODULES): sdk/typescript/package-lock.json

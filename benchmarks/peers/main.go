@@ -1,5 +1,5 @@
 // Command peers times the sealing and opening of bids against drand/kyber's identity-based
-// encryption, which tlock uses, on one core.
+// encryption, which tlock uses, and one node's curve work for a round against drand's, on one core.
 //
 // The contenders run alternately, on new keys and ciphertexts in every repetition, and every result is
 // checked outside the timed part. The last line of the output is a JSON summary.
@@ -32,6 +32,10 @@ var comparisons = map[string][]contender{
 		{"tuvalo", 256, measureOpen},
 		{"kyber", 24, kyberOnG2.measureDecrypt},
 		{"kyber_on_g1", 24, kyberOnG1.measureDecrypt},
+	},
+	"release": {
+		{"tuvalo", 4, measureCombinerRound},
+		{"drand", 1, measureDrandRound},
 	},
 	"seal": {
 		{"tuvalo", 128, measureFreshSeal},
@@ -80,7 +84,7 @@ func main() {
 	flag.Parse()
 	contenders := comparisons[flag.Arg(0)]
 	if contenders == nil || flag.NArg() != 1 || *repetitionCount < 1 {
-		log.Fatal("usage: peers [-repetitions N] open|seal")
+		log.Fatal("usage: peers [-repetitions N] open|seal|release")
 	}
 	runtime.GOMAXPROCS(1) // Garbage collection counts too.
 	summary, err := compare(contenders, *repetitionCount)
