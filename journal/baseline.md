@@ -43,3 +43,15 @@ the scheduler 11%, pairings 10%, Pebble reads 9%, signatures 7%.
 
 - A keyper uses 21 ms per round against a target of 12. With two threads it was 16 to 18 ms at `peak` without DKGs, but the backlog needs the eight. A timer slack of 1 ms saved 4 ms in one run.
 - After a mass restart, the returning keypers' handshakes, DKG boards and range verification run at normal priority. Lowering it is the obvious next experiment.
+
+## Against 0a23b16
+
+Open p99 of `peak` in ms, alternating on an idle machine.
+
+| Runs | Old | 0a23b16 |
+|---|---|---|
+| Against `baseline` | 662, 632, 648 | 192, 184, 176 |
+| Against 18f1e5e, 45 minutes later | 146, 134, 155 | 152, 149, 145 |
+
+The first row looked like a regression from the 133 to 148 ms of 8b09468, whose code 18f1e5e has. The second shows that the same binary varies by a quarter with the host, and that the two versions do not differ
+beyond that in the busiest round. The median fell from 64 to 57 to 60 ms, and the acknowledgement p99 from 36 to 39 ms to 28 to 33.

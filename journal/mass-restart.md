@@ -43,3 +43,6 @@ turn and pacing; 49, 45 and 38 with the margin; and 41, 36 and 30 with P-256. Th
 
 Not built: one connection for both directions would halve the handshakes. A keyper could also derive a scheduled epoch's share from 64 decryptions and one comparison with its verification key,
 about 25 ms instead of 150, but it would then decrypt dealings whose proofs it has not checked.
+
+At 0a23b16, on an idle machine, two runs had 40 and 42 ms against 39 and 49. `mass-restart-10m` had 36 against 54, and its first shares came after 1,997 ms. The restart falls just after a trigger, so a keyper that
+is not ready for the next one, a second later, meets the 2 s by only a few milliseconds. The cheaper derivation above would give that bound real slack.

@@ -141,3 +141,6 @@ Totals had misled twice, so each node then logged its backlog's state every 100 
 
 With those three, the scenario took 1.5 s. Opening also stays paused for 600 ms after the last release, since the SDK's watch had trailed the gateways by 0.5 s once their pairings began; afterwards it trailed by 0.15 s.
 A devnet's keypers went back to two threads, and `quorum-outage` took 1.4 s.
+
+At 0a23b16 the true ten minutes took 1.2 s on one machine, and `quorum-outage-extensions` 2.3 s. On separate machines with one core per keyper (ab523f9) they took 3.2 s, which still misses. There the keyper that
+had lost power needed 1.5 s for its first round. Its start alone took 0.36 s on the large machine, probably for the 300 schedule entries of its logged shares; that was not profiled.
