@@ -40,10 +40,19 @@ var combOffset = func() (offset fr.Element) {
 
 // recodeScalar returns the base-z digits of (scalar + combOffset) / 2, because a
 // bit b stands for the sign 2b − 1.
-func recodeScalar(scalar *fr.Element) (digits combDigits) {
+func recodeScalar(scalar *fr.Element) combDigits {
 	var shifted fr.Element
 	shifted.Add(scalar, &combOffset).Halve()
-	limbs := shifted.Bits()
+	return combDigits(DecomposeSecret(&shifted))
+}
+
+// SecretDigits is a secret scalar in base z, least significant digit first.
+type SecretDigits [combRows]uint64
+
+// DecomposeSecret returns the digits of secret. The time of a division can depend
+// on its operands, so the caller keeps the result for a long-lived secret.
+func DecomposeSecret(secret *fr.Element) (digits SecretDigits) {
+	limbs := secret.Bits()
 	for row := range digits {
 		for i := len(limbs) - 1; i >= 0; i-- {
 			limbs[i], digits[row] = bits.Div64(digits[row], limbs[i], curveParameter)

@@ -8,29 +8,10 @@ import (
 	"math/bits"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
 
-const (
-	// seed is z, the absolute value of the curve's parameter. The group order is z⁴ − z² + 1.
-	seed = 0xd201000000010000
-	// columnCount exceeds the bit length of a blinded digit, which is below 2³²·z + 2⁶⁶ < 2⁹⁶.
-	columnCount = 97
-)
-
-// SecretDigits is a secret scalar in base z, least significant digit first.
-type SecretDigits [4]uint64
-
-// DecomposeSecret returns the digits of secret. Its running time depends on
-// secret, so a caller keeps the result.
-func DecomposeSecret(secret *fr.Element) (digits SecretDigits) {
-	rest, base, digit := ToInteger(secret), new(big.Int).SetUint64(seed), new(big.Int)
-	for index := range digits {
-		rest.QuoRem(rest, base, digit)
-		digits[index] = digit.Uint64()
-	}
-	return digits
-}
+// columnCount exceeds the bit length of a blinded digit, which is below 2³²·z + 2⁶⁶ < 2⁹⁶.
+const columnCount = 97
 
 // MultiplySecretG2 returns secret·point for a public point of the subgroup.
 //
@@ -67,7 +48,7 @@ func blindDigits(secret *SecretDigits, random [4]uint32) (blinded [4]wideDigit) 
 		masks[index] = int64(random[index]) + 1
 	}
 	for index, correction := range [4]int64{masks[3], -masks[0], -masks[1] - masks[3], -masks[2]} {
-		high, low := bits.Mul64(uint64(masks[index]), seed)
+		high, low := bits.Mul64(uint64(masks[index]), curveParameter)
 		low, carry := bits.Add64(low, secret[index], 0)
 		blinded[index] = wideDigit{high + carry, low}
 		blinded[index].add(correction)
@@ -129,8 +110,8 @@ func computeTable(point *bls12381.G2Affine) (table [8]bls12381.G2Affine) {
 	power := *point
 	var batch additionBatch
 	for size := 1; size < len(table); size *= 2 {
-		power.X.Conjugate(&power.X).Mul(&power.X, &seedFactors.X)
-		power.Y.Conjugate(&power.Y).Mul(&power.Y, &seedFactors.Y)
+		power.X.Conjugate(&power.X).Mul(&power.X, &parameterFactors.X)
+		power.Y.Conjugate(&power.Y).Mul(&power.Y, &parameterFactors.Y)
 		for index := range size {
 			table[size+index] = table[index]
 			batch.queueAddition(&table[size+index], &power)
@@ -140,12 +121,12 @@ func computeTable(point *bls12381.G2Affine) (table [8]bls12381.G2Affine) {
 	return table
 }
 
-// seedFactors multiply the conjugated coordinates of a subgroup point to give z·point.
+// parameterFactors multiply the conjugated coordinates of a subgroup point to give z·point.
 // That map is the negated Frobenius endomorphism, so one point determines them.
-var seedFactors = func() (factors struct{ X, Y bls12381.E2 }) {
+var parameterFactors = func() (factors struct{ X, Y bls12381.E2 }) {
 	_, _, _, generator := bls12381.Generators()
 	var multiple bls12381.G2Affine
-	multiple.ScalarMultiplication(&generator, new(big.Int).SetUint64(seed))
+	multiple.ScalarMultiplication(&generator, new(big.Int).SetUint64(curveParameter))
 	factors.X.Div(&multiple.X, generator.X.Conjugate(&generator.X))
 	factors.Y.Div(&multiple.Y, generator.Y.Conjugate(&generator.Y))
 	return factors

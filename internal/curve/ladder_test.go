@@ -14,7 +14,7 @@ import (
 
 // The extreme digits and masks reach every carry and the longest recoding.
 func TestBlindedMultiplicationMatchesTheReference(t *testing.T) {
-	digit := rapid.OneOf(rapid.SampledFrom([]uint64{0, 1, 2, seed - 2, seed - 1}), rapid.Uint64Max(seed-1))
+	digit := rapid.OneOf(rapid.SampledFrom([]uint64{0, 1, 2, curveParameter - 2, curveParameter - 1}), rapid.Uint64Max(curveParameter-1))
 	mask := rapid.OneOf(rapid.SampledFrom([]uint32{0, 1, math.MaxUint32}), rapid.Uint32())
 	rapid.Check(t, func(t *rapid.T) {
 		var digits SecretDigits
@@ -22,7 +22,7 @@ func TestBlindedMultiplicationMatchesTheReference(t *testing.T) {
 		integer := new(big.Int)
 		for index := len(digits) - 1; index >= 0; index-- {
 			digits[index], masks[index] = digit.Draw(t, "digit"), mask.Draw(t, "mask")
-			integer.Mul(integer, new(big.Int).SetUint64(seed)).Add(integer, new(big.Int).SetUint64(digits[index]))
+			integer.Mul(integer, new(big.Int).SetUint64(curveParameter)).Add(integer, new(big.Int).SetUint64(digits[index]))
 		}
 		var point, expected bls12381.G2Affine
 		point.ScalarMultiplicationBase(big.NewInt(rapid.Int64Min(1).Draw(t, "point")))
@@ -41,9 +41,9 @@ func TestBlindedMultiplicationMatchesTheReference(t *testing.T) {
 func TestBlindedColumnsAreUniformForEverySecret(t *testing.T) {
 	const sampleCount, valueCount = 8000, 16
 	random := rand.New(rand.NewPCG(1, 2))
-	secrets := []SecretDigits{{}, {seed - 1, seed - 1, seed - 1, seed - 1}}
+	secrets := []SecretDigits{{}, {curveParameter - 1, curveParameter - 1, curveParameter - 1, curveParameter - 1}}
 	for range 8 {
-		secrets = append(secrets, SecretDigits{random.Uint64N(seed), random.Uint64N(seed), random.Uint64N(seed), random.Uint64N(seed)})
+		secrets = append(secrets, SecretDigits{random.Uint64N(curveParameter), random.Uint64N(curveParameter), random.Uint64N(curveParameter), random.Uint64N(curveParameter)})
 	}
 	for _, secret := range secrets {
 		var counts [columnCount][valueCount]int
