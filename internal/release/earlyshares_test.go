@@ -9,9 +9,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/release/releasetest"
 )
 
-// No peer sends a combined value here, so only the kept shares can give the late node the key.
-func TestEarlySharesAloneGiveTheKey(t *testing.T) {
-	t.Parallel()
+// newClusterWithLateTriggers returns a cluster and its keyper that receives each trigger 100 ms late.
+func newClusterWithLateTriggers(t *testing.T) (*releasetest.Cluster, *releasetest.Node) {
 	cluster := newCluster(t, 4, 3, 8)
 	late := cluster.Nodes[0]
 	cluster.GetDelay = func(from, to *releasetest.Node) time.Duration {
@@ -20,6 +19,13 @@ func TestEarlySharesAloneGiveTheKey(t *testing.T) {
 		}
 		return time.Millisecond
 	}
+	return cluster, late
+}
+
+// No peer sends a combined value here, so only the kept shares can give the late node the key.
+func TestEarlySharesAloneGiveTheKey(t *testing.T) {
+	t.Parallel()
+	cluster, late := newClusterWithLateTriggers(t)
 	var earlyShares []func()
 	for _, sender := range cluster.Nodes[1:4] {
 		sender.EditMessage = func(message *release.Message) *release.Message {

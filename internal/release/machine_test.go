@@ -246,14 +246,7 @@ func TestFalseAdvertisementsBlockNeitherSyncNorBacklog(t *testing.T) {
 
 func TestEarlySharesAreKeptAndNotAnswered(t *testing.T) {
 	t.Parallel()
-	cluster := newCluster(t, 4, 3, 8)
-	late := cluster.Nodes[0]
-	cluster.GetDelay = func(from, to *releasetest.Node) time.Duration {
-		if from == nil && to == late {
-			return 100 * time.Millisecond
-		}
-		return time.Millisecond
-	}
+	cluster, late := newClusterWithLateTriggers(t)
 	cluster.Run(time.Second + 50*time.Millisecond)
 	late.After(0, func() {
 		request := &release.Message{Requests: []release.ShareRequest{{Round: 1}, {Round: 2}, {Round: 1, Stage: release.StageSignature}}}
