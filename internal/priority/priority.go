@@ -9,7 +9,7 @@ import (
 )
 
 // RunLow runs work on a new thread of low priority and waits for it. Goroutines
-// that work starts have the normal priority. A call costs about 0.1 ms.
+// that work starts have the normal priority.
 func RunLow(logger *slog.Logger, work func()) {
 	var thread sync.WaitGroup
 	thread.Go(func() {
