@@ -93,6 +93,11 @@ Eleven bugs were planted, one at a time.
 One run of the package's tests hung until its timeout. Its trace was lost, and repeated runs did not reproduce it. The search found one cause of such a hang: a failure of the staging
 database was noticed only by a timer, and Pebble's retries of the flush stop simulated time. The failure now stops the replica at once (`TestFailedStagingFlushStopsNode`).
 
+That was not the cause, and taking 144 clean runs as evidence was wrong: the hang came back in CI. Only the tail of the trace survived, and 160 more runs under load all passed. The tail named
+synctest bubble 165, and bubbles are numbered in order, so it was `TestPowerLossAtEveryWriteOfSnapshot`. That test clones the disk before every write, and a staging checkpoint links tables while other goroutines write.
+Pebble 2.1.7's `MemFS.Link` acquires the clone lock twice for reading, so a clone between the two deadlocks; `Lock` and `ReuseForWrite` do the same. With a busy loop between the acquisitions, in a copy of Pebble,
+5 of 8 runs hung there. `faultfs` now keeps clones out of the three operations, and 32 of 32 such runs passed. `TestPowerLossDuringNestedOperations` hung for each of the three before. Nodes never use that file system.
+
 The two tests of malformed and foreign chunks were rewritten for the new message.
 
 ## Not done

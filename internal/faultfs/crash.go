@@ -18,7 +18,7 @@ import (
 // operation that modifies or syncs it.
 type CrashFS struct {
 	vfs.FS
-	memory *vfs.MemFS
+	memory *memoryFS
 	hook   atomic.Pointer[Hook]
 
 	randomMutex sync.Mutex
@@ -34,8 +34,8 @@ type Hook func(operation errorfs.Op) error
 func NewCrashFS(seed uint64) *CrashFS { return wrapMemory(vfs.NewCrashableMem(), seed) }
 
 func wrapMemory(memory *vfs.MemFS, seed uint64) *CrashFS {
-	c := &CrashFS{memory: memory, random: rand.New(rand.NewPCG(seed, 0))}
-	c.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	c := &CrashFS{memory: &memoryFS{MemFS: memory}, random: rand.New(rand.NewPCG(seed, 0))}
+	c.FS = errorfs.Wrap(c.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if hook := c.hook.Load(); hook != nil && *hook != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return (*hook)(operation)
 		}

@@ -2,6 +2,7 @@ package faultfs
 
 import (
 	"errors"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -9,11 +10,11 @@ import (
 )
 
 func TestLosePowerAtEveryWriteExposesMissingSync(t *testing.T) {
-	for _, sync := range []bool{true, false} {
+	for _, isSynced := range []bool{true, false} {
 		var acknowledgedSize, violationCount int64
 		crashCount := LosePowerAtEveryWrite(1, func(fileSystem vfs.FS) {
 			for range 20 {
-				writeAt(t, fileSystem, "file", acknowledgedSize, []byte("x"), sync)
+				writeAt(t, fileSystem, "file", acknowledgedSize, []byte("x"), isSynced)
 				syncDirectory(t, fileSystem, "/")
 				acknowledgedSize++
 			}
@@ -22,8 +23,8 @@ func TestLosePowerAtEveryWriteExposesMissingSync(t *testing.T) {
 				violationCount++
 			}
 		})
-		if crashCount <= 40 || sync != (violationCount == 0) {
-			t.Errorf("sync=%t: %d violations in %d power losses", sync, violationCount, crashCount)
+		if crashCount <= 40 || isSynced != (violationCount == 0) {
+			t.Errorf("isSynced=%t: %d violations in %d power losses", isSynced, violationCount, crashCount)
 		}
 	}
 }
@@ -46,5 +47,51 @@ func TestFailEveryWriteFailsEachOperationOnce(t *testing.T) {
 		if !errors.Is(err, expected[index]) {
 			t.Errorf("run %d: error %v, expected %v", index, err, expected[index])
 		}
+	}
+}
+
+// Without memoryFS, each of these operations deadlocks with a concurrent power loss.
+func TestPowerLossDuringNestedOperations(t *testing.T) {
+	operations := map[string]func(fileSystem vfs.FS) error{
+		"Link": func(fileSystem vfs.FS) error {
+			return errors.Join(fileSystem.Link("file", "link"), fileSystem.Remove("link"))
+		},
+		"Lock": func(fileSystem vfs.FS) error {
+			lock, err := fileSystem.Lock("lock")
+			if err != nil {
+				return err
+			}
+			return lock.Close()
+		},
+		"ReuseForWrite": func(fileSystem vfs.FS) error {
+			file, err := fileSystem.ReuseForWrite("file", "reused", vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Close(), fileSystem.Rename("reused", "file"))
+		},
+	}
+	for name, operation := range operations {
+		t.Run(name, func(t *testing.T) {
+			fileSystem := NewCrashFS(1)
+			writeAt(t, fileSystem, "file", 0, []byte("x"), true)
+			syncDirectory(t, fileSystem, "/")
+			var workers sync.WaitGroup
+			workers.Go(func() {
+				for range 20_000 {
+					if err := operation(fileSystem); err != nil {
+						t.Error(err)
+						return
+					}
+				}
+			})
+			for range 20_000 {
+				if _, err := fileSystem.LosePower().Stat("file"); err != nil {
+					t.Errorf("the power loss dropped a synced file: %v", err)
+					break
+				}
+			}
+			workers.Wait()
+		})
 	}
 }
