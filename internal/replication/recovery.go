@@ -254,22 +254,6 @@ func (r *replica) updateCaughtUp() {
 	r.isCaughtUp = r.isLeaderReady() || r.catchUpIndex != 0 && r.applied.GetIndex() >= r.catchUpIndex
 }
 
-func (r *replica) describeWaiting() string {
-	switch {
-	case r.isCaughtUp:
-		return ""
-	case r.isReplaying():
-		return "replaying the log"
-	case r.getNewestMembership() == nil:
-		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
-	case !r.isAdmitted:
-		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"
-	case r.leaderID == raft.None:
-		return "waiting for a leader"
-	}
-	return "catching up from the leader"
-}
-
 func (r *replica) declareLost(identity network.Identity) error {
 	switch {
 	case identity == r.group.config.Self || r.isLive(r.peers[identity]):

@@ -67,6 +67,7 @@ type replica struct {
 	electionState
 	recoveryState
 	membershipState
+	waitingState
 }
 
 // runReplica runs one replica and returns why it ended.
@@ -231,6 +232,7 @@ func (r *replica) handleTick() {
 	r.reviewPeers()
 	r.reconcileMembership()
 	r.updateGroupSpace()
+	r.logWaiting()
 	if r.leaderID == raft.None && time.Since(r.leaderLostAt) > noLeaderTimeout {
 		r.cancelRoute()
 		r.abandonProposals()

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// firstWaitingLogDelay is longer than an election or an ordinary restart.
+	firstWaitingLogDelay = 5 * time.Second
+	waitingLogInterval   = 30 * time.Second
+
+	waitingForLeader = "waiting for a leader"
+)
+
+type waitingState struct {
+	// waitingSince is zero while the replica is caught up and has a leader.
+	waitingSince, nextWaitingLogAt time.Time
+}
+
+// describeWaiting returns why the replica is not caught up, or "".
+func (r *replica) describeWaiting() string {
+	switch {
+	case r.isCaughtUp:
+		return ""
+	case r.isReplaying():
+		return "replaying the log"
+	case r.getNewestMembership() == nil:
+		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
+	case !r.isAdmitted:
+		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"
+	case r.leaderID == raft.None:
+		return waitingForLeader
+	}
+	return "catching up from the leader"
+}
+
+// logWaiting reports a long wait, with the other voters that cannot help to end it.
+func (r *replica) logWaiting() {
+	reason, now := r.describeWaiting(), time.Now()
+	if reason == "" && r.leaderID == raft.None {
+		reason = waitingForLeader
+	}
+	switch {
+	case reason == "":
+		r.waitingSince = time.Time{}
+		return
+	case r.waitingSince.IsZero():
+		r.waitingSince, r.nextWaitingLogAt = now, now.Add(firstWaitingLogDelay)
+	}
+	if now.Before(r.nextWaitingLogAt) {
+		return
+	}
+	r.nextWaitingLogAt = now.Add(waitingLogInterval)
+	var unreachable, withoutData, unverified []network.Identity
+	for _, voter := range listVoters(r.getNewestMembership()) {
+		identity := getIdentity(voter)
+		switch p := r.peers[identity]; {
+		case identity == r.group.config.Self:
+		case !r.isLive(p):
+			unreachable = append(unreachable, identity)
+		case p.status.GetRaftId() != voter.GetRaftId():
+			withoutData = append(withoutData, identity)
+		case !p.status.GetIsVerified():
+			unverified = append(unverified, identity)
+		}
+	}
+	r.log.Warn("replica is waiting", "reason", reason, "duration", now.Sub(r.waitingSince).Round(time.Second),
+		"unreachable_voters", unreachable, "voters_without_data", withoutData, "unverified_voters", unverified)
+}
