@@ -143,4 +143,8 @@ With those three, the scenario took 1.5 s. Opening also stays paused for 600 ms 
 A devnet's keypers went back to two threads, and `quorum-outage` took 1.4 s.
 
 At 0a23b16 the true ten minutes took 1.2 s on one machine, and `quorum-outage-extensions` 2.3 s. On separate machines with one core per keyper (ab523f9) they took 3.2 s, which still misses. There the keyper that
-had lost power needed 1.5 s for its first round. Its start alone took 0.36 s on the large machine, probably for the 300 schedule entries of its logged shares; that was not profiled.
+had lost power needed 1.5 s for its first round.
+
+The guess was its start, with the 300 schedule entries of its logged shares. A profile refuted that. Pinned to one thread of a busy Zen 5, such a keyper was serving after 0.16 s and had signed 556 rounds after 2.3 s.
+Of 2.1 CPU-seconds, about 1.5 were curve arithmetic: two hashes, one signature and a batched verification for each round. Handshakes took 0.14 s, other transport 0.10 s, and the schedule's files and verification 0.06 s.
+It may not sign a key that it has not verified, so nothing large is left to remove, and the remedy is the second core that the runbook asks for.
