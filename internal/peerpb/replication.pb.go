@@ -588,7 +588,11 @@ type ReplicationSnapshotChunk struct {
 	// Encoded as in internal/replication/mutation.go.
 	Mutations []byte `protobuf:"bytes,9,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The receiver's applied state after this chunk.
-	Applied       *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Chunks of one transfer_id may arrive in any order, and are handled in the
+	// order of sequence. Sequence 0 is the request for the cursor.
+	TransferId    uint64 `protobuf:"fixed64,11,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Sequence      uint64 `protobuf:"varint,12,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +669,20 @@ func (x *ReplicationSnapshotChunk) GetApplied() *ReplicationAppliedState {
 	return nil
 }
 
+func (x *ReplicationSnapshotChunk) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *ReplicationSnapshotChunk) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 var File_tuvalo_peer_v1_replication_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
@@ -733,7 +751,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"hasAllKeys\x12!\n" +
 	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12\x1f\n" +
 	"\vsource_term\x18\a \x01(\x04R\n" +
-	"sourceTerm\"\x9a\x02\n" +
+	"sourceTerm\"\xd7\x02\n" +
 	"\x18ReplicationSnapshotChunk\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
@@ -743,7 +761,10 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"is_restart\x18\b \x01(\bR\tisRestart\x12\x1c\n" +
 	"\tmutations\x18\t \x01(\fR\tmutations\x12A\n" +
 	"\aapplied\x18\n" +
-	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aappliedJ\x04\b\x01\x10\x05B3Z1github.com/tuvalo-exchange/tuvalo/internal/peerpbb\x06proto3"
+	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aapplied\x12\x1f\n" +
+	"\vtransfer_id\x18\v \x01(\x06R\n" +
+	"transferId\x12\x1a\n" +
+	"\bsequence\x18\f \x01(\x04R\bsequenceJ\x04\b\x01\x10\x05B3Z1github.com/tuvalo-exchange/tuvalo/internal/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_replication_proto_rawDescOnce sync.Once

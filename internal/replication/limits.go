@@ -64,8 +64,10 @@ type limits struct {
 	retainedBytes     int64
 	retainedEntries   int
 	snapshotChunkSize int
+	// The chunks that are sent after the oldest unanswered one.
+	snapshotLookahead int
 	// The change log keeps this much, and more with a large state (changelog.go).
 	changeLogBytes uint64
 }
 
-var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20, changeLogBytes: 256 << 20}
+var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20, snapshotLookahead: 7, changeLogBytes: 256 << 20}

@@ -34,6 +34,7 @@ type stagedSnapshot struct {
 
 type snapshotReceiver struct {
 	replica *replica
+	order   chunkOrder
 	// lock has capacity 1. Sending to it acquires the fields below.
 	lock chan struct{}
 	// generation is that of the staging database: the current one's plus 1.
@@ -70,10 +71,13 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 	}
 	g.metrics.snapshotBytes.Add(float64(len(request)))
 	s := r.receiver
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	s.order.waitForPredecessor(ctx, chunk)
 	select {
 	case s.lock <- struct{}{}:
 		defer func() { <-s.lock }()
-	case <-r.ctx.Done():
 	case <-ctx.Done():
 	}
 	switch {
@@ -83,6 +87,7 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 		return nil, fmt.Errorf("snapshot chunk has term %d, expected at least %d", chunk.GetLeaderTerm(), s.term)
 	}
 	s.term = chunk.GetLeaderTerm()
+	s.order.markHandled(chunk) // The successor now waits for the lock.
 	cursor, isStored, err := s.storeChunk(chunk, mutations)
 	if err != nil {
 		err = fmt.Errorf("store snapshot: %w", err)

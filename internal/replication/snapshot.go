@@ -2,7 +2,10 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The leader sends a snapshot in chunks (chunk.go), one in flight, to a follower's
+// The leader sends a snapshot in chunks (chunk.go), several in flight, to a follower's
 // receiver (receiver.go). After any error Raft asks for the snapshot again, and the
 // transfer continues from the receiver's cursor.
 
@@ -72,32 +75,70 @@ func (r *replica) cancelUselessSnapshots() {
 	}
 }
 
+// errCursorMoved means that the receiver ignored a chunk because its cursor was not the chunk's base.
+var errCursorMoved = errors.New("the receiver's cursor is not the expected one")
+
 func (r *replica) sendSnapshot(ctx context.Context, to network.Identity, transfer *snapshotTransfer, message *raftpb.Message) error {
-	for chunk := (&peerpb.ReplicationSnapshotChunk{}); ; {
-		chunk.LeaderTerm = message.GetTerm()
-		cursor, err := r.deliverChunk(ctx, to, chunk)
-		if err != nil || len(chunk.GetMessage()) > 0 && proto.Equal(cursor, getCursor(chunk.GetApplied())) {
+	for {
+		if err := r.sendChunks(ctx, to, transfer, message); !errors.Is(err, errCursorMoved) {
 			return err
 		}
+	}
+}
+
+// sendChunks asks for the receiver's cursor and sends all chunks that follow it. Each
+// is built from the cursor that its predecessor results in, without waiting for that.
+func (r *replica) sendChunks(ctx context.Context, to network.Identity, transfer *snapshotTransfer, message *raftpb.Message) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	transferID, limits := rand.Uint64(), r.group.limits
+	chunk := &peerpb.ReplicationSnapshotChunk{LeaderTerm: message.GetTerm(), TransferId: transferID}
+	cursor, err := r.deliverChunk(ctx, to, marshalMessage(chunk))
+	if err != nil {
+		return err
+	}
+	var pendingResults []chan error
+	for sequence := uint64(1); len(chunk.GetMessage()) == 0; sequence++ {
 		transfer.sourceIndex.Store(r.appliedIndex.Load())
 		err = r.group.View(func(state pebble.Reader) (err error) {
-			chunk, err = buildChunk(state, cursor, r.group.limits.snapshotChunkSize, chunk.GetMutations()[:0])
+			chunk, err = buildChunk(state, cursor, limits.snapshotChunkSize, chunk.GetMutations()[:0])
 			return err
 		})
 		if err != nil {
 			return err
 		}
+		chunk.LeaderTerm, chunk.TransferId, chunk.Sequence = message.GetTerm(), transferID, sequence
+		maxPendingCount := limits.snapshotLookahead
 		if chunk.GetApplied().GetCursor() == nil {
-			chunk.Message = marshalMessage(message)
+			chunk.Message, maxPendingCount = marshalMessage(message), 0
+		} else if sequence == 1 {
+			maxPendingCount = 0 // The receiver's cursor may move until it has a staging database.
+		}
+		cursor = getCursor(chunk.GetApplied())
+		request, expected, result := marshalMessage(chunk), cursor, make(chan error, 1)
+		calls.Go(func() {
+			actual, err := r.deliverChunk(ctx, to, request)
+			if err == nil && !proto.Equal(actual, expected) {
+				err = errCursorMoved
+			}
+			result <- err
+		})
+		for pendingResults = append(pendingResults, result); len(pendingResults) > maxPendingCount; pendingResults = pendingResults[1:] {
+			if err := <-pendingResults[0]; err != nil {
+				return err
+			}
 		}
 	}
+	return nil
 }
 
 // deliverChunk returns the receiver's cursor.
-func (r *replica) deliverChunk(ctx context.Context, to network.Identity, chunk *peerpb.ReplicationSnapshotChunk) (*snapshotCursor, error) {
+func (r *replica) deliverChunk(ctx context.Context, to network.Identity, request []byte) (*snapshotCursor, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
 	defer cancel()
-	response, err := r.group.config.Mesh.Call(ctx, to, transport.KindSnapshotChunk, marshalMessage(chunk))
+	response, err := r.group.config.Mesh.Call(ctx, to, transport.KindSnapshotChunk, request)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -62,7 +63,7 @@ func (s *inbound) admitFrame(header frame, size int) error {
 	if header.frameType != frameMessage && header.frameType != frameRequest {
 		return admitControl(header, size)
 	}
-	if kindSpecs[header.kind].lane != s.lane {
+	if kindSpecs[header.kind].lane != s.lane && (!header.kind.isStriped() || !slices.Contains(stripedLanes, s.lane)) {
 		return fmt.Errorf("%s may not be sent on lane %d", header.kind, s.lane)
 	}
 	return header.kind.check(s.peer.Role, s.peer.mesh.config.Role, size)

@@ -113,3 +113,15 @@ func (c *Cluster) Partition(indexes ...int) {
 		}
 	}
 }
+
+// CountConnections returns the number of connections that the node at index from has dialled to the one at index to.
+func (c *Cluster) CountConnections(from, to int) (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, dialled := range c.sockets {
+		if dialled.from == c.Peers[from].Address && dialled.to == c.Peers[to].Address {
+			count++
+		}
+	}
+	return count
+}
