@@ -154,6 +154,10 @@ func (c *testCluster) waitUntil(name string, isDone func() bool) {
 		}
 		return nil
 	})
+	// The nodes stop with c.ctx, which could satisfy the condition.
+	if err := c.ctx.Err(); err != nil {
+		c.t.Fatalf("waiting for %s: %v", name, err)
+	}
 }
 
 // getAttestation returns what target has pushed for round.

@@ -3,7 +3,7 @@ package keyper_test
 import (
 	"context"
 	"errors"
-	"runtime"
+	"runtime/pprof"
 	"strings"
 	"sync"
 	"syscall"
@@ -207,13 +207,26 @@ func TestRoundServiceErrorsAndReports(t *testing.T) {
 	})
 }
 
+// countGoroutines omits the mesh's goroutines and the release jobs. Their number does not depend on
+// clients, and rises whenever a node first uses a lane to a peer.
+func (c *testCluster) countGoroutines() (count int) {
+	var stacks strings.Builder
+	c.require(pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
+		if !strings.Contains(stack, "internal/transport.") && !strings.Contains(stack, "releaser.(*Releaser).update.") {
+			count++
+		}
+	}
+	return count
+}
+
 // This test counts goroutines, so it does not run in parallel.
 func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	const streamCount = 1000
 	c := startCluster(t, time.Hour)
 	target := c.keypers[0]
 	c.requireHistory(target, c.waitForRounds(3))
-	goroutineCount := runtime.NumGoroutine()
+	goroutineCount := c.countGoroutines()
 	ctx, abandon := context.WithCancel(c.ctx)
 	defer abandon()
 	client := c.newRoundClient(target)
@@ -225,11 +238,14 @@ func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	}
 	c.waitUntil("open streams", func() bool { return c.readMetric(target, "tuvalo_round_requests_open", "") == streamCount })
 	c.requireHistory(target, c.waitForRounds(5))
+	if count := c.countGoroutines(); count < streamCount {
+		t.Fatalf("counted %d goroutines with %d open streams", count, streamCount)
+	}
 	abandon()
 	for _, stream := range streams {
 		_ = stream.Close()
 	}
 	c.waitUntil("the streams' end", func() bool {
-		return c.readMetric(target, "tuvalo_round_requests_open", "") == 0 && runtime.NumGoroutine() < goroutineCount+streamCount/20
+		return c.readMetric(target, "tuvalo_round_requests_open", "") == 0 && c.countGoroutines() < goroutineCount+streamCount/20
 	})
 }
