@@ -45,10 +45,19 @@ func TestAbsentKeyperWithABadShareIsRepairedByRestartedPeers(t *testing.T) {
 	cheater.isPassive = true
 	// With four honest keypers and a threshold of five, dealing cannot end without the cheater.
 	startNodes(slices.Concat(c.registries, c.gateways, c.keypers[1:6])...)
-	c.waitUntil("dealing has started", func() bool { return cheater.follower.GetDKGStatus().GetPhase() == dkg.PhaseDealing.String() })
-	epoch := cheater.follower.GetDKGStatus().GetEpoch()
-	cheater.callRegistry(transport.KindBoardPost, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: cheater.dealBadShare(network.Epoch(epoch))}})
-	c.waitUntil("dealing has ended", func() bool { return cheater.follower.GetDKGStatus().GetPhase() == dkg.PhaseComplaints.String() })
+	// Like an honest keyper, it deals again when the phase times out and the DKG restarts with a new epoch.
+	var dealtEpoch uint64
+	c.waitUntil("dealing has ended", func() bool {
+		status := cheater.follower.GetDKGStatus()
+		if status.GetPhase() == dkg.PhaseDealing.String() && status.GetEpoch() > dealtEpoch {
+			post, err := proto.Marshal(&peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: cheater.dealBadShare(network.Epoch(status.GetEpoch()))}})
+			require.NoError(t, err)
+			if _, err := cheater.runtime.Mesh.Call(t.Context(), c.registries[0].member.Identity, transport.KindBoardPost, post); err == nil {
+				dealtEpoch = status.GetEpoch()
+			}
+		}
+		return status.GetPhase() == dkg.PhaseComplaints.String()
+	})
 	startNodes(honest[4])
 	c.waitForEpochAfter(0)
 	first, _ := c.gateways[0].follower.GetScheduledRange()
