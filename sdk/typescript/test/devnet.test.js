@@ -29,25 +29,6 @@ describe("with every node up", { concurrency: true, timeout: 180_000 }, () => {
     await checkTrader(devnet, await runTrader({ ...devnet, epochRounds: EPOCH_ROUNDS }));
   });
 
-  test("refusals are typed, and submission is idempotent", async () => {
-    const stranger = await sdk.TraderKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
-    const prepared = await client.prepare(trader, await findBidRound(), options);
-    const bid = await prepared.seal("1");
-    const receipt = await client.submit(bid, options);
-    assert.equal((await client.submit(await sdk.parseBid(bid.bytes), options)).bidHash, receipt.bidHash);
-    await client.verifyReceipt(JSON.parse(JSON.stringify(receipt)));
-    await assert.rejects(client.verifyReceipt({ ...receipt, round: receipt.round + 1 }), sdk.VerificationError);
-
-    await assert.rejects(client.submit(await prepared.seal("2", bid.id), options), { reason: "id_conflict" });
-    await assert.rejects(client.submit(await sdk.parseBid(bid.bytes.with(200, bid.bytes[200] ^ 1)), options), { reason: "bad_signature" });
-    // On a slow machine a hedge is in flight, and the refusal is then the cause of an unknown outcome.
-    await assert.rejects(client.submit(await client.seal(stranger, bid.round, "1"), options), (error) => (error.cause ?? error).reason === "not_enrolled");
-    await assert.rejects(prepared.seal(new Uint8Array(sdk.MAX_PAYLOAD_SIZE + 1)), { reason: "oversized" });
-    await assert.rejects(prepared.seal(1250), TypeError);
-    await assert.rejects(client.seal(trader, bid.round + 1e6, "1", options), (error) => error.reason === "unscheduled" && error.lastScheduledRound >= bid.round);
-    assert.equal((await client.lookupBid(trader, "0".repeat(32), options)).receipt, undefined);
-  });
-
   test("the example in the docs compiles against the tarball, runs and exits", async () => {
     const [, example] = /```ts\n(.*?)```/s.exec(await readFile(join(PACKAGE_DIRECTORY, "../../docs/typescript-sdk.md"), "utf8"));
     await writeFile(join(installed.directory, "example.ts"), example);
@@ -93,6 +74,29 @@ describe("with every node up", { concurrency: true, timeout: 180_000 }, () => {
     assert.deepEqual(hashes.slice(hashes.indexOf(sides[0].info.hash)).slice(0, 2), sides.map(({ info }) => info.hash));
     assert.equal((await fetch(`${gatewayUrl}/drand/info`)).status, 404);
   });
+});
+
+test("refusals are typed, and submission is idempotent", { timeout: 180_000 }, async (context) => {
+  // The round must stay open throughout, and the shared devnet schedules only a few seconds ahead.
+  const longEpochs = await startDevnet();
+  context.after(() => longEpochs.stop());
+  const [connection, key] = [new sdk.Client(longEpochs.networkFile), await sdk.TraderKey.fromPem(longEpochs.traderPem)];
+  const stranger = await sdk.TraderKey.fromKeyPair(await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]));
+  const prepared = await connection.prepare(key, await connection.findRoundAfter(600, options), options);
+  const bid = await prepared.seal("1");
+  const receipt = await connection.submit(bid, options);
+  assert.equal((await connection.submit(await sdk.parseBid(bid.bytes), options)).bidHash, receipt.bidHash);
+  await connection.verifyReceipt(JSON.parse(JSON.stringify(receipt)));
+  await assert.rejects(connection.verifyReceipt({ ...receipt, round: receipt.round + 1 }), sdk.VerificationError);
+
+  await assert.rejects(connection.submit(await prepared.seal("2", bid.id), options), { reason: "id_conflict" });
+  await assert.rejects(connection.submit(await sdk.parseBid(bid.bytes.with(200, bid.bytes[200] ^ 1)), options), { reason: "bad_signature" });
+  // On a slow machine a hedge is in flight, and the refusal is then the cause of an unknown outcome.
+  await assert.rejects(connection.submit(await connection.seal(stranger, bid.round, "1"), options), (error) => (error.cause ?? error).reason === "not_enrolled");
+  await assert.rejects(prepared.seal(new Uint8Array(sdk.MAX_PAYLOAD_SIZE + 1)), { reason: "oversized" });
+  await assert.rejects(prepared.seal(1250), TypeError);
+  await assert.rejects(connection.seal(key, bid.round + 1e6, "1", options), (error) => error.reason === "unscheduled" && error.lastScheduledRound >= bid.round);
+  assert.equal((await connection.lookupBid(key, "0".repeat(32), options)).receipt, undefined);
 });
 
 test("bids and a stream survive the pause and then the death of the gateway in use", { timeout: 180_000 }, async () => {
