@@ -124,8 +124,8 @@ func TestBidLogKeepsItsCursorsOpeningTimesAndReservedCounts(t *testing.T) {
 		}
 		// Only a round that opened before the flush is this old.
 		age := uint64(log.GetProgress().ClosedThrough-recorded.OpenedRound) / 2
-		if round, err := log.FindExpirable(age); err != nil || round == 0 || round > recorded.OpenedRound {
-			t.Errorf("the first expirable round is %d, %v, expected one up to %d", round, err, recorded.OpenedRound)
+		if steps, err := log.PlanExpiry(age, 1); err != nil || len(steps) == 0 || steps[0].Round > recorded.OpenedRound {
+			t.Errorf("the first expiry step is %v, %v, expected a round up to %d", steps, err, recorded.OpenedRound)
 		}
 		sealed, err := bid.Parse(recorded.SurplusBid)
 		require.NoError(t, err)

@@ -15,7 +15,6 @@ const (
 	closeTimeout       = 250 * time.Millisecond
 
 	retentionInterval = time.Second
-	retentionTimeout  = 10 * time.Second
 )
 
 // runCloser closes every triggered round. Any gateway may propose the close, because a trigger is verified.
@@ -62,10 +61,8 @@ func (g *gateway) runRetention(ctx context.Context, retentionRounds uint64) erro
 		case <-ticker.C:
 		}
 		for more := true; more && g.group.IsLeader(); {
-			stepCtx, cancel := context.WithTimeout(ctx, retentionTimeout)
 			var err error
-			more, err = g.trees.ExpireNext(stepCtx, retentionRounds)
-			cancel()
+			more, err = g.trees.ExpireNext(ctx, retentionRounds)
 			if err != nil && ctx.Err() == nil {
 				g.runtime.Log.Warn("expired bids not deleted yet", "error", err)
 			}

@@ -162,9 +162,9 @@ func (l *Log) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error 
 	return proposeItems(ctx, l, commandAdvance, cursors...)
 }
 
-// ExpireRounds ends the retention of the rounds up to through, which FindExpirable
+// ExpireRounds ends the retention of the rounds up to through, which PlanExpiry
 // returned, and keeps root as that round's Merkle root. Each call also deletes a
-// bounded number of expired bids; with a through of 0 it does only that.
+// bounded number of expired bids, and does only that if through has expired.
 func (l *Log) ExpireRounds(ctx context.Context, through network.Round, root network.Hash) error {
 	return proposeItems(ctx, l, commandExpire, expireItem{through, root})
 }

@@ -26,6 +26,43 @@ func findRound(state pebble.Reader, prefix byte, first network.Round) (round net
 	return round, number, err
 }
 
+// ExpiryStep is a round to pass to ExpireRounds, and the number of calls that delete its bids.
+type ExpiryStep struct {
+	Round        network.Round
+	CommandCount uint64
+}
+
+// PlanExpiry returns at most maxSteps steps, in order. They finish the deletion of the expired
+// rounds, and then expire those that opened more than retentionRounds ago.
+func (l *Log) PlanExpiry(retentionRounds uint64, maxSteps int) (steps []ExpiryStep, err error) {
+	err = l.viewWithProgress(func(state pebble.Reader, progress *Progress) error {
+		// The rounds before first are deleted or planned, and those up to through may be.
+		first, through := max(1, progress.PurgeRound), progress.ExpiredThrough
+		for len(steps) < maxSteps {
+			if first > through {
+				opened, openedAt, err := findRound(state, prefixOpened, first)
+				if err != nil || opened == 0 || openedAt+retentionRounds >= uint64(progress.ClosedThrough) {
+					return err
+				}
+				through = opened
+			}
+			round, bidCount, err := findRound(state, prefixRound, first)
+			switch {
+			case err != nil:
+				return err
+			case round == 0 || round > through:
+				round, bidCount = through, 0
+			case round == progress.PurgeRound:
+				bidCount -= progress.PurgeIndex
+			}
+			// Only a command that deletes less than a whole batch finds the round's end.
+			steps, first = append(steps, ExpiryStep{round, bidCount/purgeBatchSize + 1}), round+1
+		}
+		return nil
+	})
+	return steps, err
+}
+
 func (m *Machine) applyExpire(batch *pebble.Batch, item expireItem) error {
 	if item.Through > m.progress.ExpiredThrough && item.Through <= m.progress.OpenedThrough {
 		if err := m.markExpired(batch, item); err != nil {

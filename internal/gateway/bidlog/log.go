@@ -249,23 +249,6 @@ func (l *Log) ReadExpiredRoot(round network.Round) (bidCount uint64, root networ
 	return bidCount, root, err
 }
 
-// FindExpirable returns a round that opened at least retentionRounds ago, and before
-// which every round with bids has expired. It returns 0 if there is none.
-func (l *Log) FindExpirable(retentionRounds uint64) (through network.Round, err error) {
-	err = l.viewWithProgress(func(state pebble.Reader, progress *Progress) error {
-		opened, openedAt, err := findRound(state, prefixOpened, progress.ExpiredThrough+1)
-		if err != nil || opened == 0 || openedAt+retentionRounds >= uint64(progress.ClosedThrough) {
-			return err
-		}
-		withBids, _, err := findRound(state, prefixRound, progress.ExpiredThrough+1)
-		if through = opened; withBids != 0 {
-			through = min(opened, withBids)
-		}
-		return err
-	})
-	return through, err
-}
-
 // ReadAttestations returns the attestations of count rounds from first on, each round's in commit order.
 func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Attestation, error) {
 	rounds := make([][]network.Attestation, count)

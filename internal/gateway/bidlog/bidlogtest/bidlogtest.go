@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,6 +27,8 @@ type Cluster struct {
 	*networktest.Network
 	// Leader has applied every command.
 	Leader *Replica
+	// CommitLatency delays each proposal, for tests with a virtual clock.
+	CommitLatency time.Duration
 
 	t        testing.TB
 	mutex    sync.Mutex
@@ -83,6 +86,7 @@ func (r *Replica) applyCommands() (result []byte, err error) {
 
 // Propose commits command and applies it at the leader alone.
 func (r *Replica) Propose(_ context.Context, command []byte) ([]byte, error) {
+	time.Sleep(r.cluster.CommitLatency)
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
 	r.cluster.commands = append(r.cluster.commands, command)
