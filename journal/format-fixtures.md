@@ -39,3 +39,11 @@ retention), `k` (the attestation puller's checkpoint) and `q` (reserved bids bey
 `bidlog.Log` with no task running, since a running gateway would write new ones. A real round of 400,000 bids would not fit in the
 repository, so the generator sets that round's count in the stopped replicas; the released code then wrote the `q` key itself.
 Changing each of the three prefixes, or the file's name, now fails a test.
+
+## The second set
+
+`v2` was written at c9e94ee by the same two generators, and adds the change log and a partly received snapshot. The generator checks that the voters hold every key prefix.
+
+A cursor is stored only between chunks of 4 MiB, and ciphertexts do not compress. So 320 of the full round's pretended bids get bodies of zeros. A kill at the right moment would be a race, so the wiped,
+non-voting gateway runs inside the generator, behind a mesh that refuses every chunk after the first. Its cursor is among those bodies. A bid that is stored afterwards has a smaller key, and
+reaches the receiver only through the voters' flushed change logs. The test opens that bid at the receiver, and fails if the change log's prefix is changed.

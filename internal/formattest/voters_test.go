@@ -22,6 +22,8 @@ import (
 const (
 	votersArchiveName = "voters.tar.gz"
 	addedRegistryName = "registry-3"
+	// receiverName is a non-voting gateway that was stopped in a snapshot transfer.
+	receiverName = "gateway-3"
 )
 
 var (
@@ -39,6 +41,9 @@ type votersRecord struct {
 	OpenedRound network.Round `json:"opened_round"`
 	// SurplusBid was refused, because its trader had used all reserved bids of its round.
 	SurplusBid []byte `json:"surplus_bid"`
+	// BehindCursor is a round whose bids were stored after the receiver had copied past their keys.
+	// It is nil in an archive without receiverName.
+	BehindCursor *recordedRound `json:"behind_cursor,omitempty"`
 }
 
 func forEachVotersFixture(t *testing.T, check func(*testing.T, *fixture, votersRecord)) {
@@ -73,6 +78,28 @@ func TestVotersResumeWithoutRejoining(t *testing.T) {
 	})
 }
 
+// Only the voters' stored change logs can give the receiver the bids behind its cursor. A version
+// that discards the staging database instead may start one full snapshot, but must answer alike.
+func TestPartlyReceivedSnapshotResumes(t *testing.T) {
+	forEachVotersFixture(t, func(t *testing.T, f *fixture, recorded votersRecord) {
+		if recorded.BehindCursor == nil {
+			t.Skip("this version had no snapshot cursor")
+		}
+		env := newEnvironment(recorded.StoppedAt)
+		runCommand(t, "", "store", "verify", "--config", f.join("nodes", receiverName, "config.toml"))
+		for _, name := range append(votingRegistryNames, votingGatewayNames...) {
+			f.startServer(t, env, name)
+		}
+		receiver := f.startServer(t, env, receiverName)
+		receiver.checkCalls(t, recorded.Calls)
+		receiver.checkPlaintexts(t, *recorded.BehindCursor)
+		installedCount := receiver.getMetric(t, "tuvalo_replication_snapshots_installed_total")
+		if fullCount := receiver.getMetric(t, "tuvalo_replication_full_snapshots_total"); installedCount == 0 || fullCount != 0 {
+			t.Errorf("%s installed %v snapshots and started %v from an empty database, expected a resumed one", receiverName, installedCount, fullCount)
+		}
+	})
+}
+
 // The two nodes are a majority of the new roster but not of the old one, for
 // which the added node would wait without its registry-joined file.
 func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
@@ -89,23 +116,29 @@ func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
 	})
 }
 
-// startBidLogs runs the gateways' replicas and none of the tasks that propose commands. It returns one replica's log.
+// startBidLog runs a gateway's replica and none of the tasks that propose commands.
+func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, wrapMesh func(replication.Mesh) replication.Mesh) (log *bidlog.Log) {
+	role, config := f.loadNode(t, name)
+	f.startNode(t, env, name, role, config, func(runtime *node.Runtime) error {
+		machine := bidlog.NewMachine()
+		group, err := replication.Open(replication.Config{
+			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
+			InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role),
+		})
+		if err == nil {
+			log = bidlog.NewLog(machine, group)
+			runtime.OnClose(group.Close)
+			runtime.Go("bid log", group.Run)
+		}
+		return err
+	})
+	return log
+}
+
+// startBidLogs runs startBidLog for the voters, and returns one replica's log once it is current.
 func (f *fixture) startBidLogs(t *testing.T, env node.Environment) (log *bidlog.Log) {
 	for _, name := range votingGatewayNames {
-		role, config := f.loadNode(t, name)
-		f.startNode(t, env, name, role, config, func(runtime *node.Runtime) error {
-			machine := bidlog.NewMachine()
-			group, err := replication.Open(replication.Config{
-				Name: "gateway", Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
-				InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role),
-			})
-			if err == nil {
-				log = bidlog.NewLog(machine, group)
-				runtime.OnClose(group.Close)
-				runtime.Go("bid log", group.Run)
-			}
-			return err
-		})
+		log = f.startBidLog(t, env, name, func(mesh replication.Mesh) replication.Mesh { return mesh })
 	}
 	devnettest.WaitUntil(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
