@@ -54,20 +54,18 @@ func (r *replica) findCompactionIndex() uint64 {
 		return r.raftLog.FindCompactionIndex(bytes*factor, min(entries*int(factor), maxCatchUpEntries))
 	}
 	index, liveIndex, absentIndex := findIndex(1), r.retainedIndex.Load(), r.absentIndex.Load()
-	if min(liveIndex, absentIndex) < index {
+	// A longer log would use up the reserve, so followers get a snapshot instead.
+	if min(liveIndex, absentIndex) < index && !r.isLowOnSpace.Load() {
 		stateFactor := r.measureStateBytes() / bytes
 		index = min(index, max(liveIndex, findIndex(max(minCatchUpFactor, stateFactor))), max(absentIndex, findIndex(stateFactor/absentDivisor)))
 	}
 	return min(index, r.appliedIndex.Load())
 }
 
-// measureStateBytes returns 0 while the disk has no room for a longer log.
 func (r *replica) measureStateBytes() (stateBytes int64) {
-	if !r.isLowOnSpace.Load() {
-		_ = r.group.useState(func(state *stateDatabase) error { // The state outlives the workers.
-			stateBytes = state.db.Metrics().Total().TablesSize
-			return nil
-		})
-	}
+	_ = r.group.useState(func(state *stateDatabase) error { // The state outlives the workers.
+		stateBytes = state.db.Metrics().Total().TablesSize
+		return nil
+	})
 	return stateBytes
 }

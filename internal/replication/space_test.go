@@ -42,6 +42,33 @@ func TestGroupIsLowOnSpaceWhenItDependsOnNearlyFullDisk(t *testing.T) {
 	})
 }
 
+func TestLeaderWithoutSpaceKeepsNoLongerLogForSlowFollower(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		var isLow atomic.Bool
+		c.wrapDisk = func(_ int, disk vfs.FS) vfs.FS { return usageFS{disk, &isLow} }
+		c.start(c.listDesired()...)
+		leader := c.waitHealthy()
+		slow := c.listOthers(leader)[0]
+		// Its status messages keep the follower live.
+		c.network.setFilter(func(_, to int, kind transport.Kind, _ []byte) verdict {
+			if to == slow && (kind == transport.KindRaftMessage || kind == transport.KindSnapshotChunk) {
+				return dropMessage
+			}
+			return deliverMessage
+		})
+		c.propose(leader, 4*testLimits.retainedEntries)
+		isCompacted := func() bool {
+			base, last := c.getGroup(leader).getReplica().raftLog.GetBounds()
+			return last.Index-base.Index < 2*uint64(testLimits.retainedEntries)
+		}
+		c.requireNever("a compaction of the follower's entries while there is space", isCompacted)
+		isLow.Store(true)
+		c.waitUntil("a log of the usual length", isCompacted)
+		c.network.heal()
+		c.checkConverged()
+	})
+}
+
 func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		leader := c.waitHealthy()
