@@ -12,14 +12,24 @@ import (
 // by a round trip. See journal/scale-on-separate-machines.md.
 const congestionControl = "cubic"
 
-func setCongestionControl(socket int) error {
-	return unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestionControl)
+// transferCongestionControl is for connections that send snapshots. With 1% packet loss
+// it is twice as fast as CUBIC. See journal/transfer-between-regions.md.
+const transferCongestionControl = "bbr"
+
+func setCongestionControl(socket int, name string) error {
+	return unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
 
 // configureSocket is the Control function of a dialer or listener. Accepted sockets inherit the setting.
 func configureSocket(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(socket uintptr) {
-		_ = setCongestionControl(int(socket)) // checkCongestionControl reports a refusal once.
+		_ = setCongestionControl(int(socket), congestionControl) // checkCongestionControl reports a refusal once.
+	})
+}
+
+func configureTransferSocket(_, _ string, conn syscall.RawConn) error {
+	return conn.Control(func(socket uintptr) {
+		_ = setCongestionControl(int(socket), transferCongestionControl) // A host without it keeps its default.
 	})
 }
 
@@ -30,7 +40,7 @@ func checkCongestionControl() error {
 		return err
 	}
 	defer unix.Close(socket)
-	if err := setCongestionControl(socket); err != nil {
+	if err := setCongestionControl(socket, congestionControl); err != nil {
 		return fmt.Errorf("select %s, which net.ipv4.tcp_allowed_congestion_control must list: %w", congestionControl, err)
 	}
 	return nil

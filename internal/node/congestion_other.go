@@ -6,4 +6,6 @@ import "syscall"
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
+func configureTransferSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
 func checkCongestionControl() error { return nil }

@@ -25,9 +25,18 @@ func (m *Mesh) getProtocol(lane Lane) string {
 	return fmt.Sprintf("tuvalo/1/%s/%d", m.config.NetworkID, lane)
 }
 
+type transferDialKey struct{}
+
+// IsTransferDial reports whether Config.Dial was called with ctx for a connection that
+// may carry snapshots. Such a connection needs throughput, and all others low latency.
+func IsTransferDial(ctx context.Context) bool { return ctx.Value(transferDialKey{}) != nil }
+
 func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, error) {
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()
+	if slices.Contains(stripedLanes, lane) && isSameGroup(m.config.Role, target.Role) {
+		dialContext = context.WithValue(dialContext, transferDialKey{}, true)
+	}
 	socket, err := m.config.Dial(dialContext, target.Address)
 	if err != nil {
 		return nil, err
