@@ -140,7 +140,7 @@ Two short runs with new seeds followed on the same network, for the cases that t
   needs four witnesses, or an answer from all five. This is the documented wait, and nobody ran `tuvalo admin declare-lost`. A leader was elected 1.1 s after the empty replacement started, and no bid was lost. Keys were released
   throughout. The waiting gateways' logs do not give the reason. Unknown outcomes are about the bids of this interval; the record was not split by cause.
 - **A snapshot transfer across 80 ms ran at 12.6 MB/s**, a quarter of the 50 MB/s that had been computed, and at 46 MB/s within a region. A 4 MiB chunk took four round trips: the sender's one CUBIC connection retransmitted 1% of its bytes in the tunnels
-  and kept a window of about 1.8 MB. The load's own changes take about half of that rate, so a gateway in another region stays out for minutes, which is what made the first finding possible. At twice the load the transfer would hardly end (computed).
+  and kept a window of about 1.8 MB. The load's own changes take about half of that rate, so a gateway in another region stays out for minutes, which is what made the first finding possible. At twice the load the transfer would hardly end (computed). [Fixed later](transfer-between-regions.md).
 - **The two violations** are that slow transfer. The restored gateway had not caught up 60 s after the run, and so could not reopen a round. It installed its snapshot seconds after the final checks, and voted again.
 - **A gateway's state took 3.7 to 4.8 GB** at the end, for about 1.2 GB of retained bids (computed). Expiry fell behind the load: see [disk-space.md](disk-space.md). One receiver logged that its disk of 8 GiB was nearly full, and finished its transfer.
 - **Transfers do resume.** None started over, through any change of leader or power loss.

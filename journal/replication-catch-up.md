@@ -37,7 +37,7 @@ changes. A chunk is a function of that cursor and of any replica's current state
 - **The change log is copied too.** Otherwise a gateway that was wiped recently could not continue another's transfer as the leader.
 - **No migration.** Data of the first version has no records. A missing record is a gap, and a gap means a full transfer.
 
-The sender holds no Pebble snapshot between chunks, and its Raft log only from the latest chunk on. The code that repeated a chunk after a lost connection is gone.
+One chunk was in flight at first, which was [too slow between regions](transfer-between-regions.md). The sender holds no Pebble snapshot between chunks, and its Raft log only from the latest chunk on. The code that repeated a chunk after a lost connection is gone.
 
 ## Real processes
 
