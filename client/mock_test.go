@@ -191,8 +191,9 @@ type mockNode struct {
 	index    int
 }
 
+// applyFault skips a request that the client has abandoned, which would use up a fault unseen.
 func applyFault[T proto.Message](ctx context.Context, m *mockNetwork, answer T) T {
-	if m.fault != nil && m.fault(ctx, m, answer) && ctx.Err() == nil {
+	if m.fault != nil && ctx.Err() == nil && m.fault(ctx, m, answer) && ctx.Err() == nil {
 		m.appliedCount.Add(1)
 	}
 	return answer
