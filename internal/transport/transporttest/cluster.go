@@ -36,12 +36,14 @@ type socket struct {
 	from, to string
 }
 
-// NewCluster starts one mesh per node and returns once all are connected. The
-// meshes stop when the test ends.
+// NewCluster starts one mesh per node and returns once all have reported their
+// connections, so a handler that is added later sees only later ones. The meshes
+// stop when the test ends.
 func NewCluster(t testing.TB, nodes ...Node) *Cluster {
 	t.Helper()
 	cluster := &Cluster{}
 	changed := make(chan struct{}, 1)
+	var reported sync.Map // The keys are pairs of a mesh's and a peer's identity.
 	for _, node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
@@ -55,7 +57,8 @@ func NewCluster(t testing.TB, nodes ...Node) *Cluster {
 		if err != nil {
 			t.Fatal(err)
 		}
-		mesh.HandleConnect(func(network.Identity) {
+		mesh.HandleConnect(func(peer network.Identity) {
+			reported.Store([2]network.Identity{mesh.GetSelf(), peer}, true)
 			wakeup.Signal(changed)
 		})
 		cluster.Meshes = append(cluster.Meshes, mesh)
@@ -75,7 +78,10 @@ func NewCluster(t testing.TB, nodes ...Node) *Cluster {
 	}
 	for _, mesh := range cluster.Meshes {
 		for _, peer := range cluster.Peers {
-			for !mesh.IsConnected(peer.Identity) {
+			for {
+				if _, isReported := reported.Load([2]network.Identity{mesh.GetSelf(), peer.Identity}); isReported {
+					break
+				}
 				<-changed
 			}
 		}
