@@ -28,7 +28,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -222,35 +221,6 @@ func (m *Manager) runWorker(ctx context.Context) error {
 	}
 }
 
-func (m *Manager) eraseShares() error {
-	var erased []network.Epoch
-	m.updateLedger(func(ledger *Ledger) bool {
-		erased = ledger.EraseThrough(m.follower.GetErasure().Epoch)
-		return len(erased) > 0
-	})
-	for _, epoch := range erased {
-		if err := m.store.Erase(epoch); err != nil {
-			return fmt.Errorf("%w: %w", errStorage, err)
-		}
-		m.runtime.Log.Info("secret share erased", "epoch", epoch)
-	}
-	return nil
-}
-
-func (m *Manager) voteForErasure(ctx context.Context) error {
-	durableThrough := m.releases.GetDurableThrough()
-	vote := readLedger(m, func(ledger *Ledger) *peerpb.RegistryErasureVote { return ledger.SignErasure(durableThrough) })
-	if vote == nil {
-		return nil
-	}
-	m.yieldToRelease(ctx)
-	if err := m.registry.post(ctx, &command{Kind: &peerpb.RegistryCommand_ErasureVote{ErasureVote: vote}}); err != nil {
-		return err
-	}
-	m.updateLedger(func(ledger *Ledger) bool { ledger.RecordErasureVote(network.Epoch(vote.GetEpoch())); return false })
-	return nil
-}
-
 // runTasks works on each board that needs it, the most urgent first.
 func (m *Manager) runTasks(ctx context.Context) (err error) {
 	head, chain, current := m.registry.getHead(), m.follower.GetChain(), m.getCurrentEpoch()
@@ -283,6 +253,7 @@ func (m *Manager) runTasks(ctx context.Context) (err error) {
 type Releases interface {
 	GetDurableThrough() network.Round
 	GetReleasedThrough() network.Round
+	CheckArchived(ctx context.Context, round network.Round) error
 	YieldToBacklog(ctx context.Context)
 	WaitRelease(ctx context.Context, round network.Round) (network.Release, error)
 }

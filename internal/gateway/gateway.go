@@ -77,6 +77,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		Log: g.log, Releases: g.releaser, Schedule: g.follower, IsLeader: g.group.IsLeader, IsConnected: nodeRuntime.Mesh.IsConnected, Logger: nodeRuntime.Log,
 	})
 	g.releaser.HandleAttestations(g.archive.AddAttestations)
+	g.releaser.HandleArchiveChecks(g.archive.CheckArchived)
 	g.metrics = newMetrics(g)
 
 	triggers := g.follower.Subscribe()

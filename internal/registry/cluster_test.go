@@ -346,3 +346,5 @@ func (n *testNode) WaitRelease(_ context.Context, round network.Round) (network.
 }
 
 func (n *testNode) YieldToBacklog(context.Context) {}
+
+func (n *testNode) CheckArchived(context.Context, network.Round) error { return nil }

@@ -81,6 +81,7 @@ const (
 	KindFetchReleases
 	KindAttestations
 	KindFetchAttestations
+	KindCheckArchived
 )
 
 // Gateways: 96 to 127.
@@ -111,6 +112,7 @@ var kindSpecs = [256]kindSpec{
 	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64},
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64},
+	KindCheckArchived:     {"check archived", Bulk, keypers, 64},
 
 	// Gateways.
 	//

@@ -132,3 +132,19 @@ func TestFloodOfFutureAttestationsIsBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundIsArchivedOnceAThresholdHasNoEarlierHole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Round 5 has a proof without keyper 0. Round 8 has none.
+		firstHoles := map[int]network.Round{0: 5, 1: 8}
+		f := startFixture(t, 10, func(keyper int, round network.Round) bool {
+			return firstHoles[keyper] == 0 || round < firstHoles[keyper] || round > 8
+		})
+		time.Sleep(2 * checkpointInterval)
+		for round := network.Round(1); round <= 11; round++ {
+			if err := f.archive.CheckArchived(t.Context(), round); (err == nil) != (round < 8) {
+				t.Errorf("round %d: error %v, expected one only from round 8 on", round, err)
+			}
+		}
+	})
+}

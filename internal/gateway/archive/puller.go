@@ -20,6 +20,8 @@ const (
 	windowRounds = 256
 	// checkpointInterval bounds the rounds that a new leader scans again.
 	checkpointInterval = time.Minute
+	// retiringCheckpointInterval applies while a keyper's retirement may wait for the stored cursors.
+	retiringCheckpointInterval = time.Second
 )
 
 // keyperPuller finds and fetches the holes of one keyper. While busy is set, its
@@ -45,7 +47,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 	pullers := map[network.Identity]*keyperPuller{}
 	var rosterCount uint64
 	var releasedHistory [pullDelayIntervals]network.Round
-	checkpointAt := time.Now().Add(checkpointInterval)
+	savedAt := time.Now()
 	for tick := 0; ; tick++ {
 		select {
 		case <-ctx.Done():
@@ -69,8 +71,8 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			}
 		}
 		now := time.Now()
-		if now.After(checkpointAt) {
-			checkpointAt = now.Add(checkpointInterval)
+		if age := now.Sub(savedAt); age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper(pullers) {
+			savedAt = now
 			a.saveCursors(ctx, pullers)
 		}
 		for _, puller := range pullers {
