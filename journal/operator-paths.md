@@ -23,6 +23,21 @@ One page said "once the new keypers have signed a release" and another "once its
 of the new committee holds the history. No command reported it, and a retired keyper's `/readyz` said "0 keypers are reachable", like an outage. The node
 now says that it is retired, and the alerts ignore it. Exiting instead would look like a crash to a supervisor.
 
+That still lost data. Erasure shows that the releases are safe, but a proof needs the old committee's attestations, and only the gateways keep those. A reader of the code noticed it; no test had a gateway
+outage and a takeover together. With the gateway stopped across the takeover of three keypers of four, a round of the outage never got its proof: the old keypers were disconnected 3 s after the erasure.
+
+| Option | Verdict |
+|---|---|
+| The runbook says to export the proofs before stopping | No fix: the peers refuse a retired keyper whether or not it runs |
+| Gateways keep retired keypers as peers until they are archived | Needs a second meaning of "retired" in the mesh and in `/readyz`, and keeps old keys usable on the gateways only |
+| Every erasure waits for the gateways | The exchange could then stop key changes at any time, by letting 64 boards pile up |
+| Only an erasure that retires a keyper waits | Chosen. One call from each voter, answered from the archive's stored cursors |
+
+The wait ends after 48 hours, or operators who stopped their keypers too early would block all later erasures. The cursors are stored every second instead of every minute while a removed keyper is connected.
+`TestGatewayOutageDuringATakeoverLosesNoProof` fails without the change.
+
+Writing it showed a limit that is not fixed: the SDK calls only the newest roster's nodes. If a change replaces every keyper, the new ones are not started and all gateways are down, `round get` finds no node, although the old keypers release.
+
 ## When no founder is left
 
 An empty node trusts only the genesis keys, on both sides of the peer handshake. Once every founder has rotated its key, no new or wiped node
