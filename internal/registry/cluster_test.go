@@ -1,6 +1,7 @@
 package registry_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,6 +70,10 @@ type testNode struct {
 	// clockOffset is added to the wall clock, and durableLimit bounds the rounds that a keyper reports as durable.
 	clockOffset  atomic.Int64
 	durableLimit atomic.Uint64
+	// durableOverride, unless 0, is reported as durable whatever the trigger and durableLimit are.
+	durableOverride atomic.Uint64
+	// CheckArchived fails for unarchivedRound, and refusedCheckCount counts those calls.
+	unarchivedRound, refusedCheckCount atomic.Uint64
 
 	runtime *node.Runtime
 	// follower is nil in a registry node, and manager in all but keypers.
@@ -336,7 +341,7 @@ func (c *cluster) waitForTriggers(n *testNode) {
 // These methods implement epochkeys.Releases for a node that releases each round at its trigger.
 
 func (n *testNode) GetDurableThrough() network.Round {
-	return min(n.getTriggeredRound(), network.Round(n.durableLimit.Load()))
+	return cmp.Or(network.Round(n.durableOverride.Load()), min(n.getTriggeredRound(), network.Round(n.durableLimit.Load())))
 }
 
 func (n *testNode) GetReleasedThrough() network.Round { return n.getTriggeredRound() }
@@ -347,4 +352,10 @@ func (n *testNode) WaitRelease(_ context.Context, round network.Round) (network.
 
 func (n *testNode) YieldToBacklog(context.Context) {}
 
-func (n *testNode) CheckArchived(context.Context, network.Round) error { return nil }
+func (n *testNode) CheckArchived(_ context.Context, round network.Round) error {
+	if uint64(round) != n.unarchivedRound.Load() {
+		return nil
+	}
+	n.refusedCheckCount.Add(1)
+	return fmt.Errorf("round %d is not archived", round)
+}
