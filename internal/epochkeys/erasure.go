@@ -36,7 +36,7 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 		return nil
 	}
 	epoch := network.Epoch(vote.GetEpoch())
-	if err := m.checkRemovedKeypersArchived(ctx, epoch, durableThrough); err != nil {
+	if err := m.checkCommitteesArchived(ctx, epoch, durableThrough); err != nil {
 		m.runtime.Log.Debug("the erasure vote waits", "epoch", epoch, "error", err)
 		return nil // The next trigger causes another try.
 	}
@@ -48,26 +48,31 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 	return nil
 }
 
-// checkRemovedKeypersArchived fails while an erasure of epoch would retire keypers
+// checkCommitteesArchived fails while an erasure of epoch would end a committee
 // whose attestations the gateways still need. Nobody else can make those.
-func (m *Manager) checkRemovedKeypersArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
+func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
 	first, _ := m.follower.GetScheduledRange()
 	entry, err := m.follower.GetEntry(max(first, m.follower.GetErasure().LastRound+1))
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
-		if entry, err = m.follower.GetEntry(lastRound + 1); err != nil || !removesKeyper(committee, entry.Epoch.Roster) {
+		if entry, err = m.follower.GetEntry(lastRound + 1); err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
 		if err = m.releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > lastRound+network.Round(maxArchiveWait/m.runtime.Chain.Genesis.GetPeriod()) {
-			m.runtime.Log.Warn("voting to retire keypers although no gateway has confirmed their attestations", "last_round", lastRound, "error", err)
+			m.runtime.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations", "last_round", lastRound, "error", err)
 			err = nil
 		}
 	}
 	return err
 }
 
-func removesKeyper(previous, next *network.Roster) bool {
-	return previous.Version != next.Version && slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
+// changesCommittee includes additions and a new threshold: the check at a later removal counts
+// a threshold of the later committee, which need not contain a threshold of previous.
+func changesCommittee(previous, next *network.Roster) bool {
+	if previous.Version == next.Version {
+		return false
+	}
+	return len(previous.Keypers) != len(next.Keypers) || previous.Threshold != next.Threshold || slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
 		_, found := next.FindMember(network.RoleKeyper, member.Identity)
 		return !found
 	})

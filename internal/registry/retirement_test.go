@@ -113,3 +113,24 @@ func TestErasureAcrossTwoCommitteeChangesWaitsForEach(t *testing.T) {
 		})
 	}
 }
+
+// A later removal is checked against the larger committee only.
+func TestErasureWaitsForTheArchiveAfterKeypersAreAdded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 4, 20)
+	c.holdErasure()
+	c.startAll()
+	c.waitForEpochAfter(0)
+	added := c.addNodes(network.RoleKeyper, 1)
+	c.holdErasure()
+	startNodes(added...)
+	c.changeRoster(c.registries[0], slices.Concat(c.keypers, added), c.registries)
+	lastRound := c.waitForTakeover()
+	c.setUnarchivedRound(lastRound)
+	for _, n := range c.keypers {
+		n.durableOverride.Store(uint64(lastRound))
+	}
+	c.requireErasureWaits(lastRound)
+	c.setUnarchivedRound(0)
+	c.waitForErasure(lastRound)
+}

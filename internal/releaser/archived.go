@@ -10,18 +10,31 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// archiveCheckTimeout is short because the caller also runs the DKGs.
-const archiveCheckTimeout = time.Second
+const (
+	// archiveCheckTimeout is short because the caller also runs the DKGs.
+	archiveCheckTimeout = time.Second
+	// A check reads a cursor for each committee member, so it is charged like this many
+	// rounds. That allows a keyper 15 checks a second.
+	archiveCheckRounds = 256
+)
 
 // HandleArchiveChecks makes a gateway answer CheckArchived with check. It may be called only during setup.
 func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round) error) {
 	r.runtime.Mesh.HandleCall(transport.KindCheckArchived, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
-		round, _, err := r.admitRangeRequest(from, payload, 1)
+		round, err := r.admitArchiveCheck(from, payload)
 		if err != nil {
 			return nil, err
 		}
 		return nil, check(ctx, round)
 	})
+}
+
+func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (network.Round, error) {
+	round, _, err := r.admitRangeRequest(from, payload, 1)
+	if err != nil {
+		return 0, err
+	}
+	return round, r.chargeBudget(from, archiveCheckRounds)
 }
 
 // CheckArchived returns nil if a gateway confirms that it has archived every

@@ -65,13 +65,18 @@ func (r *Releaser) admitRangeRequest(from network.Identity, payload []byte, maxC
 	if request.Count == 0 || request.Count > maxCount {
 		return 0, 0, fmt.Errorf("count is %d, expected 1 to %d", request.Count, maxCount)
 	}
+	return first, count, r.chargeBudget(from, count)
+}
+
+// chargeBudget charges a request that costs as much as reading count rounds.
+func (r *Releaser) chargeBudget(from network.Identity, count int) error {
 	budget, _ := r.syncServer.budgets.LoadOrStore(from, rate.NewLimiter(syncBytesPerSecond, syncBytesPerSecond))
 	if !budget.(*rate.Limiter).AllowN(time.Now(), (count+1)*syncBytesPerRound) {
 		r.metrics.syncRequests.WithLabelValues("refused").Inc()
-		return 0, 0, errSyncBudget
+		return errSyncBudget
 	}
 	r.metrics.syncRequests.WithLabelValues("served").Inc()
-	return first, count, nil
+	return nil
 }
 
 // callRange sends a RoundRangeRequest and decodes the answer into response.
