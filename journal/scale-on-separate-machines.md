@@ -242,17 +242,21 @@ New machines of the first series' sizes. The rows of ab523f9 and 0a23b16 under "
 
 ### The true ten-minute outage
 
-`quorum-outage-10m` at ab523f9, in one site, with one core per keyper. The kills were real, and the keyper that was killed 0.7 s into the recovery lost its unsynced writes 0.3 s later.
+`quorum-outage-10m` in one site. The kills were real, and the keyper that was killed 0.7 s into the recovery lost its unsynced writes within the next second. Each column is a single run.
 
-| | 8b09468 | ab523f9 |
-|---|---|---|
-| `backlog_ms`, target 3,000 | 5,365 | **3,243** |
-| Rounds reported as `late_release` | 607 | 162 |
-| Acknowledged bids, which all opened | 3,297,938 | 3,172,526 |
-| From the end of the outage to its last bid | 31 s | 29 s |
+| | 8b09468 | ab523f9 | 42ac1e7 |
+|---|---|---|---|
+| Cores of each of the 43 keypers that recover | 1 | 1 | 2 |
+| `backlog_ms`, target 3,000 | 5,365 | 3,243 | **1,977** |
+| Rounds reported as `late_release` | 607 | 162 | 0 |
+| Acknowledged bids, which all opened | 3,297,938 | 3,172,526 | 3,173,055 |
+| From the end of the outage to its last bid | 31 s | 29 s | 25 s |
 
-There was no other violation, and no node logged a warning. The first three rounds were out 1.03 s after the 43rd keyper's restart. After the second restart, from which `backlog_ms` counts,
-the next round took 1.5 s and the other 600 a further 1.7 s. It is a single run.
+At ab523f9 and 42ac1e7 there was no other violation, and no node logged a warning. At ab523f9 the first three rounds were out 1.03 s after the 43rd keyper's restart. After the second restart, from which `backlog_ms` counts,
+the next round took 1.5 s and the other 600 a further 1.7 s.
+
+The last run has the two cores that the runbook asks for; the 21 keypers that stay down through the recovery kept one. Its first round was out 0.46 s after the 43rd keyper's restart, and 85 were out before the second restart.
+After that the next took 1.24 s and the other 518 a further 0.73 s. The outage lasted the full 600 s, but began 6 s into the load instead of 10 s. The machines and the commit differ too, so the gain is not that of the cores alone.
 
 ### A wrong set-up
 
