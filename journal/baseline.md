@@ -55,3 +55,20 @@ Open p99 of `peak` in ms, alternating on an idle machine.
 
 The first row looked like a regression from the 133 to 148 ms of 8b09468, whose code 18f1e5e has. The second shows that the same binary varies by a quarter with the host, and that the two versions do not differ
 beyond that in the busiest round. The median fell from 64 to 57 to 60 ms, and the acknowledgement p99 from 36 to 39 ms to 28 to 33.
+
+## A slow host
+
+The same binaries on the same virtual machine differ by up to 2.5x between hours, with the guest idle before each run. `peak`, p99 in ms, alternating within each series:
+
+| Series | Version | Open | Release | Acknowledgement |
+|---|---|---|---|---|
+| 1 | `baseline` | 632, 648, 662 | 123, 126, 143 | 239, 251, 255 |
+| | 0a23b16 | 176, 184, 192 | 42, 44, 47 | 31, 34, 38 |
+| 2 | `baseline` | 631, 1,000, 1,302 | 173, 222, 228 | 290, 487, 657 |
+| | 2b01268 | 188, 197, 206 | 60, 63, 74 | 46, 50, 66 |
+| 3 | `baseline` | 1,573, 1,677, 1,703 | 201, 233, 312 | 472, 710, 770 |
+| | 0a23b16 | 254, 305, 320 | 72, 86, 100 | 60, 72, 87 |
+| | 42ac1e7 | 161, 205, 245 | 63, 66, 80 | 42, 43, 63 |
+
+Series 2 looked like a regression of the release latency, so series 3 included the older binary, which was no faster. Nothing on the live path changed between the two, so we do not claim 42ac1e7's lead either.
+The gain over `baseline` is 3.5x in the first series and 8x in the third, by the medians; quote the smaller.

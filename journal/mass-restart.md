@@ -46,3 +46,16 @@ about 25 ms instead of 150, but it would then decrypt dealings whose proofs it h
 
 At 0a23b16, on an idle machine, two runs had 40 and 42 ms against 39 and 49. `mass-restart-10m` had 36 against 54, and its first shares came after 1,997 ms. The restart falls just after a trigger, so a keyper that
 is not ready for the next one, a second later, meets the 2 s by only a few milliseconds. The cheaper derivation above would give that bound real slack.
+
+## On a slow host
+
+Those two runs did not show that the bound holds in general. In [a slow period of the host](baseline.md#a-slow-host) it was missed once at 2b01268. Three alternating runs each followed, with their number fixed beforehand, to tell a regression from the host.
+
+| Version | Undisturbed p99, ms | Restart p99, ms | Within 1.5x |
+|---|---|---|---|
+| 2b01268 | 106 | 168 | No |
+| 42ac1e7 | 82, 102, 88 | 243, 171, 130 | One of three |
+| 0a23b16, which had passed twice | 94, 105, 74 | 192, 198, 143 | None |
+
+It is no regression. At ten rounds a second the 74 nodes already queue for the cores, as the doubled undisturbed p99 shows, and twenty starting processes add to that queue. These runs were not profiled.
+Every other expectation was met, and no promise was broken.

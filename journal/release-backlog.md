@@ -147,4 +147,4 @@ had lost power needed 1.5 s for its first round.
 
 The guess was its start, with the 300 schedule entries of its logged shares. A profile refuted that. Pinned to one thread of a busy Zen 5, such a keyper was serving after 0.16 s and had signed 556 rounds after 2.3 s.
 Of 2.1 CPU-seconds, about 1.5 were curve arithmetic: two hashes, one signature and a batched verification for each round. Handshakes took 0.14 s, other transport 0.10 s, and the schedule's files and verification 0.06 s.
-It may not sign a key that it has not verified, so nothing large is left to remove, and the remedy is the second core that the runbook asks for.
+It may not sign a key that it has not verified, so nothing large is left to remove, and the remedy is the second core that the runbook asks for. With it, the same outage on separate machines took 2.0 s (42ac1e7, one run).
