@@ -67,7 +67,7 @@ script started them before their predecessors had gone. 8b09468, which keeps mor
 Two runs of 100 bids/s shared the network with the first, for an early answer. One found no violation. The other reported two gateways as not recovered, because the faults went
 on through its final wait. Between the long runs, bba1b22 passed 330 s with only the keypers' faults and 100 s with seven faults of gateways and regions.
 
-The run of 67 minutes at the default settings was on 9935344; docs/promises.md has its plot. Gateway memory was still rising slowly at its end, as the collector's target follows the
+The run of 67 minutes at the default settings was on 9935344. Gateway memory was still rising slowly at its end, as the collector's target follows the
 block cache up to the memory limit. One key change cannot show whether anything grows with each epoch.
 
 ## Findings
@@ -155,4 +155,82 @@ Two short runs with new seeds followed on the same network, for the cases that t
 | Down for 85 s; incremental | Another | 11 | 2 | 1.89 GB | 191 s |
 | Restored; incremental | Another | 1 | 0 | 1.00 GB | 109 s |
 
-The true ten-minute outage ran on the same machines, and still breaks promise 3: see [scale-on-separate-machines.md](scale-on-separate-machines.md#the-true-ten-minute-outage).
+The true ten-minute outage ran on the same machines, and with one core per keyper still broke promise 3: see [scale-on-separate-machines.md](scale-on-separate-machines.md#the-true-ten-minute-outage).
+
+## Third check, at 2b01268 and 42ac1e7
+
+Since the second check, snapshot transfers and bid expiry were pipelined, and a waiting replica logs its reason. The checker is the same. Every test that docs/promises.md names exists, and every check of the record is listed there.
+The second run is not a repeat of a failure: a fix of committee changes landed during the first, and the last commit of the product had to be checked.
+
+### Set-up
+
+The same 75 machine sizes, with 80 ms between every two regions. The client is beside two gateways and on no side of a partition. The retention was 150 s.
+
+| | 2b01268 | 42ac1e7 |
+|---|---|---|
+| Traders | 15,000 | 12,000 |
+| Bids/s, and how far ahead | 2,700 for 3 s, 920 for 15 s, 1,300 for every 13th round, 80 large | 3,300 for 6 s, 510 for 20 s, 1,100 for every 9th round, 90 large |
+| Subscribers, stalled ones, follow-ups a second | 30, 10, 15 | 20, 20, 14 |
+| Epoch | 27 s | 23 s |
+
+Each run's whole timeline was generated from a new seed before it began: up to five keypers in every 10 s, a random fault of a node or region about every 12 s, and fixed sequences. The runs share those sequences, on different gateways.
+No random fault of a gateway or region was drawn during a transfer, so that the faults stayed within the model and none had to be skipped. Faults ended about 100 s before the load.
+Outages were computed as before, and written down before the checker's verdict.
+
+### Results
+
+Three counts are of keypers, registry nodes and gateways.
+
+| | 2b01268 | 42ac1e7 |
+|---|---|---|
+| Load, rounds, key changes | 30.5 minutes, 1,844, 67 | 30.1 minutes, 1,823, 79 |
+| Power losses | 246, 28, 28 | 251, 27, 28 |
+| Of these, of the whole network | 2 | 2 |
+| Wipes | 54, 4, 6 | 42, 4, 6 |
+| Stale restores | 57, 2, 2 | 58, 2, 2 |
+| Restarts with flipped bits | 46, 2, 2 | 40, 2, 2 |
+| Other kills | 240, 7, 18 | 584, 14, 18 |
+| Of these, restarts of 20 keypers within 1 s | 5 | 22 |
+| Pauses | 48, 13, 6 | 52, 8, 4 |
+| Clock steps | 43, 3, 2 | 37, 3, 5 |
+| Partitions, of which one-way | 11, 2 | 14, 3 |
+| Slow disks, packet loss | 21, 4 | 5, 9 |
+| Outages, longest | 6, 39 s | 6, 39 s |
+| Time without a gateway leader, in gaps of over 1.5 s | 63 s | 49 s |
+| Bids acknowledged, which all opened | 8,813,057 | 8,734,952 |
+| Too late, refused, unknown | 328,285, 0, 8,406 | 270,045, 0, 13,394 |
+| Fewest bids in a minute's rounds | 226,525 | 216,385 |
+| Follow-ups answered | 196,617 | 184,593 |
+| Median release, open and acknowledgement latency | 134, 209, 251 ms | 141, 203, 252 ms |
+| Slowest release in the 7 s after 20 keypers restarted; once, with a region cut off too | 175 ms; 630 ms | 210 ms; 653 ms |
+| Longest time from the end of an outage to a release | 1.45 s | 1.56 s |
+| A gateway's data directory: medians of 3 minutes, after the first; maximum | 1.5 to 2.0 GB; 3.3 GB | 1.5 to 2.0 GB; 3.1 GB |
+| Exits that no fault or script explains | 0 | 0 |
+| Violations | 0 | 0 |
+
+Every transfer came from another region, and none started over. Times are from the gateway's start until it voted and had caught up.
+
+| Gateway | During its transfer | Received, GB | 2b01268 | 42ac1e7 |
+|---|---|---|---|---|
+| Wiped | No fault | 1.0 | 19 s | 12 s |
+| Wiped | Leader kills; it lost power | 1.2 to 1.3 | 29 s | 27 s |
+| Wiped | The whole network lost power | 1.2 | 36 s | 26 s |
+| Wiped | Its region was cut off; a leader kill; a slow disk | 1.3 to 1.4 | 48 s | 39 s |
+| Two wiped together | No fault of a gateway | 1.2 to 1.3 each | 20, 26 s | 15, 17 s |
+| Damaged, found at start | Leader kills; it lost power | 1.3 | 40 s | 31 s |
+| Damaged table | No fault of a gateway | 1.3 | 30 s | 27 s |
+| Restored, twice; incremental | A leader kill; it lost power | 0.8 to 1.0 | 28, 27 s | 24, 31 s |
+| Down for 90 s; incremental | A leader kill | 0.8 | 22 s | 22 s |
+
+### Findings
+
+- **The second check's findings are resolved.** Transfers take seconds instead of minutes, and a gateway's state stays at 1.1 to 1.6 GB instead of growing to 4.8.
+- **`replica is waiting` gives the cause.** With two gateways down, a third that restarted named both as unreachable, and so did a registry node. It also reported catching up, replaying the log, and a voter without data.
+- **Replaying the log can delay an election.** After the whole network lost power during a transfer, all four gateways with data were needed. In the first run one of them replayed for over 5 s, and the group had no leader for 15 s in all. No promise bounds this.
+- **The provider took away a keyper's machine** in the second run. It was replaced by an empty one, at least 3 minutes later, and recovered. Its earlier logs were lost, so the counts are lower bounds.
+- **The fault script started four nodes twice** in the second run, because it read a new process's command line too early. The extra process exited on the locked data directory each time. On one keyper the script
+  kept the wrong process ID and retried every second, so that keyper ran undisturbed for the last 4 minutes.
+- **The first four or five rounds of each run had no bids**, and the generator's own lag reached 4 to 6 s. This was not investigated.
+
+The long run was repeated at 2b01268; docs/promises.md has its plot. Gateway memory, which was still rising at the end of the first one, stayed at 760 MiB for the last 30 minutes. A gateway's open files rose from 250 to 299 as its state grew.
+The true ten-minute outage [meets promise 3 with two cores per keyper](scale-on-separate-machines.md#the-true-ten-minute-outage).
