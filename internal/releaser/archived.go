@@ -30,7 +30,7 @@ func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round
 }
 
 func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (network.Round, error) {
-	round, _, err := r.admitRangeRequest(from, payload, 1)
+	round, _, err := r.parseRangeRequest(payload, 1)
 	if err != nil {
 		return 0, err
 	}

@@ -54,6 +54,13 @@ func (r *Releaser) registerSync() {
 
 // admitRangeRequest parses a RoundRangeRequest and charges it to the peer's budget.
 func (r *Releaser) admitRangeRequest(from network.Identity, payload []byte, maxCount uint32) (first network.Round, count int, err error) {
+	if first, count, err = r.parseRangeRequest(payload, maxCount); err == nil {
+		err = r.chargeBudget(from, count)
+	}
+	return first, count, err
+}
+
+func (r *Releaser) parseRangeRequest(payload []byte, maxCount uint32) (first network.Round, count int, err error) {
 	var request peerpb.RoundRangeRequest
 	if err := protolimit.Unmarshal(payload, &request); err != nil {
 		return 0, 0, err
@@ -65,7 +72,7 @@ func (r *Releaser) admitRangeRequest(from network.Identity, payload []byte, maxC
 	if request.Count == 0 || request.Count > maxCount {
 		return 0, 0, fmt.Errorf("count is %d, expected 1 to %d", request.Count, maxCount)
 	}
-	return first, count, r.chargeBudget(from, count)
+	return first, count, nil
 }
 
 // chargeBudget charges a request that costs as much as reading count rounds.
