@@ -64,6 +64,8 @@ func newDeployment(t *testing.T) *deployment {
 		}
 		require.NoError(d, d.supervisor.Stop())
 	})
+	d.certificate, d.certificateKey = d.issueCertificate(time.Now().Add(time.Hour))
+	require.NoError(d, os.WriteFile(d.join("trusted.crt"), d.certificate, 0o600))
 	return d
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
@@ -35,8 +34,6 @@ func TestEveryAlertHasAUnitTestAndARunbookEntry(t *testing.T) {
 
 func TestMaintenance(t *testing.T) {
 	d := newDeployment(t)
-	d.certificate, d.certificateKey = d.issueCertificate(time.Now().Add(time.Hour))
-	require.NoError(d, os.WriteFile(d.join("trusted.crt"), d.certificate, 0o600))
 	nodes := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 2, network.RoleKeyper: 1, network.RoleGateway: 1})
 	keyper, gateway := nodes[network.RoleKeyper][0], nodes[network.RoleGateway][0]
 	// Only an added registry node writes registry-joined.

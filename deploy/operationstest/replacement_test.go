@@ -19,7 +19,6 @@ func TestEveryNodeIsReplacedAndRestartedUnderLoad(t *testing.T) {
 	d := newDeployment(t)
 	renewedExpiry := time.Now().Add(48 * time.Hour)
 	renewed, renewedKey := d.issueCertificate(renewedExpiry)
-	d.certificate, d.certificateKey = d.issueCertificate(time.Now().Add(time.Hour))
 	require.NoError(d, os.WriteFile(d.join("trusted.crt"), slices.Concat(d.certificate, renewed), 0o600))
 	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 3, network.RoleKeyper: 4, network.RoleGateway: 3})
 	oldKeypers := founders[network.RoleKeyper]
@@ -103,25 +102,27 @@ func (d *deployment) waitForVote(node *operatedNode) {
 	})
 }
 
+type takeoverStatus struct {
+	InEffect  bool   `json:"in_effect"`
+	Round     uint64 `json:"takeover_round"`
+	Scheduled bool   `json:"takeover_scheduled"`
+}
+
+func (d *deployment) fetchTakeoverStatus() takeoverStatus {
+	return decodeLines[takeoverStatus](d, d.runCommand("committee status --json %s", networkFlags))[0]
+}
+
 // checkTakeover starts a committed roster's keypers, and compares each round
 // that "committee status" announces for them with the proofs' signers.
 func (d *deployment) checkTakeover(newKeypers []*operatedNode) {
-	type status struct {
-		InEffect  bool   `json:"in_effect"`
-		Round     uint64 `json:"takeover_round"`
-		Scheduled bool   `json:"takeover_scheduled"`
-	}
-	fetchStatus := func() status {
-		return decodeLines[status](d, d.runCommand("committee status --json %s", networkFlags))[0]
-	}
-	initial := fetchStatus()
+	initial := d.fetchTakeoverStatus()
 	if initial.InEffect || initial.Scheduled {
 		d.Fatalf("status is %+v before the new keypers have started", initial)
 	}
 	d.startNodes(newKeypers...)
-	announced := map[status]bool{initial: true}
+	announced := map[takeoverStatus]bool{initial: true}
 	devnettest.WaitUntil(d, func() error {
-		current := fetchStatus()
+		current := d.fetchTakeoverStatus()
 		if current.InEffect {
 			return nil
 		}

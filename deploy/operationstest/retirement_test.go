@@ -2,20 +2,15 @@ package operationstest_test
 
 import (
 	"errors"
-	"os"
 	"testing"
-	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Only the old keypers can attest their rounds, and their operators delete them once they are retired.
 func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 	d := newDeployment(t)
-	d.certificate, d.certificateKey = d.issueCertificate(time.Now().Add(time.Hour))
-	require.NoError(d, os.WriteFile(d.join("trusted.crt"), d.certificate, 0o600))
 	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 4, network.RoleGateway: 1})
 	oldKeypers, gateway := founders[network.RoleKeyper][1:], founders[network.RoleGateway][0]
 	var newKeypers []*operatedNode
@@ -32,9 +27,7 @@ func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 	d.startNodes(newKeypers...)
 	devnettest.WaitUntil(d, func() error {
 		waitForRound("+1")
-		if !decodeLines[struct {
-			InEffect bool `json:"in_effect"`
-		}](d, d.runCommand("committee status --json %s", networkFlags))[0].InEffect {
+		if !d.fetchTakeoverStatus().InEffect {
 			return errors.New("the new keypers are not in effect")
 		}
 		return nil
