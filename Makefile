@@ -25,7 +25,7 @@ lint: lint-typescript $(TOOLS)/golangci-lint
 	go vet ./...
 	go -C benchmarks/peers vet ./...
 	$(TOOLS)/golangci-lint run
-	GOEXPERIMENT= $(TOOLS)/golangci-lint run ./internal/pairing/...
+	GOEXPERIMENT= $(TOOLS)/golangci-lint run ./internal/crypto/pairing/...
 	cd benchmarks/peers && $(TOOLS)/golangci-lint run
 
 $(TOOLS)/golangci-lint:
@@ -81,10 +81,10 @@ bench-typescript: build $(NODE_MODULES)
 SEEDS ?= 10000
 .PHONY: simulate simulate-plants
 simulate:
-	go test ./internal/simulation -timeout 0 -run TestSeeds -v -seed-count $(SEEDS)
+	go test ./internal/testing/simulation -timeout 0 -run TestSeeds -v -seed-count $(SEEDS)
 
 simulate-plants:
-	go test ./internal/simulation -timeout 0 -run TestPlantedBugsAreFound -v -plants
+	go test ./internal/testing/simulation -timeout 0 -run TestPlantedBugsAreFound -v -plants
 
 # Runs every fuzz target of FUZZ_PACKAGES for FUZZ_TIME, one after another, and fails if any of them does.
 FUZZ_TIME ?= 30s

@@ -7,7 +7,7 @@ import (
 	kyberbls "github.com/drand/kyber-bls12381"
 	"github.com/drand/kyber/encrypt/ibe"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 )
 
 func BenchmarkSeal(b *testing.B) {

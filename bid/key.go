@@ -11,7 +11,7 @@ import (
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

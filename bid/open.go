@@ -6,9 +6,9 @@ import (
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/curve"
-	"github.com/tuvalo-exchange/tuvalo/internal/pairing"
-	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -26,7 +26,7 @@ import (
 	"fmt"
 	"math/bits"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

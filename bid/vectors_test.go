@@ -5,7 +5,7 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 )
 
 func TestVectors(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

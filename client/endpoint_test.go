@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 )
 
 // cancelOnLog cancels a context once a server has logged three errors.

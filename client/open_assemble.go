@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 )
 
 func TestStolenKeysEndAStreamOnceNoneIsMissing(t *testing.T) {

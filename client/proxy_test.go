@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 )
 
 func answerJSON(status int, body string) http.HandlerFunc {

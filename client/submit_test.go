@@ -15,7 +15,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 )
 
 func (m *mockNetwork) sealBid(t *testing.T) *bid.Sealed {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 )
 
 // Vote is a signature by the member at Index of a list that the context defines.
@@ -113,7 +113,7 @@ func (c *Chain) CheckSuccessor(next *Roster) error {
 		return fmt.Errorf("roster version %d: %w", next.Version, err)
 	}
 	// Raft passes through the union of the two voter sets, and an added registry
-	// node waits before it ticks (internal/trigger). Both need the change to be small.
+	// node waits before it ticks (internal/protocol/trigger). Both need the change to be small.
 	for _, role := range []Role{RoleRegistry, RoleGateway} {
 		added, removed := countNewVoters(current, next, role), countNewVoters(next, current, role)
 		if added > 1 || removed > 1 {

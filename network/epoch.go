@@ -3,7 +3,7 @@ package network
 import (
 	"fmt"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 )
 
 // EpochRecord is the public outcome of one DKG.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 )
 
 // GenesisFormatVersion is the version of the genesis file that this package writes.

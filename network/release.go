@@ -4,7 +4,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 )
 
 // Release is a round key with its threshold signature. Package proof verifies it.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

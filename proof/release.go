@@ -9,7 +9,7 @@ package proof
 import (
 	"fmt"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 )
 
 // contender prepares count operations, and returns the time that it took to run them.

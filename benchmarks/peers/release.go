@@ -11,8 +11,8 @@ import (
 	"github.com/drand/kyber/share"
 	"github.com/drand/kyber/util/random"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/curve"
-	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/curve"
-	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
-	"github.com/tuvalo-exchange/tuvalo/internal/faultnode"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 )
 
 func main() {

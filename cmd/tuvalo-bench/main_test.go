@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
 )
 
 func runFaultScenario(t *testing.T, binary string) ([]byte, error) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/scenario"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/scenario"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -24,9 +24,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

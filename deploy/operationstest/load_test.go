@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 )
 
 // releaseDeadline is the promised limit on a release's lateness.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/examples/auction/secondprice"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

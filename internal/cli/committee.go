@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

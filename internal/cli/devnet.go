@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/demo"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/demo"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/keyfile"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -7,21 +7,21 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/roundlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/sharelog"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/sharelog"
 )
 
 // storeVerifiers check every kind of store. An absent store has no damage.
 var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, replication.Verify, registry.Verify,
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
-		return datadir.VerifyFiles(directory, follower.Subdirectory)
+		return datadir.VerifyFiles(directory, registrysync.Subdirectory)
 	},
 }
 

@@ -17,18 +17,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/drandapi"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/drandapi"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
-	"github.com/tuvalo-exchange/tuvalo/internal/livepage"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/releaser"
-	"github.com/tuvalo-exchange/tuvalo/internal/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -40,8 +40,8 @@ const (
 
 type gateway struct {
 	runtime  *node.Runtime
-	follower *follower.Follower
-	releaser *releaser.Releaser
+	follower *registrysync.Follower
+	releaser *releasedriver.Releaser
 	group    *replication.Group
 	log      *bidlog.Log
 	trees    *bidtree.Cache
@@ -54,10 +54,10 @@ type gateway struct {
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
 	g := &gateway{runtime: nodeRuntime}
-	if g.follower, err = follower.New(nodeRuntime); err != nil {
+	if g.follower, err = registrysync.New(nodeRuntime); err != nil {
 		return err
 	}
-	if g.releaser, err = releaser.NewObserver(nodeRuntime, g.follower); err != nil {
+	if g.releaser, err = releasedriver.NewObserver(nodeRuntime, g.follower); err != nil {
 		return err
 	}
 	if err := g.openLog(); err != nil {

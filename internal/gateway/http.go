@@ -10,12 +10,12 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/credential"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -34,7 +34,7 @@ func convertError(err error) error {
 		return connectErr
 	case errors.Is(err, bidlog.ErrExpired):
 		code = connect.CodeFailedPrecondition
-	case errors.Is(err, follower.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
+	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
 		code = connect.CodeNotFound
 	case errors.Is(err, admission.ErrOverloaded), errors.Is(err, admission.ErrLowOnSpace),
 		errors.Is(err, opening.ErrTooManyStreams), errors.Is(err, replication.ErrOverloaded):
@@ -54,7 +54,7 @@ func (g *gateway) checkRound(number uint64) (network.Round, error) {
 		return 0, newArgumentError("%w", err)
 	}
 	if first, _ := g.follower.GetScheduledRange(); round < first {
-		return 0, convertError(fmt.Errorf("round %d is %w, %d", round, follower.ErrBeforeSchedule, first))
+		return 0, convertError(fmt.Errorf("round %d is %w, %d", round, registrysync.ErrBeforeSchedule, first))
 	}
 	return round, nil
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 )
 
 type metrics struct {
@@ -20,7 +20,7 @@ func newMetrics(g *gateway) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, read)
 	}
 	addHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: follower.LatencyBuckets})
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: registrysync.LatencyBuckets})
 	}
 	addCounters := func(name, help, label string) *prometheus.CounterVec {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})

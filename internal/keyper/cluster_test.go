@@ -12,14 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
-	"github.com/tuvalo-exchange/tuvalo/internal/releaser"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -40,8 +40,8 @@ type testCluster struct {
 	ctx      context.Context
 	keypers  []*testNode
 	registry *testNode
-	observer *releaser.Releaser
-	follower *follower.Follower
+	observer *releasedriver.Releaser
+	follower *registrysync.Follower
 
 	mutex        sync.Mutex
 	attestations map[network.Identity]map[network.Round]network.Attestation
@@ -80,10 +80,10 @@ func (c *testCluster) require(err error) {
 }
 
 func (c *testCluster) setupObserver(runtime *node.Runtime) (err error) {
-	if c.follower, err = follower.New(runtime); err != nil {
+	if c.follower, err = registrysync.New(runtime); err != nil {
 		return err
 	}
-	if c.observer, err = releaser.NewObserver(runtime, c.follower); err != nil {
+	if c.observer, err = releasedriver.NewObserver(runtime, c.follower); err != nil {
 		return err
 	}
 	c.observer.HandleAttestations(func(from network.Identity, first network.Round, attestations []network.Attestation) {

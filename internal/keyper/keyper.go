@@ -8,10 +8,10 @@ package keyper
 import (
 	"context"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/epochkeys"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
+	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/releaser"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -19,7 +19,7 @@ func Setup(runtime *node.Runtime) error {
 	if err := tuneRuntime(); err != nil {
 		runtime.Log.Debug("timer slack not set", "error", err)
 	}
-	source, err := follower.New(runtime)
+	source, err := registrysync.New(runtime)
 	if err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
-	releases, err := releaser.New(runtime, source, shares)
+	releases, err := releasedriver.New(runtime, source, shares)
 	if err != nil {
 		return err
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/releaser"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -199,7 +199,7 @@ func TestRoundServiceErrorsAndReports(t *testing.T) {
 	}
 	c.waitUntil("a complete report", func() bool {
 		for _, report := range c.observer.GetReports(10) {
-			if report.Released && report.Latency > 0 && report.Arrivals[c.keypers[1].Identity] == releaser.ArrivalKeyShare|releaser.ArrivalSignatureShare|releaser.ArrivalAttestation {
+			if report.Released && report.Latency > 0 && report.Arrivals[c.keypers[1].Identity] == releasedriver.ArrivalKeyShare|releasedriver.ArrivalSignatureShare|releasedriver.ArrivalAttestation {
 				return c.observer.GetStatus().CountSpareKeypers() == 1
 			}
 		}
@@ -213,7 +213,7 @@ func (c *testCluster) countGoroutines() (count int) {
 	var stacks strings.Builder
 	c.require(pprof.Lookup("goroutine").WriteTo(&stacks, 2))
 	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
-		if !strings.Contains(stack, "internal/transport.") && !strings.Contains(stack, "releaser.(*Releaser).update.") {
+		if !strings.Contains(stack, "internal/node/transport.") && !strings.Contains(stack, "releasedriver.(*Releaser).update.") {
 			count++
 		}
 	}

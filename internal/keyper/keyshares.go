@@ -9,11 +9,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/release"
-	"github.com/tuvalo-exchange/tuvalo/internal/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -37,7 +37,7 @@ type secretSource interface {
 // keyShares computes and saves the keyper's key shares. It implements release.Secrets.
 type keyShares struct {
 	secretSource
-	follower *follower.Follower
+	follower *registrysync.Follower
 	period   time.Duration
 	store    *keystore.KeyShareStore
 	// failures carries a job's storage error to run, which stops the node with it.
@@ -45,7 +45,7 @@ type keyShares struct {
 	computedAhead, computedOnDemand prometheus.Counter
 }
 
-func openKeyShares(runtime *node.Runtime, source *follower.Follower) (*keyShares, error) {
+func openKeyShares(runtime *node.Runtime, source *registrysync.Follower) (*keyShares, error) {
 	store, err := keystore.OpenKeyShareStore(runtime.Data, runtime.Keys)
 	if err != nil {
 		return nil, err

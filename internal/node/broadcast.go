@@ -3,7 +3,7 @@ package node
 import (
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

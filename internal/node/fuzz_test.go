@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/credential"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 )
 
 // fuzzTimeout ends the calls that wait for a future round.

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -29,7 +29,7 @@ const (
 // clock ticks, samples the peers' clocks and answers probes.
 type clock struct {
 	runtime            *node.Runtime
-	follower           *follower.Follower
+	follower           *registrysync.Follower
 	getAssignmentCount func() uint64
 	startedAt          time.Time
 	lateness           prometheus.Histogram
@@ -41,7 +41,7 @@ type clock struct {
 	ticker *trigger.Ticker
 }
 
-func newClock(runtime *node.Runtime, source *follower.Follower, getAssignmentCount func() uint64) *clock {
+func newClock(runtime *node.Runtime, source *registrysync.Follower, getAssignmentCount func() uint64) *clock {
 	c := &clock{
 		runtime: runtime, follower: source, getAssignmentCount: getAssignmentCount,
 		startedAt: time.Now(), ticker: trigger.NewTicker(source.GetChain(), runtime.Self),
@@ -49,7 +49,7 @@ func newClock(runtime *node.Runtime, source *follower.Follower, getAssignmentCou
 	}
 	factory := promauto.With(runtime.Metrics)
 	c.lateness = factory.NewHistogram(prometheus.HistogramOpts{
-		Name: "tuvalo_tick_lateness_seconds", Help: "Time from a round's trigger time until this node has queued its tick for every peer.", Buckets: follower.LatencyBuckets,
+		Name: "tuvalo_tick_lateness_seconds", Help: "Time from a round's trigger time until this node has queued its tick for every peer.", Buckets: registrysync.LatencyBuckets,
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_clock_offset_seconds", Help: "How far this node's wall clock is ahead of the registry's agreed time."}, func() float64 {
 		if agreed, ok := c.getAgreedTime(); ok {

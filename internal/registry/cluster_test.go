@@ -22,13 +22,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/dkg"
-	"github.com/tuvalo-exchange/tuvalo/internal/epochkeys"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -77,7 +77,7 @@ type testNode struct {
 
 	runtime *node.Runtime
 	// follower is nil in a registry node, and manager in all but keypers.
-	follower *follower.Follower
+	follower *registrysync.Follower
 	manager  *epochkeys.Manager
 	cancel   context.CancelFunc
 	done     chan struct{}
@@ -173,7 +173,7 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.role == network.RoleRegistry {
 		return registry.Setup(runtime)
 	}
-	if n.follower, err = follower.New(runtime); err != nil || n.role == network.RoleGateway || n.isPassive {
+	if n.follower, err = registrysync.New(runtime); err != nil || n.role == network.RoleGateway || n.isPassive {
 		return err
 	}
 	n.manager, err = epochkeys.New(runtime, n.follower, n)

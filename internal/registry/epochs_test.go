@@ -16,12 +16,12 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/dkg"
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

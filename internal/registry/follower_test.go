@@ -17,13 +17,13 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -48,7 +48,7 @@ func (c *cluster) signEntry(index uint64, first network.Round) *peerpb.ScheduleE
 func getFirstRound(index uint64) network.Round { return network.Round(100 + 10*index) }
 
 func formatEntryFileName(index uint64) string {
-	return fmt.Sprintf("%s/entry-%010d", follower.Subdirectory, index)
+	return fmt.Sprintf("%s/entry-%010d", registrysync.Subdirectory, index)
 }
 
 func (c *cluster) waitForEntryFile(n *testNode, index uint64) {
@@ -63,7 +63,7 @@ func (c *cluster) waitForEntryFile(n *testNode, index uint64) {
 func (c *cluster) importHistory(n *testNode, count uint64) {
 	for index := range count {
 		require.NoError(c.t, n.follower.Import(&peerpb.ScheduleUpdate{Entries: []*peerpb.ScheduleEntry{c.signEntry(index, getFirstRound(index))}}))
-		if index%follower.BatchEntryCount == 0 || index == count-1 {
+		if index%registrysync.BatchEntryCount == 0 || index == count-1 {
 			c.waitForEntryFile(n, index)
 		}
 	}
@@ -91,7 +91,7 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 	c.requireEntry(target, 200)
 	c.waitForEntryFile(target, entryCount-1)
 
-	for _, name := range []string{follower.Subdirectory + "/state", formatEntryFileName(0), formatEntryFileName(entryCount / 2), formatEntryFileName(entryCount - 1)} {
+	for _, name := range []string{registrysync.Subdirectory + "/state", formatEntryFileName(0), formatEntryFileName(entryCount / 2), formatEntryFileName(entryCount - 1)} {
 		stopNodes(target)
 		require.NoError(t, faultfs.FlipBit(target.fs, "/data/"+name, 20))
 		startNodes(target)
@@ -105,7 +105,7 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 	stopNodes(source, target)
 	var openCount atomic.Int64
 	source.fs = errorfs.Wrap(source.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, follower.Subdirectory) {
+		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, registrysync.Subdirectory) {
 			openCount.Add(1)
 		}
 		return nil
@@ -210,7 +210,7 @@ func TestCallFailsOverFromASilentPeer(t *testing.T) {
 		return !slices.ContainsFunc(peers, func(peer network.Identity) bool { return !caller.runtime.Mesh.IsConnected(peer) })
 	})
 	var answerer network.Identity
-	err := follower.CallAny(t.Context(), caller.runtime.Mesh, peers, transport.KindScheduleFetch, &peerpb.ScheduleRequest{}, follower.HedgeDelay, func(peer network.Identity, _ []byte) error {
+	err := registrysync.CallAny(t.Context(), caller.runtime.Mesh, peers, transport.KindScheduleFetch, &peerpb.ScheduleRequest{}, registrysync.HedgeDelay, func(peer network.Identity, _ []byte) error {
 		answerer = peer
 		return nil
 	})

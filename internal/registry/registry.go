@@ -18,13 +18,13 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/internal/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -36,7 +36,7 @@ const proposeTimeout = 5 * time.Second
 
 type server struct {
 	runtime  *node.Runtime
-	follower *follower.Follower
+	follower *registrysync.Follower
 	machine  *machine
 	group    *replication.Group
 	clock    *clock
@@ -55,7 +55,7 @@ func Setup(runtime *node.Runtime) error {
 	} else if epochsAhead == 0 {
 		epochsAhead = schedule.DefaultEpochsAhead
 	}
-	source, err := follower.New(runtime)
+	source, err := registrysync.New(runtime)
 	if err != nil {
 		return err
 	}

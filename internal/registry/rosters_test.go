@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )

@@ -8,12 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/follower"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/internal/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -97,7 +97,7 @@ func (s *server) runPublisher(ctx context.Context) error {
 		s.follower.SetDKGStatus(status)
 		head := readState(s.machine, (*schedule.State).GetBoardHead)
 		isUnchanged := slices.EqualFunc(head.GetBoards(), announced.GetBoards(), func(a, b *peerpb.BoardSummary) bool { return proto.Equal(a, b) })
-		if !isUnchanged || time.Since(announcedAt) >= follower.AnnounceInterval {
+		if !isUnchanged || time.Since(announcedAt) >= registrysync.AnnounceInterval {
 			announced, announcedAt = head, time.Now()
 			s.boardHead.Store(head)
 			s.runtime.Broadcast(s.follower.ListPeers(network.RoleKeyper), transport.KindBoardHead, head)
@@ -114,8 +114,8 @@ func (s *server) publishSchedule() error {
 		return state.GetEntryCount()
 	})
 	if entryCount > own.GetEntryCount() {
-		first := max(own.GetEntryCount(), entryCount-min(entryCount, follower.BatchEntryCount))
-		newest, err := s.ReadEntries(first, follower.BatchEntryCount)
+		first := max(own.GetEntryCount(), entryCount-min(entryCount, registrysync.BatchEntryCount))
+		newest, err := s.ReadEntries(first, registrysync.BatchEntryCount)
 		if err == nil && first > 0 && own.GetEntryCount() == 0 {
 			update.Entries, err = s.ReadEntries(0, 1)
 		}
@@ -127,7 +127,7 @@ func (s *server) publishSchedule() error {
 	return s.follower.Import(update)
 }
 
-// ReadEntries implements follower.Source.
+// ReadEntries implements registrysync.Source.
 func (s *server) ReadEntries(first uint64, count int) (entries []*peerpb.ScheduleEntry, err error) {
 	err = s.group.View(func(stored pebble.Reader) (err error) {
 		entries, err = schedule.ReadEntries(pebbleReader{stored}, first, count)

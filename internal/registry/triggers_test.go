@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

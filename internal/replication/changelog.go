@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 // The change log is part of the state database. It has one record for each applied

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // A snapshot transfer has no state at the sender. Each chunk is computed from the

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // chunkOrder restores the order of a transfer's chunks, which use several connections.

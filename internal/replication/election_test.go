@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
 // The durations in this file are in synctest's fake time, so they measure the

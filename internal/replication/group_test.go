@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 func TestProposeAtEveryNodeAndResumeAfterPowerLoss(t *testing.T) {

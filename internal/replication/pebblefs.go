@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 // pebbleFS lets a state database fail without ending the process or damaging

@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
 // overwriteTable changes an open file, as bit rot does.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

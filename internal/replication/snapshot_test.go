@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 )
 
 // proposeLargeState makes the state 128 times as large as the retained log.

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
 // usageFS reports a large disk, which is nearly full while isLow is set.

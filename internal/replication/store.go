@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // The files in a data directory:

@@ -42,7 +42,7 @@ var ErrOverloaded = errors.New("too many bids are waiting for a verdict; retry l
 // ErrLowOnSpace refuses new bids, so that the acknowledged ones can still be closed, opened and expired.
 var ErrLowOnSpace = errors.New("the gateways' disks are nearly full; no new bid is stored until space is added or bids expire")
 
-// Schedule is the part of follower.Follower that admission uses.
+// Schedule is the part of registrysync.Follower that admission uses.
 type Schedule interface {
 	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
 	GetScheduledRange() (first, last network.Round)

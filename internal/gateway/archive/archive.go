@@ -31,14 +31,14 @@ const (
 	callTimeout    = 3 * time.Second
 )
 
-// Releases is the part of releaser.Releaser that the archive uses.
+// Releases is the part of releasedriver.Releaser that the archive uses.
 type Releases interface {
 	WaitRelease(context.Context, network.Round) (network.Release, error)
 	GetReleasedThrough() network.Round
 	FetchAttestations(ctx context.Context, keyper network.Identity, first network.Round, count int) (map[network.Round]network.Attestation, error)
 }
 
-// Schedule is the part of follower.Follower that the archive uses.
+// Schedule is the part of registrysync.Follower that the archive uses.
 type Schedule interface {
 	GetChain() *network.Chain
 	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)

@@ -32,7 +32,7 @@ var ErrTooManyStreams = errors.New("too many rounds are being opened; retry late
 // ErrNoSuchBid refuses an index beyond the end of a closed round.
 var ErrNoSuchBid = errors.New("no such bid")
 
-// Releases is the part of releaser.Releaser that opening uses.
+// Releases is the part of releasedriver.Releaser that opening uses.
 type Releases interface {
 	WaitKey(context.Context, network.Round) (network.G2, error)
 	WaitRelease(context.Context, network.Round) (network.Release, error)

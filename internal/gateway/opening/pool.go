@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
 )
 
 // maxQueuedTasks is above what the streams' limits let them queue in normal use. Beyond it, a stream waits.

@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/devnet/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -26,7 +26,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 const (

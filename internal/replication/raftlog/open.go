@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 const (

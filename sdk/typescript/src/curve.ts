@@ -52,7 +52,7 @@ export function prepareKeyCheck(publicKey: Uint8Array, round: number): (key: Uin
   };
 }
 
-// The comb of the Go package internal/curve. Let z be the absolute value of the curve parameter. Every scalar is a sum of
+// The comb of the Go package internal/crypto/curve. Let z be the absolute value of the curve parameter. Every scalar is a sum of
 // ±2^column·z^row over 64 columns and 4 rows, and the Frobenius map raises an element of GT to the power −z. So a power
 // costs 64 squarings and 64 multiplications, in the same sequence for every scalar.
 const CURVE_PARAMETER = 0xd201000000010000n;

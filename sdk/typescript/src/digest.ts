@@ -1,4 +1,4 @@
-// Domain-separated SHA-256 values, encoded as in the Go package internal/digest.
+// Domain-separated SHA-256 values, encoded as in the Go package internal/crypto/digest.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { VerificationError } from "./errors.js";

@@ -1,0 +1,109 @@
+// Package pairing decodes many G1 points and pairs them with one fixed G2 point, which is the cost
+// of opening a round.
+//
+// With GOEXPERIMENT=simd and AVX-512 or AVX2 it uses package kernel, and otherwise gnark-crypto. Every
+// result equals that of gnark-crypto. The code is not constant time, so its inputs must be public:
+// encapsulation points and released round keys.
+package pairing
+
+import (
+	"cmp"
+	"fmt"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
+)
+
+// BatchSize is a multiple of the lane count of every kernel. DecodePoints and Pair are fastest on
+// multiples of it.
+const BatchSize = 8
+
+// accelerated is the fastest kernel that this build and CPU can run, or nil if there is none.
+var accelerated = cmp.Or(kernel.Supported...)
+
+// countAccelerated returns how many of count points go to the kernel. A batch takes the same time
+// however few lanes are filled, which is longer than gnark-crypto takes for one point.
+func countAccelerated(count int) int {
+	if accelerated == nil {
+		return 0
+	}
+	if count%accelerated.LaneCount == 1 {
+		return count - 1
+	}
+	return count
+}
+
+// GetImplementation names the code path that DecodePoints and Pair use in this process.
+func GetImplementation() string {
+	if accelerated == nil {
+		return "gnark-crypto"
+	}
+	return accelerated.Name
+}
+
+// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
+// encoded[i] is the identity, off the curve, outside the subgroup or not canonical. It panics if
+// the three lengths differ.
+func DecodePoints(encoded [][48]byte, points []bls12381.G1Affine, valid []bool) {
+	if len(points) != len(encoded) || len(valid) != len(encoded) {
+		panic(fmt.Sprintf("pairing: %d encodings for %d points and %d flags", len(encoded), len(points), len(valid)))
+	}
+	count := countAccelerated(len(encoded))
+	if count > 0 {
+		accelerated.DecodePoints(encoded[:count], points[:count], valid[:count])
+	}
+	for i := count; i < len(encoded); i++ {
+		points[i], valid[i] = decodeReference(&encoded[i])
+	}
+}
+
+func decodeReference(encoded *[48]byte) (bls12381.G1Affine, bool) {
+	var point bls12381.G1Affine
+	if _, err := point.SetBytes(encoded[:]); err != nil || point.IsInfinity() {
+		return bls12381.G1Affine{}, false
+	}
+	return point, true
+}
+
+// Fixed holds the Miller-loop lines of one G2 point. It is safe for concurrent use.
+type Fixed struct {
+	lines           kernel.LineTable
+	pairAccelerated kernel.PairFunc
+}
+
+// NewFixed precomputes the lines of q, which must be in the G2 subgroup.
+func NewFixed(q *bls12381.G2Affine) *Fixed {
+	fixed := &Fixed{lines: bls12381.PrecomputeLines(*q)}
+	if accelerated != nil {
+		fixed.pairAccelerated = accelerated.PrepareLines(&fixed.lines)
+	}
+	return fixed
+}
+
+// Pair sets results[i] to e(points[i], q) on the calling goroutine. The points must be in the G1
+// subgroup. It panics if the two lengths differ.
+func (f *Fixed) Pair(points []bls12381.G1Affine, results []bls12381.GT) {
+	if len(results) != len(points) {
+		panic(fmt.Sprintf("pairing: %d points for %d results", len(points), len(results)))
+	}
+	count := countAccelerated(len(points))
+	if count > 0 {
+		for _, i := range f.pairAccelerated(points[:count], results[:count]) {
+			results[i] = f.PairReference(&points[i])
+		}
+	}
+	for i := count; i < len(points); i++ {
+		results[i] = f.PairReference(&points[i])
+	}
+}
+
+// PairReference returns e(point, q), computed by gnark-crypto on every CPU.
+func (f *Fixed) PairReference(point *bls12381.G1Affine) bls12381.GT {
+	// PairFixedQ overwrites the lines with their values at the point, so it gets a copy.
+	result, err := bls12381.PairFixedQ([]bls12381.G1Affine{*point}, []kernel.LineTable{f.lines})
+	if err != nil {
+		panic(err) // PairFixedQ fails only if its two slices differ in length.
+	}
+	return result
+}

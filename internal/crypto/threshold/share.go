@@ -1,0 +1,121 @@
+// Package threshold implements threshold BLS signatures with public keys in G1
+// and signatures in G2. A round key is the signature on its round number.
+//
+// Any threshold of valid shares combines to the same bytes. Shares travel
+// uncompressed and are only checked to be on the curve; the subgroup check and
+// the pairing run once, on the combined value. The package performs no I/O and
+// starts no goroutine.
+package threshold
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The RFC 9380 domain separation tags. The first is that of drand's scheme pedersen-bls-unchained.
+const (
+	roundTag   = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_NUL_"
+	releaseTag = "TUVALO_RELEASE_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_"
+)
+
+// Sizes of the encodings, in bytes.
+const (
+	ShareSize       = curve.UncompressedG2Size
+	SecretShareSize = curve.ScalarSize
+)
+
+// Message is a value hashed to G2. It is immutable.
+type Message struct{ point bls12381.G2Affine }
+
+// HashRound returns the message whose signature is the key of round.
+func HashRound(round network.Round) *Message {
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(round)))
+	return hashMessage(hash[:], roundTag)
+}
+
+// HashRelease returns the message for a digest of network.Chain.ComputeReleaseDigest.
+func HashRelease(digest network.Hash) *Message { return hashMessage(digest[:], releaseTag) }
+
+func hashMessage(input []byte, tag string) *Message {
+	point, err := curve.HashToG2(input, tag)
+	if err != nil {
+		panic(err) // HashToG2 fails only for a tag of more than 255 bytes.
+	}
+	return &Message{point: point}
+}
+
+// GetPoint returns the hashed point.
+func (m *Message) GetPoint() bls12381.G2Affine { return m.point }
+
+// Share is one keyper's partial signature, a key share or a signature share, as
+// an uncompressed G2 point that has not necessarily been validated.
+type Share [ShareSize]byte
+
+// SecretShare is a keyper's share of an epoch's secret. It is immutable, and no
+// format verb prints its value.
+type SecretShare struct {
+	scalar *fr.Element
+	digits *curve.SecretDigits
+}
+
+// ParseSecretShare parses the output of SecretShare.Bytes.
+func ParseSecretShare(data []byte) (*SecretShare, error) {
+	scalar := new(fr.Element)
+	if len(data) != SecretShareSize {
+		return nil, fmt.Errorf("secret share has %d bytes, expected %d", len(data), SecretShareSize)
+	}
+	if scalar.SetBytesCanonical(data) != nil || scalar.IsZero() {
+		return nil, errors.New("secret share is zero or not below the group order")
+	}
+	return newSecretShare(scalar), nil
+}
+
+func newSecretShare(scalar *fr.Element) *SecretShare {
+	return &SecretShare{scalar: scalar, digits: new(curve.DecomposeSecret(scalar))}
+}
+
+// Bytes returns the secret as a big-endian integer.
+func (s *SecretShare) Bytes() []byte { return s.scalar.Marshal() }
+
+// Format implements fmt.Formatter.
+func (SecretShare) Format(state fmt.State, _ rune) {
+	_, _ = io.WriteString(state, "SecretShare(redacted)")
+}
+
+// ComputeVerificationKey returns the value that the epoch record holds for this secret share.
+func (s *SecretShare) ComputeVerificationKey() network.G1 {
+	point := curve.MultiplySecretGenerator(s.scalar)
+	return point.Bytes()
+}
+
+// Sign returns the keyper's share of the signature on message. The result is
+// deterministic, although the computation is blinded.
+func (s *SecretShare) Sign(message *Message) Share {
+	point := curve.MultiplySecretG2(&message.point, s.digits)
+	return point.RawBytes()
+}
+
+// Signature is a point of the G2 subgroup: a round key or a release's signature.
+// Only Committee.Verify shows that it is valid.
+type Signature struct{ point bls12381.G2Affine }
+
+// ParseSignature refuses the identity and every encoding that is not that of a subgroup point.
+func ParseSignature(encoded network.G2) (Signature, error) {
+	point, err := curve.ParseG2(encoded)
+	if err != nil {
+		return Signature{}, fmt.Errorf("parse G2 point: %w", err)
+	}
+	return Signature{point: point}, nil
+}
+
+// Bytes returns the compressed encoding.
+func (s Signature) Bytes() network.G2 { return s.point.Bytes() }

@@ -1,0 +1,153 @@
+package livepage
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// windowRounds is the number of recent rounds in the latency and participation figures.
+	windowRounds = 60
+	// listedRounds is the number of recent rounds that carry their keys.
+	listedRounds = 8
+	// maxScheduleEntries bounds the walk through the schedule.
+	maxScheduleEntries = 32
+)
+
+// Schedule is the part of registrysync.Follower that the page reads.
+type Schedule interface {
+	GetChain() *network.Chain
+	GetEntry(network.Round) (*network.ScheduleEntry, error)
+}
+
+// Releases is the part of releasedriver.Releaser that the page reads.
+type Releases interface {
+	GetReports(count int) []releasedriver.Report
+	WaitRelease(context.Context, network.Round) (network.Release, error)
+}
+
+// Config holds the gateway's components.
+type Config struct {
+	GetStatus func() *tuvalov1.NodeStatus
+	Schedule  Schedule
+	Releases  Releases
+}
+
+type snapshot struct {
+	Gateway        string              `json:"gateway"`
+	NetworkID      network.Hash        `json:"network_id"`
+	Problems       []string            `json:"problems,omitempty"`
+	GenesisTime    time.Time           `json:"genesis_time"`
+	PeriodMillis   uint64              `json:"period_ms"`
+	TriggeredRound uint64              `json:"triggered_round"`
+	ReleasedRound  uint64              `json:"released_round"`
+	ScheduledRound uint64              `json:"last_scheduled_round"`
+	Threshold      int                 `json:"threshold"`
+	SpareCount     *int32              `json:"spare_keyper_count"`
+	WindowRounds   int                 `json:"window_rounds"`
+	Keypers        []keyperState       `json:"keypers"`
+	Rounds         []roundState        `json:"rounds,omitempty"`
+	Epochs         []epochSpan         `json:"epochs,omitempty"`
+	DKG            *tuvalov1.DkgStatus `json:"dkg"`
+	// DKGKeyperCount is the size of the latest roster, which a new DKG uses.
+	DKGKeyperCount int `json:"dkg_keyper_count"`
+}
+
+type keyperState struct {
+	Name string `json:"name"`
+	// RoundCount counts the rounds of the window for which a share or an attestation has arrived.
+	RoundCount int `json:"round_count"`
+	// Active is set if one of them is among the last two rounds.
+	Active bool `json:"active"`
+}
+
+type roundState struct {
+	Round network.Round `json:"round"`
+	// LatencyMillis is nil while the round is not released.
+	LatencyMillis *float64 `json:"latency_ms"`
+	KeyperCount   int      `json:"keyper_count"`
+	// Key is set for the listed rounds only.
+	Key network.G2 `json:"key,omitzero"`
+}
+
+type epochSpan struct {
+	Epoch     network.Epoch `json:"epoch"`
+	LastRound network.Round `json:"last_round"`
+}
+
+func (s *server) buildSnapshot() snapshot {
+	status, chain := s.GetStatus(), s.Schedule.GetChain()
+	reports := s.Releases.GetReports(windowRounds)
+	current := network.Round(max(status.GetTriggeredRound(), status.GetFirstScheduledRound()))
+	committee := chain.GetLatestRoster()
+	if entry, err := s.Schedule.GetEntry(current); err == nil {
+		committee = entry.Epoch.Roster
+	}
+	// The registry also ticks before the first scheduled round, and those rounds do not exist.
+	reports = slices.DeleteFunc(reports, func(report releasedriver.Report) bool {
+		return status.GetFirstScheduledRound() == 0 || uint64(report.Round) < status.GetFirstScheduledRound()
+	})
+	return snapshot{
+		Gateway: status.GetName(), NetworkID: chain.ID, Problems: status.GetProblems(),
+		GenesisTime: chain.Genesis.Time, PeriodMillis: chain.Genesis.PeriodMillis,
+		TriggeredRound: status.GetTriggeredRound(), ReleasedRound: status.GetReleasedRound(), ScheduledRound: status.GetLastScheduledRound(),
+		Threshold: committee.Threshold, SpareCount: status.SpareKeyperCount, WindowRounds: windowRounds,
+		Keypers: listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
+		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
+	}
+}
+
+func listKeypers(committee *network.Roster, reports []releasedriver.Report) []keyperState {
+	keypers := make([]keyperState, len(committee.Keypers))
+	for index, member := range committee.Keypers {
+		keypers[index].Name = member.Name
+		for position, report := range reports {
+			if report.Arrivals[member.Identity] != 0 {
+				keypers[index].RoundCount++
+				// The last round's shares may still be on their way.
+				keypers[index].Active = position >= len(reports)-2
+			}
+		}
+	}
+	return keypers
+}
+
+func (s *server) listRounds(reports []releasedriver.Report) []roundState {
+	// With an ended context, WaitRelease returns a held release and waits for no other.
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	rounds := make([]roundState, len(reports))
+	for position, report := range reports {
+		rounds[position] = roundState{Round: report.Round, KeyperCount: len(report.Arrivals)}
+		if !report.Released {
+			continue
+		}
+		rounds[position].LatencyMillis = new(float64(report.Latency.Microseconds()) / 1000)
+		if position >= len(reports)-listedRounds {
+			if release, err := s.Releases.WaitRelease(ended, report.Round); err == nil {
+				rounds[position].Key = release.Key
+			}
+		}
+	}
+	return rounds
+}
+
+// listEpochs returns the epochs from round on, with an epoch's extensions merged.
+func (s *server) listEpochs(round network.Round) (epochs []epochSpan) {
+	for range maxScheduleEntries {
+		entry, err := s.Schedule.GetEntry(round)
+		if err != nil {
+			break
+		}
+		if len(epochs) == 0 || epochs[len(epochs)-1].Epoch != entry.Assignment.Epoch {
+			epochs = append(epochs, epochSpan{Epoch: entry.Assignment.Epoch})
+		}
+		epochs[len(epochs)-1].LastRound, round = entry.Assignment.LastRound, entry.Assignment.LastRound+1
+	}
+	return epochs
+}

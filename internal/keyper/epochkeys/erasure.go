@@ -1,0 +1,79 @@
+package epochkeys
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxArchiveWait bounds the time for which the gateways can hold up an erasure. With
+// hourly epochs it ends after the alert on a stalled erasure, and before DKGs stop.
+const maxArchiveWait = 48 * time.Hour
+
+func (m *Manager) eraseShares() error {
+	var erased []network.Epoch
+	m.updateLedger(func(ledger *Ledger) bool {
+		erased = ledger.EraseThrough(m.follower.GetErasure().Epoch)
+		return len(erased) > 0
+	})
+	for _, epoch := range erased {
+		if err := m.store.Erase(epoch); err != nil {
+			return fmt.Errorf("%w: %w", errStorage, err)
+		}
+		m.runtime.Log.Info("secret share erased", "epoch", epoch)
+	}
+	return nil
+}
+
+func (m *Manager) voteForErasure(ctx context.Context) error {
+	durableThrough := m.releases.GetDurableThrough()
+	vote := readLedger(m, func(ledger *Ledger) *peerpb.RegistryErasureVote { return ledger.SignErasure(durableThrough) })
+	if vote == nil {
+		return nil
+	}
+	epoch := network.Epoch(vote.GetEpoch())
+	if err := m.checkCommitteesArchived(ctx, epoch, durableThrough); err != nil {
+		m.runtime.Log.Debug("the erasure vote waits", "epoch", epoch, "error", err)
+		return nil // The next trigger causes another try.
+	}
+	m.yieldToRelease(ctx)
+	if err := m.registry.post(ctx, &command{Kind: &peerpb.RegistryCommand_ErasureVote{ErasureVote: vote}}); err != nil {
+		return err
+	}
+	m.updateLedger(func(ledger *Ledger) bool { ledger.RecordErasureVote(epoch); return false })
+	return nil
+}
+
+// checkCommitteesArchived fails while an erasure of epoch would end a committee
+// whose attestations the gateways still need. Nobody else can make those.
+func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
+	first, _ := m.follower.GetScheduledRange()
+	entry, err := m.follower.GetEntry(max(first, m.follower.GetErasure().LastRound+1))
+	for err == nil && entry.Assignment.Epoch <= epoch {
+		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
+		if entry, err = m.follower.GetEntry(lastRound + 1); err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
+			continue
+		}
+		if err = m.releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > lastRound+network.Round(maxArchiveWait/m.runtime.Chain.Genesis.GetPeriod()) {
+			m.runtime.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations", "last_round", lastRound, "error", err)
+			err = nil
+		}
+	}
+	return err
+}
+
+// changesCommittee includes additions and a new threshold: the check at a later removal counts
+// a threshold of the later committee, which need not contain a threshold of previous.
+func changesCommittee(previous, next *network.Roster) bool {
+	if previous.Version == next.Version {
+		return false
+	}
+	return len(previous.Keypers) != len(next.Keypers) || previous.Threshold != next.Threshold || slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
+		_, found := next.FindMember(network.RoleKeyper, member.Identity)
+		return !found
+	})
+}

@@ -1,0 +1,157 @@
+package epochkeys
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+type storedShare struct {
+	epochHash network.Hash
+	share     *threshold.SecretShare
+}
+
+type scheduledEpoch struct {
+	epoch *network.VerifiedEpoch
+	// index is the keyper's index in the committee, if isMember.
+	index    int
+	isMember bool
+	// lastRound is the highest round known to be the epoch's, and firstRound the lowest.
+	firstRound, lastRound network.Round
+}
+
+// Ledger is what a keyper knows of the epochs that are not erased, and decides
+// what it does next. It performs no I/O and is not safe for concurrent use.
+type Ledger struct {
+	networkID network.Hash
+	key       ed25519.PrivateKey
+	shares    map[network.Epoch]storedShare
+	scheduled map[network.Epoch]*scheduledEpoch
+	// erased and voted are the highest epochs that are erased and that the keyper has voted to erase.
+	erased, voted network.Epoch
+}
+
+// NewLedger returns the empty ledger of the keyper with the identity key.
+func NewLedger(networkID network.Hash, key ed25519.PrivateKey) *Ledger {
+	return &Ledger{networkID: networkID, key: key, shares: map[network.Epoch]storedShare{}, scheduled: map[network.Epoch]*scheduledEpoch{}}
+}
+
+// AddEntry records a verified schedule entry, in any order, and reports whether its epoch is new.
+func (l *Ledger) AddEntry(entry *network.ScheduleEntry) (isNew bool) {
+	assignment := &entry.Assignment
+	if known := l.scheduled[assignment.Epoch]; known != nil {
+		known.firstRound, known.lastRound = min(known.firstRound, assignment.FirstRound), max(known.lastRound, assignment.LastRound)
+		return false
+	}
+	if assignment.Epoch <= l.erased {
+		return false
+	}
+	index, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, network.GetIdentity(l.key))
+	l.scheduled[assignment.Epoch] = &scheduledEpoch{entry.Epoch, index, isMember, assignment.FirstRound, assignment.LastRound}
+	return true
+}
+
+// AddShare records a share that has been synced to disk.
+func (l *Ledger) AddShare(epoch network.Epoch, epochHash network.Hash, share *threshold.SecretShare) {
+	l.shares[epoch] = storedShare{epochHash, share}
+}
+
+// GetSecretShare returns the share of epoch if it belongs to the scheduled record.
+func (l *Ledger) GetSecretShare(epoch network.Epoch) (*threshold.SecretShare, bool) {
+	if scheduled, stored := l.scheduled[epoch], l.shares[epoch]; scheduled != nil && stored.epochHash == scheduled.epoch.Hash {
+		return stored.share, true
+	}
+	return nil, false
+}
+
+// NeedsShare reports whether a derived share has to be saved. The share of a scheduled record is never replaced.
+func (l *Ledger) NeedsShare(epoch network.Epoch, epochHash network.Hash) bool {
+	_, isFinal := l.GetSecretShare(epoch)
+	return !isFinal && l.shares[epoch].epochHash != epochHash
+}
+
+// ListMissing returns the scheduled epochs of the keyper's committees for which it has no share, ascending.
+func (l *Ledger) ListMissing() []network.Epoch {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.scheduled)), func(epoch network.Epoch) bool {
+		_, found := l.GetSecretShare(epoch)
+		return found || !l.scheduled[epoch].isMember
+	})
+}
+
+// EraseThrough forgets every epoch up to that of a verified erasure, and returns those with a stored share.
+func (l *Ledger) EraseThrough(erased network.Epoch) []network.Epoch {
+	l.erased = max(l.erased, erased)
+	epochs := slices.DeleteFunc(slices.Sorted(maps.Keys(l.shares)), func(epoch network.Epoch) bool { return epoch > l.erased })
+	maps.DeleteFunc(l.shares, func(epoch network.Epoch, _ storedShare) bool { return epoch <= l.erased })
+	maps.DeleteFunc(l.scheduled, func(epoch network.Epoch, _ *scheduledEpoch) bool { return epoch <= l.erased })
+	return epochs
+}
+
+// SignErasure returns the keyper's vote for the highest epoch that it can vote to
+// erase and has not, or nil. It votes as a member of the succeeding committee.
+func (l *Ledger) SignErasure(durableThrough network.Round) *peerpb.RegistryErasureVote {
+	epochs := slices.Sorted(maps.Keys(l.scheduled))
+	for index := len(epochs) - 2; index >= 0 && epochs[index] > l.voted; index-- {
+		finished, successor := l.scheduled[epochs[index]], l.scheduled[epochs[index+1]]
+		// Only an adjacent successor proves that lastRound is final.
+		if successor.isMember && successor.firstRound == finished.lastRound+1 && finished.lastRound <= durableThrough {
+			signature := network.Sign(l.key, schedule.ComputeErasureDigest(l.networkID, finished.epoch.Hash, finished.lastRound))
+			return &peerpb.RegistryErasureVote{Epoch: uint64(epochs[index]), Vote: convert.EncodeVote(network.Vote{Index: uint16(successor.index), Signature: signature})}
+		}
+	}
+	return nil
+}
+
+// RecordErasureVote records that the registry has committed the vote for epoch.
+func (l *Ledger) RecordErasureVote(epoch network.Epoch) { l.voted = max(l.voted, epoch) }
+
+// Task is a board that the keyper has to follow.
+type Task struct {
+	Epoch  network.Epoch
+	Roster *network.Roster
+	// RelevantCount is the number of entries to apply before the next step.
+	RelevantCount uint64
+	// ScheduledHash is the hash of the scheduled record, or zero.
+	ScheduledHash network.Hash
+	// IsUrgent marks a missing share that a due round may need.
+	IsUrgent bool
+}
+
+// ListTasks returns the boards of head that need work: first that of the current
+// epoch, then the others in ascending order. A board that is not listed need not
+// be kept, so a keyper that holds its shares fetches none after a restart.
+func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current network.Epoch) (tasks []Task) {
+	for _, summary := range head.GetBoards() {
+		roster, err := chain.GetRoster(summary.GetRosterVersion())
+		task := Task{Epoch: network.Epoch(summary.GetEpoch()), Roster: roster, RelevantCount: summary.GetRelevantCount()}
+		if err != nil || task.Epoch <= l.erased {
+			continue
+		}
+		hasShare := l.shares[task.Epoch].share != nil
+		if scheduled := l.scheduled[task.Epoch]; scheduled != nil {
+			_, hasShare = l.GetSecretShare(task.Epoch)
+			task.Roster, task.ScheduledHash = scheduled.epoch.Roster, scheduled.epoch.Hash
+		}
+		task.IsUrgent = !hasShare && task.Epoch <= current
+		_, isMember := task.Roster.FindMember(network.RoleKeyper, network.GetIdentity(l.key))
+		if isMember && (!hasShare || summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()) {
+			tasks = append(tasks, task)
+		}
+	}
+	getRank := func(task Task) network.Epoch {
+		if task.Epoch == current {
+			return 0
+		}
+		return task.Epoch
+	}
+	slices.SortFunc(tasks, func(a, b Task) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return tasks
+}

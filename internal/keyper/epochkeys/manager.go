@@ -1,0 +1,259 @@
+// Package epochkeys obtains, stores and erases a keyper's secret shares. It takes
+// part in DKGs, derives a missed or lost share from the registry's board, and
+// helps to repair the shares of others.
+//
+// Invariants:
+//   - A secret share is synced to disk before it is endorsed or handed out.
+//   - A share is handed out only for an epoch record that the schedule names,
+//     so an abandoned or forged board never yields a key share.
+//   - A share is erased only under a verified schedule.Erasure.
+//
+// Ledger holds the decisions and performs no I/O; Manager executes them.
+package epochkeys
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	retryDelay = 200 * time.Millisecond
+	// pollInterval is how often the durable round is read when nothing else happens.
+	pollInterval = 5 * time.Second
+)
+
+// Manager is safe for concurrent use.
+type Manager struct {
+	runtime    *node.Runtime
+	follower   *registrysync.Follower
+	store      *keystore.SecretStore
+	registry   *registryClient
+	releases   Releases
+	savedCount prometheus.Counter
+
+	// mutex guards ledger. It is never held during I/O or curve operations.
+	mutex  sync.Mutex
+	ledger *Ledger
+
+	subscribers wakeup.Subscribers
+	// scheduleChanged wakes the worker after the ledger has learnt of an entry.
+	scheduleChanged chan struct{}
+
+	// copies belongs to the worker.
+	copies map[network.Epoch]*BoardCopy
+}
+
+// New loads the stored shares and registers the manager's tasks. Every release from
+// the first scheduled round up to the result of releases.GetDurableThrough must be synced.
+func New(runtime *node.Runtime, source *registrysync.Follower, releases Releases) (*Manager, error) {
+	roster := source.GetChain().GetLatestRoster()
+	if index, found := roster.FindMember(network.RoleKeyper, runtime.Self); found {
+		if key := dkg.DeriveEncryptionKey(runtime.Keys.DecryptionSeed); key != roster.Keypers[index].EncryptionKey {
+			return nil, fmt.Errorf("the decryption key in %s belongs to encryption key %s, but the roster lists %s",
+				runtime.Config.KeyDirectory, key, roster.Keypers[index].EncryptionKey)
+		}
+	}
+	store, err := keystore.OpenSecretStore(runtime.Data, runtime.Keys)
+	if err != nil {
+		return nil, err
+	}
+	m := &Manager{
+		runtime: runtime, follower: source, store: store, registry: newRegistryClient(runtime, source), releases: releases,
+		ledger: NewLedger(runtime.Chain.ID, runtime.Keys.Identity), scheduleChanged: make(chan struct{}, 1), copies: map[network.Epoch]*BoardCopy{},
+	}
+	if err := m.loadShares(); err != nil {
+		return nil, err
+	}
+	factory := promauto.With(runtime.Metrics)
+	m.savedCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_secret_shares_missing", Help: "Scheduled epochs of this keyper's committees for which it has no secret share."},
+		func() float64 { return float64(len(m.listMissing())) })
+	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		for _, epoch := range m.listMissing() {
+			if m.isCurrent(epoch) {
+				status.Problems = append(status.Problems, fmt.Sprintf("the secret share of epoch %d is not derived yet", epoch))
+			}
+		}
+	})
+	changes := source.Subscribe()
+	runtime.Go("epoch schedule", func(ctx context.Context) error { return m.runScheduleReader(ctx, changes) })
+	runtime.Go("epoch keys", m.runWorker)
+	return m, nil
+}
+
+func (m *Manager) loadShares() error {
+	epochs, err := m.store.List()
+	if err != nil {
+		return err
+	}
+	for _, epoch := range epochs {
+		hash, secret, err := m.store.Load(epoch)
+		if datadir.IsLost(err) {
+			m.runtime.Log.Warn("a secret share is damaged and will be derived again", "epoch", epoch, "error", err)
+			// The zero hash matches no record, but keeps the file due for erasure.
+			m.ledger.AddShare(epoch, network.Hash{}, nil)
+			continue
+		} else if err != nil {
+			return err
+		}
+		share, err := threshold.ParseSecretShare(secret)
+		if err != nil {
+			return fmt.Errorf("load the secret share of epoch %d: %w", epoch, err)
+		}
+		m.ledger.AddShare(epoch, hash, share)
+	}
+	return nil
+}
+
+// GetSecretShare returns the keyper's share of a scheduled epoch, if it has it.
+func (m *Manager) GetSecretShare(epoch network.Epoch) (*threshold.SecretShare, bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.ledger.GetSecretShare(epoch)
+}
+
+// Subscribe returns a channel of capacity 1 that is signalled whenever a result
+// of GetSecretShare may have changed. A subscription lasts as long as the node.
+func (m *Manager) Subscribe() <-chan struct{} { return m.subscribers.Subscribe() }
+
+// updateLedger runs update under the mutex and signals the subscribers if it returns true.
+func (m *Manager) updateLedger(update func(*Ledger) (changed bool)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if update(m.ledger) {
+		m.subscribers.Notify()
+	}
+}
+
+func readLedger[T any](m *Manager, read func(*Ledger) T) T {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return read(m.ledger)
+}
+
+func (m *Manager) listMissing() []network.Epoch { return readLedger(m, (*Ledger).ListMissing) }
+
+func (m *Manager) getCurrentEntry() (*network.ScheduleEntry, error) {
+	latest, _ := m.follower.GetTrigger()
+	first, last := m.follower.GetScheduledRange()
+	return m.follower.GetEntry(min(max(latest.GetRound(), first), last))
+}
+
+// getCurrentEpoch returns the epoch of the scheduled round nearest to the trigger, or 0.
+func (m *Manager) getCurrentEpoch() network.Epoch {
+	if entry, err := m.getCurrentEntry(); err == nil {
+		return entry.Assignment.Epoch
+	}
+	return 0
+}
+
+func (m *Manager) isCurrent(epoch network.Epoch) bool { return epoch == m.getCurrentEpoch() }
+
+// runScheduleReader copies the schedule of the epochs that are not erased into
+// the ledger. It is apart from the worker, so that no call to the registry
+// delays the use of a stored share.
+func (m *Manager) runScheduleReader(ctx context.Context, changes <-chan struct{}) error {
+	addEntry := func(entry *network.ScheduleEntry) {
+		m.updateLedger(func(ledger *Ledger) bool { return ledger.AddEntry(entry) })
+	}
+	for next := network.Round(0); ; {
+		if entry, err := m.getCurrentEntry(); err == nil {
+			addEntry(entry)
+		}
+		first, last := m.follower.GetScheduledRange()
+		for next = max(next, first, m.follower.GetErasure().LastRound+1); next <= last && ctx.Err() == nil; {
+			entry, err := m.follower.GetEntry(next)
+			if err != nil {
+				break
+			}
+			addEntry(entry)
+			next = entry.Assignment.LastRound + 1
+		}
+		wakeup.Signal(m.scheduleChanged)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changes:
+		}
+	}
+}
+
+// errStorage marks a failure of the secret store, which stops the node.
+var errStorage = errors.New("secret store")
+
+func (m *Manager) runWorker(ctx context.Context) error {
+	for {
+		err := errors.Join(m.eraseShares(), m.runTasks(ctx), m.voteForErasure(ctx))
+		if errors.Is(err, errStorage) {
+			return err
+		}
+		if err != nil {
+			m.runtime.Log.Debug("epoch keys will retry", "error", err)
+			if !wakeup.Sleep(ctx, retryDelay) {
+				return nil
+			}
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-m.scheduleChanged:
+		case <-m.registry.headChanged:
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// runTasks works on each board that needs it, the most urgent first.
+func (m *Manager) runTasks(ctx context.Context) (err error) {
+	head, chain, current := m.registry.getHead(), m.follower.GetChain(), m.getCurrentEpoch()
+	if head == nil {
+		return nil
+	}
+	copies := map[network.Epoch]*BoardCopy{}
+	for _, task := range readLedger(m, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
+		board := m.copies[task.Epoch]
+		if board == nil || board.GetRoster().Version != task.Roster.Version {
+			var copyErr error
+			if board, copyErr = NewBoardCopy(chain.ID, task, m.runtime.Keys.Identity, m.runtime.Keys.DecryptionSeed, rand.Reader); copyErr != nil {
+				m.runtime.Log.Error("the keyper cannot take part in a DKG", "error", copyErr)
+				continue
+			}
+		}
+		taskErr := m.runTask(ctx, task, board)
+		if errors.Is(taskErr, ErrBoardDiverged) {
+			m.runtime.Log.Warn("a DKG board will be fetched again", "error", taskErr)
+		} else {
+			copies[task.Epoch] = board
+		}
+		err = errors.Join(err, taskErr)
+	}
+	m.copies = copies
+	return err
+}
+
+// Releases is the part of releasedriver.Releaser that a Manager uses.
+type Releases interface {
+	GetDurableThrough() network.Round
+	GetReleasedThrough() network.Round
+	CheckArchived(ctx context.Context, round network.Round) error
+	YieldToBacklog(ctx context.Context)
+	WaitRelease(ctx context.Context, round network.Round) (network.Release, error)
+}

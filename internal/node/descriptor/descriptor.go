@@ -1,0 +1,124 @@
+// Package descriptor reads and writes the public description of one node, which
+// is all that its operator shares, and assembles descriptors into a genesis.
+//
+// The genesis depends only on the set of descriptors, not on their order, so
+// every operator can assemble it again and compare the network ID.
+package descriptor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// FormatVersion is the version of the descriptor files that this package writes.
+const FormatVersion = 1
+
+// Descriptor is a roster member with its role.
+type Descriptor struct {
+	FormatVersion int          `json:"format_version"`
+	Role          network.Role `json:"role"`
+	network.Member
+}
+
+// New completes member with the public halves of keys.
+func New(role network.Role, member network.Member, keys *keystore.Keys) (Descriptor, error) {
+	member.Identity = network.GetIdentity(keys.Identity)
+	if role == network.RoleKeyper {
+		member.EncryptionKey = dkg.DeriveEncryptionKey(keys.DecryptionSeed)
+	}
+	descriptor := Descriptor{FormatVersion: FormatVersion, Role: role, Member: member}
+	return descriptor, descriptor.validate()
+}
+
+// Load reads and validates a descriptor file.
+func Load(path string) (Descriptor, error) {
+	var descriptor Descriptor
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return descriptor, fmt.Errorf("read descriptor: %w", err)
+	}
+	if err = network.DecodeJSON(data, &descriptor); err == nil {
+		err = descriptor.validate()
+	}
+	if err != nil {
+		return descriptor, fmt.Errorf("descriptor %s: %w", path, err)
+	}
+	return descriptor, nil
+}
+
+func (d *Descriptor) validate() error {
+	if d.FormatVersion != FormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
+	}
+	if !slices.Contains(network.Roles, d.Role) {
+		return fmt.Errorf("role is %q, expected one of %q", d.Role, network.Roles)
+	}
+	if err := d.Validate(d.Role); err != nil || d.Role != network.RoleKeyper {
+		return err
+	}
+	if _, err := curve.ParseG1(d.EncryptionKey); err != nil {
+		return fmt.Errorf("encryption_key: %w", err)
+	}
+	return nil
+}
+
+// addTo appends the member to the list of its role.
+func (d *Descriptor) addTo(roster *network.Roster) {
+	list := map[network.Role]*[]network.Member{network.RoleRegistry: &roster.Registries, network.RoleKeyper: &roster.Keypers, network.RoleGateway: &roster.Gateways}[d.Role]
+	*list = append(slices.Clip(*list), d.Member)
+}
+
+// GetDefaultThreshold returns more than two thirds of keyperCount: 43 of 64.
+func GetDefaultThreshold(keyperCount int) int { return 2*keyperCount/3 + 1 }
+
+// Parameters are the parts of a genesis that no descriptor supplies.
+type Parameters struct {
+	Time          time.Time
+	Period        time.Duration
+	EpochDuration time.Duration
+	Exchange      network.Identity
+	// Threshold 0 selects GetDefaultThreshold.
+	Threshold int
+}
+
+// CheckDurations checks that the period and the epoch duration can be represented.
+func CheckDurations(period, epochDuration time.Duration) error {
+	if period < network.MinPeriod || period > network.MaxPeriod || period%time.Millisecond != 0 {
+		return fmt.Errorf("period is %s, expected whole milliseconds from %s to %s", period, network.MinPeriod, network.MaxPeriod)
+	}
+	if epochDuration < period {
+		return fmt.Errorf("epoch duration %s is shorter than the period %s", epochDuration, period)
+	}
+	return nil
+}
+
+// AssembleGenesis returns the validated genesis whose members are ordered by name.
+func AssembleGenesis(parameters Parameters, descriptors []Descriptor) (*network.Genesis, error) {
+	if err := CheckDurations(parameters.Period, parameters.EpochDuration); err != nil {
+		return nil, err
+	}
+	if len(descriptors) == 0 {
+		return nil, errors.New("no descriptors")
+	}
+	genesis := &network.Genesis{
+		FormatVersion: network.GenesisFormatVersion,
+		Time:          parameters.Time.UTC(),
+		PeriodMillis:  uint64(parameters.Period.Milliseconds()),
+		EpochRounds:   uint64(parameters.EpochDuration / parameters.Period),
+		Exchange:      parameters.Exchange,
+	}
+	for _, descriptor := range slices.SortedFunc(slices.Values(descriptors), func(a, b Descriptor) int { return cmp.Compare(a.Name, b.Name) }) {
+		descriptor.addTo(&genesis.Roster)
+	}
+	genesis.Roster.Threshold = cmp.Or(parameters.Threshold, GetDefaultThreshold(len(genesis.Roster.Keypers)))
+	return genesis, genesis.Validate()
+}

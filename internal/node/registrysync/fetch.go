@@ -1,0 +1,171 @@
+package registrysync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// HedgeDelay is how long a call with a small response waits for a peer before it also asks the next.
+	HedgeDelay  = 200 * time.Millisecond
+	callTimeout = 10 * time.Second
+	retryDelay  = 100 * time.Millisecond
+	// maxCandidateCount bounds the peers of one fetch.
+	maxCandidateCount = 8
+	maxDemandCount    = 64
+)
+
+// CallAny sends request to the peers in order until accept returns nil for a
+// response. It moves on at once after a failure, and after hedgeDelay without
+// cancelling the call to a silent peer. accept runs on the caller's goroutine.
+func CallAny(ctx context.Context, mesh *transport.Mesh, peers []network.Identity, kind transport.Kind, request proto.Message, hedgeDelay time.Duration,
+	accept func(peer network.Identity, response []byte) error) error {
+	encoded, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	type outcome struct {
+		peer     network.Identity
+		response []byte
+		err      error
+	}
+	outcomes := make(chan outcome, len(peers))
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+
+	err = fmt.Errorf("%s: no peer is available", kind)
+	for started, finished := 0, 0; finished < len(peers); {
+		var hedge <-chan time.Time
+		if started < len(peers) {
+			peer := peers[started]
+			calls.Go(func() {
+				response, err := mesh.Call(ctx, peer, kind, encoded)
+				outcomes <- outcome{peer, response, err}
+			})
+			started, hedge = started+1, time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case result := <-outcomes:
+			finished++
+			if err = result.err; err == nil {
+				err = accept(result.peer, result.response)
+			}
+			if err == nil || ctx.Err() != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// selectCandidates returns some of the connected peers in random order, registry nodes first.
+func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity {
+	var registries, others []network.Identity
+	for _, index := range rand.Perm(len(peers)) {
+		switch peer := peers[index]; {
+		case !f.runtime.Mesh.IsConnected(peer):
+		case f.isRegistry(peer):
+			registries = append(registries, peer)
+		default:
+			others = append(others, peer)
+		}
+	}
+	candidates := append(registries, others...)
+	return candidates[:min(len(candidates), maxCandidateCount)]
+}
+
+// fetchUpdate imports the responses of candidates until isDone accepts one's entries.
+func (f *Follower) fetchUpdate(ctx context.Context, candidates []network.Identity, request *peerpb.ScheduleRequest, isDone func([]*network.ScheduleEntry) bool) bool {
+	err := CallAny(ctx, f.runtime.Mesh, candidates, transport.KindScheduleFetch, request, HedgeDelay, func(_ network.Identity, response []byte) error {
+		var update peerpb.ScheduleUpdate
+		if err := protolimit.Unmarshal(response, &update); err != nil {
+			return err
+		}
+		entries, err := f.importUpdate(&update)
+		if isDone(entries) {
+			return nil
+		}
+		return errors.Join(errors.New("the response lacks the requested data"), err)
+	})
+	if err != nil {
+		f.runtime.Log.Debug("fetch the schedule", "error", err)
+	}
+	return err == nil
+}
+
+// runFetch fetches from the peers that have announced a newer head.
+func (f *Follower) runFetch(ctx context.Context) error {
+	for {
+		own := f.GetHead()
+		ahead := f.heads.listPeersAhead(own)
+		if len(ahead) == 0 {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-f.heads.received:
+				continue
+			}
+		}
+		candidates := f.selectCandidates(ahead)
+		if !f.fetchUpdate(ctx, candidates, &peerpb.ScheduleRequest{Head: own}, func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) }) {
+			// The claim of a keyper or gateway triggers one attempt, so that liars cause no endless retries.
+			f.heads.forgetClaims(candidates)
+			if !wakeup.Sleep(ctx, retryDelay) {
+				return nil
+			}
+		}
+	}
+}
+
+// runDemands fetches the entries that GetEntry has missed.
+func (f *Follower) runDemands(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case round := <-f.demands:
+			request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_Round{Round: uint64(round)}}
+			if _, err := f.lookUpEntry(round); err != nil && !f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request,
+				func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }) {
+				wakeup.Sleep(ctx, retryDelay)
+			}
+			// The entry may have come from the backfill, which signals nobody.
+			f.subscribers.Notify()
+		}
+	}
+}
+
+// fetchEntries returns verified entries from index first on, or none.
+func (f *Follower) fetchEntries(ctx context.Context, first uint64) (fetched []*network.ScheduleEntry) {
+	keep := func(entries []*network.ScheduleEntry) bool {
+		fetched = entries
+		return slices.ContainsFunc(entries, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == first })
+	}
+	if f.store.source != nil {
+		// After an error, the peers are asked below.
+		messages, _ := f.store.source.ReadEntries(first, BatchEntryCount)
+		if entries, _ := f.importUpdate(&peerpb.ScheduleUpdate{Entries: messages}); keep(entries) {
+			return fetched
+		}
+	}
+	request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_FirstIndex{FirstIndex: first}}
+	f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request, keep)
+	return fetched
+}

@@ -1,0 +1,87 @@
+package registrysync
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// retirementDelay keeps the members of a retired roster connected for long
+// enough to fetch the erasure that retires them.
+const retirementDelay = 3 * time.Second
+
+// setPeers makes the members of every roster from oldestVersion on the node's peers.
+func (f *Follower) setPeers(oldestVersion uint64) {
+	var rosters []*network.Roster
+	chain := f.GetChain()
+	for version := oldestVersion; ; version++ {
+		roster, err := chain.GetRoster(version)
+		if err != nil {
+			break
+		}
+		rosters = append(rosters, roster)
+	}
+	f.runtime.SetRosters(rosters...)
+	f.peerRosters.Store(&rosters)
+}
+
+// ListPeers returns the other nodes with one of roles that are peers of this
+// node: the latest roster's, and those of rosters with an epoch that is not erased.
+func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
+	var peers []network.Identity
+	seen := map[network.Identity]bool{f.runtime.Self: true}
+	for _, role := range roles {
+		for _, roster := range *f.peerRosters.Load() {
+			for _, member := range roster.GetMembers(role) {
+				if !seen[member.Identity] {
+					seen[member.Identity] = true
+					peers = append(peers, member.Identity)
+				}
+			}
+		}
+	}
+	return peers
+}
+
+// isRetired reports whether the newest roster that lists this node has no epoch left that is not erased.
+func (f *Follower) isRetired() bool {
+	current := f.view.Load()
+	for count := current.chain.GetLatestRoster().Version + 1; count > 0; count-- {
+		if roster, err := current.chain.GetRoster(count - 1); err == nil {
+			if _, found := roster.FindMember(f.runtime.Role, f.runtime.Self); found {
+				return roster.Version < current.oldestRosterVersion
+			}
+		}
+	}
+	return false
+}
+
+func (f *Follower) isRegistry(peer network.Identity) bool {
+	_, found := f.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer)
+	return found
+}
+
+// runPeers adds the members of a new roster at once and removes those of a retired one after a delay.
+func (f *Follower) runPeers(ctx context.Context) error {
+	var retire <-chan time.Time
+	var retiredVersion uint64
+	for {
+		current, rosters := f.view.Load(), *f.peerRosters.Load()
+		oldestVersion := rosters[0].Version
+		if rosters[len(rosters)-1].Version != current.chain.GetLatestRoster().Version {
+			f.setPeers(oldestVersion)
+		}
+		if retire == nil && current.oldestRosterVersion > oldestVersion {
+			retire, retiredVersion = time.After(retirementDelay), current.oldestRosterVersion
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-current.replaced:
+		case <-retire:
+			retire = nil
+			f.setPeers(retiredVersion)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package registrysync
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// lookupTimeout bounds a client's wait for an entry that the node has to fetch.
+const lookupTimeout = 2 * time.Second
+
+func encodeChangesAfter(chain *network.Chain, version uint64) []*tuvalov1.RosterChange {
+	changes := chain.GetChangesAfter(version)
+	return convert.Map(changes[:min(len(changes), batchChangeCount)], convert.EncodeRosterChange)
+}
+
+// serveFetch answers a peer from local data only, so requests never cascade.
+func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded []byte) ([]byte, error) {
+	var request peerpb.ScheduleRequest
+	if err := protolimit.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	current, head := f.view.Load(), request.GetHead()
+	update := &peerpb.ScheduleUpdate{RosterChanges: encodeChangesAfter(current.chain, head.GetRosterVersion())}
+	switch selector := request.GetSelector().(type) {
+	case *peerpb.ScheduleRequest_Round:
+		if entry, err := f.lookUpInTurn(ctx, network.Round(selector.Round), f.lookUpEntry); err == nil {
+			// A node that lacks one entry of an outage lacks the following ones too.
+			following := f.ReadEntries(entry.Assignment.Index + 1)
+			update.Entries = append([]*peerpb.ScheduleEntry{encodeEntry(entry)}, following...)
+		}
+	case *peerpb.ScheduleRequest_FirstIndex:
+		update.Entries = f.ReadEntries(selector.FirstIndex)
+	default:
+		if head.GetEntryCount() == 0 && current.first != nil {
+			update.Entries = append(update.Entries, encodeEntry(current.first))
+		}
+		for _, entry := range current.recent[max(0, len(current.recent)-BatchEntryCount):] {
+			if entry.Assignment.Index >= max(1, head.GetEntryCount()) {
+				update.Entries = append(update.Entries, encodeEntry(entry))
+			}
+		}
+		if uint64(current.erasure.LastRound) > head.GetErasedRound() {
+			update.Erasure = current.erasure.Encode()
+		}
+	}
+	return proto.Marshal(update)
+}
+
+// ReadEntries returns up to BatchEntryCount consecutive entries from index first
+// that the node holds, without verifying stored ones again.
+func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
+	current := f.view.Load()
+	for index := first; index < current.getEntryCount() && len(entries) < BatchEntryCount; index++ {
+		if position := slices.IndexFunc(current.recent, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }); position >= 0 {
+			entries = append(entries, encodeEntry(current.recent[position]))
+		} else if message, err := f.store.readEntry(index); err == nil {
+			entries = append(entries, message)
+		} else {
+			break
+		}
+	}
+	return entries
+}
+
+type scheduleService struct{ follower *Follower }
+
+func (s scheduleService) GetRosterChanges(_ context.Context, request *connect.Request[tuvalov1.GetRosterChangesRequest]) (*connect.Response[tuvalov1.GetRosterChangesResponse], error) {
+	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), request.Msg.GetAfterVersion())}), nil
+}
+
+func (s scheduleService) GetAssignment(ctx context.Context, request *connect.Request[tuvalov1.GetAssignmentRequest]) (*connect.Response[tuvalov1.GetAssignmentResponse], error) {
+	round := network.Round(request.Msg.GetRound())
+	if err := s.follower.runtime.Chain.Genesis.CheckRound(round); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	entry, err := s.follower.FetchEntry(ctx, round)
+	switch {
+	case errors.Is(err, ErrBeyondSchedule):
+		return nil, connect.NewError(connect.CodeOutOfRange, err)
+	case errors.Is(err, ErrBeforeSchedule):
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	message := encodeEntry(entry)
+	return connect.NewResponse(&tuvalov1.GetAssignmentResponse{Assignment: message.GetAssignment(), Epoch: message.GetEpoch()}), nil
+}

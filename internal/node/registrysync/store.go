@@ -1,0 +1,221 @@
+package registrysync
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Subdirectory holds the follower's files: `state` and one file per entry, all
+// in the format that datadir.VerifyFiles checks.
+const Subdirectory = "schedule"
+
+const (
+	stateFileName = Subdirectory + "/state"
+	// repairInterval is how soon a damaged file is replaced while the schedule does not change.
+	repairInterval = 2 * time.Second
+)
+
+var errNotStored = errors.New("it is not stored locally")
+
+// store keeps a prefix of the schedule on disk, and some old entries in memory.
+type store struct {
+	runtime *node.Runtime
+	// source is nil except in registry nodes.
+	source Source
+	// storedCount is the length of the prefix. Reading a damaged file lowers it.
+	storedCount atomic.Uint64
+	// unstoredRound is 0, or a round from which on no entry is in the prefix.
+	unstoredRound atomic.Uint64
+	// nextIndex follows the entry that findEntry read last.
+	nextIndex atomic.Uint64
+	cache     entrycache.Cache
+}
+
+func formatEntryFileName(index uint64) string {
+	return fmt.Sprintf("%s/entry-%010d", Subdirectory, index)
+}
+
+func (s *store) readFile(name string, message proto.Message) error {
+	data, err := s.runtime.Data.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(data, message); err != nil {
+		return fmt.Errorf("read %s: %w: %w", name, datadir.ErrCorrupt, err)
+	}
+	return nil
+}
+
+func (s *store) writeFile(name string, message proto.Message) error {
+	data, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return s.runtime.Data.WriteFile(name, data)
+}
+
+func (s *store) readEntry(index uint64) (*peerpb.ScheduleEntry, error) {
+	var entry peerpb.ScheduleEntry
+	err := s.readFile(formatEntryFileName(index), &entry)
+	for count := s.storedCount.Load(); datadir.IsLost(err) && index < count; count = s.storedCount.Load() {
+		if s.storedCount.CompareAndSwap(count, index) {
+			s.logDamage(formatEntryFileName(index), err)
+		}
+	}
+	return &entry, err
+}
+
+func (s *store) logDamage(name string, err error) {
+	s.runtime.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
+}
+
+// findEntry searches the cache, then the files by bisection. It starts at
+// nextIndex, so a pass over consecutive entries reads each file once.
+func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (*network.ScheduleEntry, error) {
+	if entry := s.cache.FindEntry(round); entry != nil {
+		return entry, nil
+	}
+	if first := s.unstoredRound.Load(); first > 0 && uint64(round) >= first {
+		return nil, errNotStored
+	}
+	for low, high := uint64(0), s.storedCount.Load(); low < high; {
+		middle := low + (high-low)/2
+		if next := s.nextIndex.Load(); next >= low && next < high {
+			middle = next
+		}
+		message, err := s.readEntry(middle)
+		switch {
+		case err != nil:
+			return nil, err
+		case uint64(round) < message.GetAssignment().GetFirstRound():
+			high = middle
+		case uint64(round) > message.GetAssignment().GetLastRound():
+			low = middle + 1
+		default:
+			s.nextIndex.Store(middle + 1)
+			entry, err := verifyEntry(getChain(), message)
+			if err == nil {
+				s.cache.AddEntry(entry)
+			}
+			return entry, err
+		}
+	}
+	return nil, errNotStored
+}
+
+// loadView reads the state file, entry 0 and the last stored entry.
+func (f *Follower) loadView() (*view, error) {
+	loaded := &view{chain: f.runtime.Chain, replaced: make(chan struct{})}
+	err := f.readView(loaded)
+	if err != nil && !datadir.IsLost(err) {
+		return nil, err
+	}
+	if errors.Is(err, datadir.ErrCorrupt) {
+		f.store.logDamage(Subdirectory, err)
+	}
+	return loaded, nil
+}
+
+func (f *Follower) readView(loaded *view) (err error) {
+	var file peerpb.ScheduleFile
+	if err := f.store.readFile(stateFileName, &file); err != nil {
+		return err
+	}
+	if loaded.chain, err = extendChain(loaded.chain, file.GetRosterChanges()); err != nil {
+		return fmt.Errorf("read %s: %w: %w", stateFileName, datadir.ErrCorrupt, err)
+	}
+	loaded.erasure = schedule.ReadErasure(new(convert.Reader), file.GetErasure())
+	loaded.oldestRosterVersion = min(file.GetOldestRosterVersion(), loaded.chain.GetLatestRoster().Version)
+	if file.GetStoredCount() == 0 {
+		return nil
+	}
+	f.store.storedCount.Store(file.GetStoredCount())
+	for _, index := range []uint64{0, file.GetStoredCount() - 1} {
+		message, err := f.store.readEntry(index)
+		if datadir.IsLost(err) {
+			return nil // readEntry has logged the damage and shortened the prefix.
+		} else if err != nil {
+			return err
+		}
+		if _, err := f.addEntry(loaded, message); err != nil {
+			return fmt.Errorf("read %s: %w: %w", formatEntryFileName(index), datadir.ErrCorrupt, err)
+		}
+	}
+	return nil
+}
+
+// runStore writes new entries and fills the stored prefix behind them.
+func (f *Follower) runStore(ctx context.Context) error {
+	written := f.encodeState()
+	for ctx.Err() == nil {
+		current := f.view.Load()
+		progressed, err := f.storeBatch(ctx, current)
+		if err != nil {
+			return err
+		}
+		if state := f.encodeState(); !proto.Equal(state, written) {
+			if err := f.store.writeFile(stateFileName, state); err != nil {
+				return err
+			}
+			written = state
+		}
+		if !progressed {
+			wakeup.Wait(ctx, current.replaced, repairInterval)
+		}
+	}
+	return nil
+}
+
+func (f *Follower) encodeState() *peerpb.ScheduleFile {
+	// The count is read first, so that the chain verifies every counted entry.
+	storedCount, current := f.store.storedCount.Load(), f.view.Load()
+	return &peerpb.ScheduleFile{
+		RosterChanges: convert.Map(current.chain.GetChangesAfter(0), convert.EncodeRosterChange), StoredCount: storedCount,
+		Erasure: current.erasure.Encode(), OldestRosterVersion: current.oldestRosterVersion,
+	}
+}
+
+// storeBatch extends the stored prefix by up to BatchEntryCount entries.
+func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bool, err error) {
+	available := current.recent
+	for range BatchEntryCount {
+		index := f.store.storedCount.Load()
+		if index >= current.getEntryCount() {
+			break
+		}
+		message, err := f.store.readEntry(index)
+		if datadir.IsLost(err) {
+			hasIndex := func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }
+			if !slices.ContainsFunc(available, hasIndex) {
+				available = append(f.fetchEntries(ctx, index), current.recent...)
+			}
+			position := slices.IndexFunc(available, hasIndex)
+			if position < 0 {
+				break
+			}
+			message = encodeEntry(available[position])
+			err = f.store.writeFile(formatEntryFileName(index), message)
+		}
+		if err != nil {
+			return false, err
+		}
+		f.store.unstoredRound.Store(message.GetAssignment().GetLastRound() + 1)
+		progressed = f.store.storedCount.CompareAndSwap(index, index+1) || progressed
+	}
+	return progressed, nil
+}

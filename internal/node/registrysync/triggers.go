@@ -1,0 +1,129 @@
+package registrysync
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// relayAfter is how late a tick may be before the node asks its peers for a relay.
+const relayAfter = 250 * time.Millisecond
+
+type receivedTrigger struct {
+	trigger    trigger.Trigger
+	receivedAt time.Time
+}
+
+// triggers receives ticks and relays triggers. It never touches the disk.
+type triggers struct {
+	follower *Follower
+	latest   atomic.Pointer[receivedTrigger]
+	lateness prometheus.Histogram
+
+	mutex   sync.Mutex
+	tracker *trigger.Tracker
+	// heardAt is when each registry node last delivered a current tick itself.
+	heardAt map[network.Identity]time.Time
+}
+
+func newTriggers(f *Follower) *triggers {
+	t := &triggers{follower: f, tracker: trigger.NewTracker(f.GetChain()), heardAt: map[network.Identity]time.Time{}}
+	t.latest.Store(&receivedTrigger{})
+	f.runtime.Mesh.Handle(transport.KindTicks, t.handleTicks)
+
+	factory := promauto.With(f.runtime.Metrics)
+	t.lateness = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "tuvalo_trigger_lateness_seconds", Help: "Time from a round's trigger time to its trigger, by this node's wall clock.", Buckets: LatencyBuckets,
+	})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_ticks_dropped_total", Help: "Replayed or surplus ticks dropped without a signature check."},
+		func() float64 { return float64(t.getCounts().Dropped) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_ticks_verified_total", Help: "Signature checks of ticks."},
+		func() float64 { return float64(t.getCounts().Verified) })
+	return t
+}
+
+// LatencyBuckets spans 125 µs to 4 s.
+var LatencyBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
+
+// GetTrigger returns the highest trigger and the monotonic time of its arrival.
+// Both are zero before the first trigger.
+func (f *Follower) GetTrigger() (latest trigger.Trigger, receivedAt time.Time) {
+	received := f.triggers.latest.Load()
+	return received.trigger, received.receivedAt
+}
+
+func (f *Follower) getTriggeredRound() network.Round {
+	return f.triggers.latest.Load().trigger.GetRound()
+}
+
+func (t *triggers) getCounts() trigger.Counts {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.tracker.GetCounts()
+}
+
+func (t *triggers) handleTicks(from network.Identity, payload []byte) {
+	ticks, err := trigger.ParseTicks(payload)
+	if err == nil {
+		t.update(func() (advanced bool) {
+			if len(ticks) == 1 && ticks[0].Node == from && ticks[0].Round >= t.tracker.GetTrigger().GetRound() {
+				t.heardAt[from] = time.Now()
+			}
+			advanced, err = t.tracker.Add(ticks...)
+			return advanced
+		})
+	}
+	if err != nil {
+		t.follower.runtime.Log.Debug("ticks refused", "peer", from, "error", err)
+	}
+}
+
+func (t *triggers) setChain(chain *network.Chain) {
+	t.update(func() bool { return t.tracker.SetChain(chain) })
+}
+
+// update runs change under the mutex and publishes the trigger if it advanced.
+func (t *triggers) update(change func() (advanced bool)) {
+	t.mutex.Lock()
+	advanced := change()
+	latest := t.tracker.GetTrigger()
+	if advanced {
+		t.latest.Store(&receivedTrigger{latest, time.Now()})
+	}
+	t.mutex.Unlock()
+	if !advanced {
+		return
+	}
+	f := t.follower
+	f.subscribers.Notify()
+	if peers := f.heads.listRelayTargets(); len(peers) > 0 {
+		encoded := latest.Encode()
+		for _, peer := range peers {
+			f.runtime.Mesh.Send(peer, transport.KindTicks, encoded)
+		}
+	}
+	t.lateness.Observe(f.runtime.Env.Now().Sub(f.runtime.Chain.Genesis.GetTriggerTime(latest.GetRound())).Seconds())
+}
+
+// needsRelay reports whether the node has stopped getting triggers from the
+// registry nodes themselves. It uses only the monotonic clock.
+func (t *triggers) needsRelay() bool {
+	chain := t.follower.GetChain()
+	roster, timeout := chain.GetLatestRoster(), chain.Genesis.GetPeriod()+relayAfter
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	heardCount := 0
+	for _, member := range roster.Registries {
+		if time.Since(t.heardAt[member.Identity]) < timeout && t.follower.runtime.Mesh.IsConnected(member.Identity) {
+			heardCount++
+		}
+	}
+	return heardCount < roster.GetRegistryMajority() || time.Since(t.latest.Load().receivedAt) >= timeout
+}

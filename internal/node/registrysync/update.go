@@ -1,0 +1,173 @@
+package registrysync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+)
+
+const (
+	// BatchEntryCount bounds the entries of one update, apart from its first.
+	BatchEntryCount = 16
+	// batchChangeCount bounds the roster changes of one response.
+	batchChangeCount = 16
+	recentEntryCount = 32
+)
+
+func encodeEntry(entry *network.ScheduleEntry) *peerpb.ScheduleEntry {
+	return &peerpb.ScheduleEntry{Assignment: convert.EncodeAssignment(entry.Assignment), Epoch: convert.EncodeEpoch(entry.Epoch.EndorsedEpoch)}
+}
+
+func verifyEntry(chain *network.Chain, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
+	var reader convert.Reader
+	signed, endorsed := reader.ReadAssignment(message.GetAssignment()), reader.ReadEpoch(message.GetEpoch())
+	if reader.Err != nil {
+		return nil, reader.Err
+	}
+	epoch, err := chain.VerifyEpoch(endorsed)
+	if err != nil {
+		return nil, err
+	}
+	return chain.VerifyAssignment(signed, epoch)
+}
+
+// extendChain skips the changes that chain has. After an error it returns the
+// chain up to the last valid change.
+func extendChain(chain *network.Chain, changes []*tuvalov1.RosterChange) (*network.Chain, error) {
+	for _, message := range changes {
+		if message.GetRoster().GetVersion() <= chain.GetLatestRoster().Version {
+			continue
+		}
+		var reader convert.Reader
+		change := reader.ReadRosterChange(message)
+		if reader.Err != nil {
+			return chain, reader.Err
+		}
+		extended, err := chain.Extend(change)
+		if err != nil {
+			return chain, err
+		}
+		chain = extended
+	}
+	return chain, nil
+}
+
+// checkOrder refuses an entry that contradicts a known one. In particular, the
+// registry nodes of a retired roster cannot sign after those of a later one.
+func checkOrder(known, entry *network.ScheduleEntry) error {
+	earlier, later := &known.Assignment.Assignment, &entry.Assignment.Assignment
+	if earlier.Index > later.Index {
+		earlier, later = later, earlier
+	}
+	isAdjacent := later.Index == earlier.Index+1
+	if *earlier != *later && (earlier.Index == later.Index || earlier.LastRound >= later.FirstRound || earlier.Epoch > later.Epoch ||
+		earlier.RosterVersion > later.RosterVersion || isAdjacent != (later.FirstRound == earlier.LastRound+1)) {
+		return fmt.Errorf("assignment %+v contradicts the known assignment %+v", entry.Assignment.Assignment, known.Assignment.Assignment)
+	}
+	return nil
+}
+
+// addEntry verifies an entry and adds it to the unpublished view next.
+func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
+	position, found := slices.BinarySearchFunc(next.recent, message.GetAssignment().GetIndex(), func(entry *network.ScheduleEntry, index uint64) int {
+		return cmp.Compare(entry.Assignment.Index, index)
+	})
+	if found {
+		return next.recent[position], nil
+	}
+	entry, err := verifyEntry(next.chain, message)
+	if err != nil {
+		return nil, err
+	}
+	if next.first == nil {
+		if entry.Assignment.Index != 0 {
+			return nil, fmt.Errorf("assignment %d arrived before assignment 0", entry.Assignment.Index)
+		}
+		next.first = entry
+	}
+	for _, known := range append([]*network.ScheduleEntry{next.first}, next.recent...) {
+		if err := checkOrder(known, entry); err != nil {
+			return nil, err
+		}
+	}
+	next.recent = slices.Insert(slices.Clone(next.recent), position, entry)
+	if len(next.recent) > recentEntryCount {
+		f.store.cache.AddEntry(next.recent[0])
+		next.recent = next.recent[1:]
+	}
+	return entry, nil
+}
+
+// Import verifies an update and publishes its valid prefix. A registry node
+// calls it with what it has committed.
+func (f *Follower) Import(update *peerpb.ScheduleUpdate) error {
+	_, err := f.importUpdate(update)
+	return err
+}
+
+// importUpdate returns the update's verified entries.
+func (f *Follower) importUpdate(update *peerpb.ScheduleUpdate) (entries []*network.ScheduleEntry, err error) {
+	if len(update.GetEntries()) > BatchEntryCount+1 {
+		return nil, fmt.Errorf("schedule update has %d entries, limit %d", len(update.GetEntries()), BatchEntryCount+1)
+	}
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
+	next := *f.view.Load()
+	next.chain, err = extendChain(next.chain, update.GetRosterChanges())
+	for _, message := range update.GetEntries() {
+		var entry *network.ScheduleEntry
+		if entry, err = f.addEntry(&next, message); err != nil {
+			break
+		}
+		entries = append(entries, entry)
+	}
+	if len(entries) > 0 || next.chain != f.GetChain() {
+		f.publish(next)
+	}
+	if network.Round(update.GetErasure().GetLastRound()) > next.erasure.LastRound {
+		err = errors.Join(err, f.importErasure(update.GetErasure()))
+	}
+	return entries, err
+}
+
+func (f *Follower) importErasure(message *peerpb.ScheduleErasure) error {
+	var reader convert.Reader
+	erasure := schedule.ReadErasure(&reader, message)
+	last, lastErr := f.GetEntry(erasure.LastRound)
+	successor, successorErr := f.GetEntry(erasure.LastRound + 1)
+	if err := errors.Join(reader.Err, lastErr, successorErr); err != nil {
+		return fmt.Errorf("erasure of epoch %d: %w", erasure.Epoch, err)
+	}
+	if err := erasure.Verify(f.runtime.Chain.ID, last, successor); err != nil {
+		return err
+	}
+	next := *f.view.Load()
+	next.erasure, next.oldestRosterVersion = erasure, successor.Epoch.Roster.Version
+	f.publish(next)
+	return nil
+}
+
+// publish requires updateMutex.
+func (f *Follower) publish(next view) {
+	next.replaced = make(chan struct{})
+	previous := f.view.Swap(&next)
+	close(previous.replaced)
+	if next.chain != previous.chain {
+		f.runtime.Log.Info("roster changed", "version", next.chain.GetLatestRoster().Version)
+		f.triggers.setChain(next.chain)
+		f.probes.completeBatches()
+	}
+	if next.chain != previous.chain || next.getEntryCount() != previous.getEntryCount() || next.erasure.Epoch != previous.erasure.Epoch {
+		wakeup.Signal(f.heads.changed)
+	}
+	f.subscribers.Notify()
+}

@@ -1,0 +1,48 @@
+package releasedriver
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// archiveCheckTimeout is short because the caller also runs the DKGs.
+	archiveCheckTimeout = time.Second
+	// A check reads a cursor for each committee member, so it is charged like this many
+	// rounds. That allows a keyper 15 checks a second.
+	archiveCheckRounds = 256
+)
+
+// HandleArchiveChecks makes a gateway answer CheckArchived with check. It may be called only during setup.
+func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round) error) {
+	r.runtime.Mesh.HandleCall(transport.KindCheckArchived, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+		round, err := r.admitArchiveCheck(from, payload)
+		if err != nil {
+			return nil, err
+		}
+		return nil, check(ctx, round)
+	})
+}
+
+func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (network.Round, error) {
+	round, _, err := r.parseRangeRequest(payload, 1)
+	if err != nil {
+		return 0, err
+	}
+	return round, r.chargeBudget(from, archiveCheckRounds)
+}
+
+// CheckArchived returns nil if a gateway confirms that it has archived every
+// attestation, up to round, of a threshold of that round's committee.
+func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
+	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
+	defer cancel()
+	request := &peerpb.RoundRangeRequest{FirstRound: uint64(round), Count: 1}
+	return registrysync.CallAny(ctx, r.runtime.Mesh, r.follower.ListPeers(network.RoleGateway), transport.KindCheckArchived, request, registrysync.HedgeDelay,
+		func(network.Identity, []byte) error { return nil })
+}

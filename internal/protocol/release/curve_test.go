@@ -1,0 +1,74 @@
+package release_test
+
+import (
+	"testing"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// signRound returns the key shares of a threshold of keypers that are spread over the committee.
+func signRound(epoch *networktest.Epoch, round network.Round) (indexes []network.KeyperIndex, shares []*release.Share) {
+	count := epoch.Committee.GetThreshold()
+	for position := range count {
+		index := position * len(epoch.Keypers) / count
+		indexes, shares = append(indexes, network.KeyperIndex(index)), append(shares, new(epoch.SecretShares[index].Sign(threshold.HashRound(round))))
+	}
+	return indexes, shares
+}
+
+func TestCurveBackendAcceptsOnlyRightValues(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{})
+	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(fixture.Chain, nil)
+	expected, other := epoch.ComputeRelease(7), epoch.ComputeRelease(8)
+	statements := []release.Statement{backend.NewStatement(epoch.Verified, 7, nil), backend.NewStatement(epoch.Verified, 7, &expected.Key)}
+	indexes, shares := signRound(epoch, 7)
+	if key, valid := statements[0].Combine(indexes, shares); !valid || key != expected.Key || !statements[0].VerifyShare(indexes[0], shares[0]) {
+		t.Fatalf("combined %s, valid %t, expected %s", key, valid, expected.Key)
+	}
+	for name, share := range map[string]*release.Share{"another keyper's": shares[1], "off the curve": {1}, "identity": {0x40}} {
+		if _, valid := statements[0].Combine(indexes, []*release.Share{share, shares[1], shares[2]}); valid || statements[0].VerifyShare(indexes[0], share) {
+			t.Errorf("accepted a share that is %s", name)
+		}
+	}
+	if !backend.Verify(statements, []network.G2{expected.Key, expected.Signature}) || !backend.Verify(statements[:1], []network.G2{expected.Key}) {
+		t.Error("refused a right release")
+	}
+	for _, values := range [][]network.G2{{expected.Signature, expected.Key}, {expected.Key, other.Signature}, {other.Key}, {{0xc0}}} {
+		if backend.Verify(statements[:len(values)], values) {
+			t.Errorf("accepted %s", values)
+		}
+	}
+}
+
+// BenchmarkOperations times the terms of the roofline at 43 of 64.
+func BenchmarkOperations(b *testing.B) {
+	fixture := networktest.New(b, networktest.Options{Keypers: 64})
+	epoch, backend := fixture.GetEpoch(1), release.NewCurveBackend(fixture.Chain, nil)
+	indexes, shares := signRound(epoch, 1)
+	var statements []release.Statement
+	var keys []network.G2
+	for round := network.Round(1); round <= 32; round++ {
+		statements, keys = append(statements, backend.NewStatement(epoch.Verified, round, nil)), append(keys, epoch.ComputeRelease(round).Key)
+	}
+	message := threshold.HashRound(1)
+	for _, operation := range []struct {
+		name string
+		run  func()
+	}{
+		{"hash", func() { threshold.HashRound(1) }},
+		{"sign", func() { epoch.SecretShares[0].Sign(message) }},
+		{"combine_and_verify", func() { statements[0].Combine(indexes, shares) }},
+		{"verify_1", func() { backend.Verify(statements[:1], keys[:1]) }},
+		{"verify_2", func() { backend.Verify(statements[:2], keys[:2]) }},
+		{"verify_32", func() { backend.Verify(statements, keys) }},
+	} {
+		b.Run(operation.name, func(b *testing.B) {
+			for b.Loop() {
+				operation.run()
+			}
+		})
+	}
+}

@@ -1,0 +1,394 @@
+// Package release is the protocol that turns triggers into releases, as a
+// deterministic state machine without I/O. Keypers and gateways run the same
+// machine; a node outside a round's committee observes that round.
+//
+// The driver calls a Handle method for each event, then Flush, and acts on the
+// Output. All times are monotonic: only their differences are used.
+//
+// Invariants:
+//   - No share, key or release of a round leaves the machine before its trigger.
+//   - A key share is sent only as Backend.LoadKeyShares returned it, that is, saved.
+//   - Only a verified key is signed, and only once every earlier round's key is
+//     known or covered by a later release or an erasure.
+//   - A key share is computed on demand only for a round that a threshold of its
+//     committee reports as unfinished.
+//   - Memory is bounded by the windows below, and curve work by one check per
+//     round, stage and committee member.
+package release
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/rangesync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// headWindow is the distance from the trigger, in either direction, within
+	// which a round's messages are always kept.
+	headWindow = 32
+	// backlogWindow bounds the unfinished rounds that are worked on at once, the
+	// other rounds whose messages are kept, and the releases kept for answers.
+	backlogWindow = 1024
+	// maxLiveStep is the largest advance of the trigger that counts as live
+	// operation. After a larger one, the rounds may be finished elsewhere.
+	maxLiveStep = 4
+	// backlogFlushInterval is the longest that a message waits for a pass over a large backlog.
+	backlogFlushInterval = 5 * time.Millisecond
+)
+
+// Config holds the fixed inputs of a Machine.
+type Config struct {
+	Self    network.Identity
+	Genesis *network.Genesis
+	Backend Backend
+	// GetEntry returns the verified schedule entry of round, or nil if the node has none.
+	GetEntry func(round network.Round) *network.ScheduleEntry
+	// Held is the set of releases on disk.
+	Held roundset.Set
+	// WorkerCount bounds the jobs that run at once, apart from one for range sync.
+	WorkerCount int
+	// Seed determines the jitter and the choice of sync peers.
+	Seed uint64
+}
+
+// Envelope is a message with its destination.
+type Envelope struct {
+	To      network.Identity
+	Message *Message
+}
+
+// RoundKey is a verified round key.
+type RoundKey struct {
+	Round network.Round
+	Key   network.G2
+}
+
+// Record is a verified release that the driver must save.
+type Record struct {
+	Release network.Release
+	// HeldAtMillis is the time of the highest trigger plus the monotonic time
+	// since its receipt, as a Unix time.
+	HeldAtMillis uint64
+}
+
+// Output is what the driver must do after a Flush.
+type Output struct {
+	Messages []Envelope
+	Jobs     []*Job
+	// Fetches are range requests. Each must end in one call of HandleFetch.
+	Fetches []rangesync.Request
+	// Keys are the keys that became known ahead of their releases.
+	Keys    []RoundKey
+	Records []Record
+	// Shares belong to stalled rounds. The driver may log them and pass them to
+	// HandleLoggedShare after a restart; nothing waits for that write.
+	Shares []LoggedShare
+	// BacklogAdvanced is set if a large backlog has gained a share of this node, a key or a release.
+	BacklogAdvanced bool
+	// Deadline is the time of the next Flush if no event occurs; zero for none.
+	Deadline time.Time
+}
+
+// Machine is the release state of one node. It is not safe for concurrent use.
+type Machine struct {
+	config Config
+	random *rand.Rand
+	output Output
+	// hasUrgentEvent is set if a job has ended since flushedAt.
+	hasUrgentEvent bool
+	flushedAt      time.Time
+
+	trigger           network.Round
+	triggerReceivedAt time.Time
+	preparedRound     network.Round
+	scheduled         roundset.Set
+	erasedThrough     network.Round
+	lastEntry         *network.ScheduleEntry
+	missedEntry       bool                  // Config.GetEntry has returned nil since the last HandleSchedule.
+	committees        map[uint64]*committee // by roster version
+
+	held            roundset.Set
+	releasedThrough network.Round
+	signableThrough network.Round
+	// recent holds the latest releases, at their round modulo its length.
+	recent []network.Release
+	// rounds holds the unfinished rounds that have any state, in ascending order.
+	rounds []*roundState
+
+	peers           []*peer
+	peersByIdentity map[network.Identity]*peer
+	heartbeatAt     time.Time
+
+	counts          Counts
+	runningJobCount int
+	distance        distance
+	backlog         backlogState
+	sync            syncState
+}
+
+// New returns a machine that knows no trigger, schedule or peer yet.
+func New(config Config) *Machine {
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	return &Machine{
+		config:          config,
+		random:          random,
+		committees:      map[uint64]*committee{},
+		held:            config.Held,
+		releasedThrough: config.Held.GetHighest(),
+		recent:          make([]network.Release, backlogWindow),
+		peersByIdentity: map[network.Identity]*peer{},
+		distance:        distance{remainingNearRounds: initialNearRounds},
+		sync:            syncState{syncer: rangesync.NewSyncer(random)},
+	}
+}
+
+// HandleSchedule sets the scheduled rounds. The driver also calls it when
+// Config.GetEntry has obtained an entry that it lacked.
+func (m *Machine) HandleSchedule(first, last network.Round) {
+	if scheduled := roundset.New(first, last); m.missedEntry || !slices.Equal(scheduled, m.scheduled) {
+		m.scheduled, m.missedEntry = scheduled, false
+		m.requestScan()
+		m.answerDeferredRequests()
+	}
+}
+
+// HandleErasure records a verified erasure of the epochs up to lastRound. It proves
+// that those rounds were released, and they cannot be released again. So they are
+// left to range sync, and no later round waits for them.
+func (m *Machine) HandleErasure(lastRound network.Round) {
+	if lastRound <= m.erasedThrough {
+		return
+	}
+	m.erasedThrough, m.signableThrough = lastRound, max(m.signableThrough, lastRound)
+	count, _ := m.findRound(lastRound + 1)
+	for _, state := range m.rounds[:count] {
+		state.finished = true
+	}
+	m.rounds = slices.Delete(m.rounds, 0, count)
+	m.requestScan()
+}
+
+// HandleTrigger records a verified trigger for round, which covers all earlier
+// rounds, and the time at which the node received it.
+func (m *Machine) HandleTrigger(round network.Round, receivedAt time.Time) {
+	if round <= m.trigger {
+		return
+	}
+	previous := m.trigger
+	m.trigger, m.triggerReceivedAt = round, receivedAt
+	m.alignHeartbeats(previous)
+	m.evictRounds()
+	m.logStalledRounds(receivedAt)
+	for live := previous + 1; live <= round && round-previous <= maxLiveStep; live++ {
+		if state := m.createRound(live); state != nil {
+			state.live = true
+			state.activate(receivedAt, receivedAt.Add(m.getFirstRetransmitDelay()))
+		}
+	}
+	m.requestScan()
+}
+
+// HandleMessage processes a message from the authenticated peer from.
+func (m *Machine) HandleMessage(now time.Time, from network.Identity, message *Message) {
+	sender := m.getPeer(from)
+	if !sender.budget.AllowN(now, messageCost+message.countItems()) {
+		m.counts.ThrottledMessages++
+		return
+	}
+	m.updatePeer(now, sender, message.Held)
+	for _, share := range message.Shares {
+		m.addShare(from, share)
+	}
+	for _, value := range message.Values {
+		m.addClaim(now, sender, value)
+	}
+	for _, request := range message.Requests {
+		m.answerRequest(sender, request)
+	}
+}
+
+// HandleJob applies the result of a job that has run.
+func (m *Machine) HandleJob(now time.Time, job *Job) {
+	m.hasUrgentEvent = true
+	job.apply(now)
+}
+
+// HandleDamage reports that the saved releases of rounds are unreadable, so
+// that they are fetched again.
+func (m *Machine) HandleDamage(rounds roundset.Set) {
+	m.held = m.held.Subtract(rounds)
+	m.requestScan()
+}
+
+// Flush advances every round and returns the accumulated output.
+func (m *Machine) Flush(now time.Time) Output {
+	// A pass costs time for each round, so in a backlog several messages share one.
+	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(backlogFlushInterval)) {
+		deadline := m.output.Deadline
+		m.output.Deadline = time.Time{}
+		return Output{Deadline: deadline}
+	}
+	m.flushedAt, m.hasUrgentEvent = now, false
+	m.flushHeartbeats(now)
+	m.scanBacklog(now)
+	// The workers go first to what other nodes wait for.
+	for _, state := range m.rounds {
+		if state.divided && state.rank == 0 {
+			m.combineShares(now, state)
+		}
+	}
+	m.loadKeyShares(now)
+	m.signKeys(now)
+	m.verifyClaims(now, StageKey)
+	m.verifyClaims(now, StageSignature)
+	m.backlog.isBehind = !m.hasIdleWorker()
+	for _, state := range m.rounds {
+		if state.round > m.trigger {
+			break
+		}
+		m.combineShares(now, state)
+		m.pushToSkipped(now, state)
+		m.requestShares(now, state)
+	}
+	m.prepareNextRound(now)
+	m.advanceReleasedThrough()
+	m.flushSync(now)
+	m.flushOutboxes(now)
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
+	output := m.output
+	m.output = Output{}
+	return output
+}
+
+// isDue reports whether instant has passed. If not, it asks for a Flush then.
+func (m *Machine) isDue(now, instant time.Time) bool {
+	if !instant.After(now) {
+		return true
+	}
+	if m.output.Deadline.IsZero() || instant.Before(m.output.Deadline) {
+		m.output.Deadline = instant
+	}
+	return false
+}
+
+// finishRound records a verified release.
+func (m *Machine) finishRound(now time.Time, release network.Release) {
+	if m.held.Contains(release.Round) {
+		return
+	}
+	single := roundset.New(release.Round, release.Round)
+	m.held = m.held.Union(single)
+	if slot := &m.recent[release.Round%backlogWindow]; slot.Round < release.Round {
+		*slot = release
+	}
+	if index, found := m.findRound(release.Round); found {
+		m.rounds[index].finished = true
+		m.rounds = slices.Delete(m.rounds, index, index+1)
+	}
+	heldAt := m.config.Genesis.GetTriggerTime(m.trigger).Add(max(now.Sub(m.triggerReceivedAt), 0))
+	m.output.Records = append(m.output.Records, Record{Release: release, HeldAtMillis: uint64(heldAt.UnixMilli())})
+	m.requestScan()
+}
+
+// advanceReleasedThrough passes over holes that range sync will fill, but stops
+// before a round that the network is still working on.
+func (m *Machine) advanceReleasedThrough() {
+	if m.releasedThrough >= m.held.GetHighest() {
+		return
+	}
+	limit := roundset.MaxRound
+	index, _ := m.findRound(m.releasedThrough + 1)
+	if offset := slices.IndexFunc(m.rounds[index:], func(state *roundState) bool { return state.active }); offset >= 0 {
+		limit = m.rounds[index+offset].round
+	}
+	m.releasedThrough = max(m.releasedThrough, m.held.Intersect(roundset.New(1, limit)).GetHighest())
+}
+
+// GetReleasedThrough returns the highest round that may be shown to clients. It
+// never decreases. Earlier rounds that the node lacks are being fetched.
+func (m *Machine) GetReleasedThrough() network.Round { return m.releasedThrough }
+
+// GetHeld returns the rounds whose releases the node holds, saved or not.
+func (m *Machine) GetHeld() roundset.Set { return m.held }
+
+// Counts are totals since the start of the machine.
+type Counts struct {
+	// KeySharesSent counts the rounds whose own key share was offered to the peers.
+	KeySharesSent uint64
+	// ShareRequests counts the requests sent, one per round, stage and member.
+	ShareRequests uint64
+	// Fallbacks counts the live rounds in which the combiners were late.
+	Fallbacks uint64
+	// InvalidItems counts the shares, combined values and fetched releases that failed verification.
+	InvalidItems uint64
+	// ThrottledMessages counts the messages dropped for exceeding a peer's budget.
+	ThrottledMessages uint64
+}
+
+// Status is a snapshot for metrics and status reports.
+type Status struct {
+	Counts
+	Trigger         network.Round
+	ReleasedThrough network.Round
+	// LagRounds counts the triggered, scheduled rounds above ReleasedThrough.
+	LagRounds uint64
+	// MissingRounds counts the rounds below ReleasedThrough that the node lacks.
+	MissingRounds uint64
+	// TrackedRounds counts the unfinished rounds that occupy memory.
+	TrackedRounds int
+	RunningJobs   int
+	// Committee is that of the latest triggered round; nil while the schedule is empty.
+	Committee *network.Roster
+	// LiveKeypers counts the members of Committee that the node hears from, itself included.
+	LiveKeypers int
+}
+
+// GetStatus returns a snapshot of the machine.
+func (m *Machine) GetStatus() Status {
+	status := Status{
+		Counts:          m.counts,
+		Trigger:         m.trigger,
+		ReleasedThrough: m.releasedThrough,
+		LagRounds:       m.scheduled.Intersect(roundset.New(m.releasedThrough+1, m.trigger)).Count(),
+		MissingRounds:   m.getMissing(m.releasedThrough).Count(),
+		TrackedRounds:   len(m.rounds),
+		RunningJobs:     m.runningJobCount,
+	}
+	if len(m.scheduled) > 0 {
+		if entry := m.getEntry(min(max(m.trigger, m.scheduled[0].First), m.scheduled[0].Last)); entry != nil {
+			status.Committee = entry.Epoch.Roster
+			status.LiveKeypers = m.getCommittee(entry).countLive()
+		}
+	}
+	return status
+}
+
+// getMissing returns the scheduled rounds up to last that the node lacks.
+func (m *Machine) getMissing(last network.Round) roundset.Set {
+	return m.scheduled.Intersect(roundset.New(1, last)).Subtract(m.held)
+}
+
+func (m *Machine) getEntry(round network.Round) *network.ScheduleEntry {
+	if m.lastEntry != nil && m.lastEntry.Assignment.Contains(round) {
+		return m.lastEntry
+	}
+	entry := m.config.GetEntry(round)
+	if entry != nil {
+		m.lastEntry = entry
+	}
+	m.missedEntry = m.missedEntry || entry == nil
+	return entry
+}
+
+// CountSpareKeypers returns how many more keypers may fail; it is negative below
+// the threshold, and 0 without a committee.
+func (s Status) CountSpareKeypers() int {
+	if s.Committee == nil {
+		return 0
+	}
+	return s.LiveKeypers - s.Committee.Threshold
+}

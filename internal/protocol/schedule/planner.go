@@ -1,0 +1,196 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// DefaultEpochsAhead and MaxEpochsAhead are for Planner.EpochsAhead.
+	DefaultEpochsAhead = 1
+	MaxEpochsAhead     = 16
+
+	// MinQuietPeriod is the shortest period at which DKG work avoids the releases. A shorter one leaves no room.
+	MinQuietPeriod = 250 * time.Millisecond
+
+	// firstRoundDelay lets every node learn the first assignment before its first round is due.
+	firstRoundDelay = time.Second
+	// A dealing or endorsing phase that could close waits for silent members half as long as it has
+	// taken so far, within these bounds. The lower bound grows with each failure.
+	minStragglerTimeout = 100 * time.Millisecond
+	maxStragglerTimeout = time.Second
+	minRetryDelay       = 100 * time.Millisecond
+	// maxDoublingCount bounds the growth of the timeouts with each failure.
+	maxDoublingCount = 6
+)
+
+// GetReleaseDuration returns the time after each trigger that DKG work leaves to the release.
+func GetReleaseDuration(period time.Duration) time.Duration {
+	return min(period/10, 100*time.Millisecond)
+}
+
+// Observation is what the leader knows beside the replicated state.
+type Observation struct {
+	// Now is the registry's agreed time, so one wrong clock cannot distort the schedule.
+	Now time.Time
+	// Uptime is the leader's monotonic time, by which phases time out.
+	Uptime      time.Duration
+	IsConnected func(keyper network.Identity) bool
+}
+
+// Planner decides what the leader proposes. It holds only the times at which it
+// first saw the current phase, so a new leader starts with a new Planner. Every
+// command names the state that it expects, so a stale one is refused.
+type Planner struct {
+	// EpochsAhead is the number of epoch durations that the schedule keeps ahead of the due round.
+	EpochsAhead uint64
+
+	epoch     network.Epoch
+	phase     dkg.Phase
+	startedAt time.Duration
+	// closableAt is when a threshold had answered, if isClosable.
+	closableAt time.Duration
+	isClosable bool
+}
+
+// Plan returns the commands to propose now.
+func (p *Planner) Plan(s *State, observation Observation) (commands []*peerpb.RegistryCommand) {
+	if assign := planAssignment(s, observation.Now); assign != nil {
+		commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_Assign{Assign: assign}})
+	}
+	board, phase := s.getUnscheduled(), dkg.PhaseAborted
+	if board != nil {
+		phase = board.GetPhase()
+	}
+	if p.epoch != s.GetNextEpoch() || p.phase != phase {
+		p.epoch, p.phase, p.startedAt, p.isClosable = s.GetNextEpoch(), phase, observation.Uptime, false
+	}
+	if board == nil && p.shouldStart(s, observation) {
+		commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_StartDkg{StartDkg: uint64(s.GetNextEpoch())}})
+	}
+	if phase < dkg.PhaseActive {
+		if entry := p.planPhaseEnd(s, board, observation); entry != nil {
+			commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: entry.Bytes()}})
+		}
+	}
+	return commands
+}
+
+func getEpochDuration(genesis *network.Genesis) time.Duration {
+	return time.Duration(genesis.EpochRounds) * genesis.GetPeriod()
+}
+
+// getSlack returns the time until fewer than epochCount epochs' worth of rounds
+// are scheduled beyond the due round. It is negative once that is the case.
+func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
+	genesis := s.chain.Genesis
+	_, last := s.GetScheduleEnd()
+	if horizon := network.Round(epochCount * genesis.EpochRounds); last >= horizon {
+		return genesis.GetTriggerTime(last - horizon + 1).Sub(now)
+	}
+	return -1
+}
+
+// planAssignment schedules an activated epoch, or else extends the newest one
+// just before the horizon would fall below one epoch duration.
+func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
+	genesis := s.chain.Genesis
+	epoch, scheduled := s.GetScheduleEnd()
+	due, length := genesis.GetDueRound(now), network.Round(genesis.EpochRounds)
+	first, board := scheduled+1, s.getUnscheduled()
+	var last network.Round
+	switch {
+	case s.header.GetPending() != nil || scheduled == genesis.GetMaxRound():
+		return nil
+	case board != nil && board.GetPhase() == dkg.PhaseActive:
+		if scheduled == 0 {
+			first = genesis.GetDueRound(now.Add(firstRoundDelay)) + 1
+		}
+		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
+	case scheduled != 0 && getSlack(s, now, 1) <= min(getEpochDuration(genesis)/8, 500*time.Millisecond):
+		last = max(scheduled, due+length) + max(length/10, 1)
+	default:
+		return nil
+	}
+	return &peerpb.RegistryAssign{Epoch: uint64(epoch), FirstRound: uint64(first), LastRound: uint64(min(last, genesis.GetMaxRound()))}
+}
+
+func scaleByFailures(s *State, duration time.Duration) time.Duration {
+	return duration << min(s.GetFailureCount(), maxDoublingCount)
+}
+
+// GetIdleDuration returns the time until the next DKG is due. Until then, Plan
+// returns nothing for an unchanged state. It is not positive while there is work.
+func (p *Planner) GetIdleDuration(s *State, now time.Time) time.Duration {
+	epoch, _ := s.GetScheduleEnd()
+	if epoch == 0 || s.getUnscheduled() != nil {
+		return 0
+	}
+	epochCount := p.EpochsAhead
+	if s.header.GetRequestedEpoch() > uint64(epoch) {
+		// A request brings the DKG forward by one epoch, so repeated requests do not lengthen the schedule.
+		epochCount++
+	}
+	// The lead time exceeds an extension step, so extending does not postpone a retry.
+	duration := getEpochDuration(s.chain.Genesis)
+	return getSlack(s, now, epochCount) - max(min(duration/4*3, 5*time.Minute), duration/5)
+}
+
+func (p *Planner) shouldStart(s *State, observation Observation) bool {
+	genesis, roster := s.chain.Genesis, s.chain.GetLatestRoster()
+	epoch, _ := s.GetScheduleEnd()
+	if len(s.boards) >= MaxBoardCount || p.GetIdleDuration(s, observation.Now) > 0 {
+		return false
+	}
+	if s.GetFailureCount() > 0 && observation.Uptime-p.startedAt < scaleByFailures(s, minRetryDelay) {
+		return false
+	}
+	// A DKG must not compete with a release, so it starts just after one.
+	period, untilTrigger := genesis.GetPeriod(), genesis.GetTriggerTime(genesis.GetDueRound(observation.Now)+1).Sub(observation.Now)
+	if epoch != 0 && period >= MinQuietPeriod && (period-untilTrigger < GetReleaseDuration(period) || untilTrigger < min(period/4*3, time.Second)) {
+		return false
+	}
+	connectedCount := 0
+	for _, member := range roster.Keypers {
+		if observation.IsConnected(member.Identity) {
+			connectedCount++
+		}
+	}
+	return connectedCount >= roster.Threshold
+}
+
+// planPhaseEnd returns the entry that ends the board's phase, or nil while the phase goes on.
+func (p *Planner) planPhaseEnd(s *State, board *dkg.Board, observation Observation) *dkg.Entry {
+	session := board.GetSession()
+	roster, closing := session.GetRoster(), board.GetClosingEntry()
+	// A keyper's work grows with the square of the committee size.
+	timeout := 5*time.Second + time.Duration(len(roster.Keypers)*len(roster.Keypers))*time.Millisecond
+	if closing == nil || board.GetAnswerCount() < roster.Threshold {
+		if (closing == nil && board.GetPhase() == dkg.PhaseComplaints) || observation.Uptime-p.startedAt >= scaleByFailures(s, timeout) {
+			return session.NewLeaderEntry(dkg.KindAbort)
+		}
+		return nil
+	}
+	if !p.isClosable {
+		p.isClosable, p.closableAt = true, observation.Uptime
+	}
+	// A member loses nothing by missing its dealing or endorsement, so a paused one is not
+	// awaited for long. Its review is awaited for the whole timeout: a bad share that it
+	// reports later needs a threshold of other keypers to repair, which liars can withhold.
+	stragglerTimeout := max(scaleByFailures(s, minStragglerTimeout), min((p.closableAt-p.startedAt)/2, maxStragglerTimeout))
+	if board.GetPhase() == dkg.PhaseComplaints {
+		stragglerTimeout = max(stragglerTimeout, timeout)
+	}
+	if observation.Uptime-p.closableAt >= stragglerTimeout {
+		return closing
+	}
+	for index, member := range roster.Keypers {
+		if !board.HasAnswered(network.KeyperIndex(index)) && observation.IsConnected(member.Identity) {
+			return nil
+		}
+	}
+	return closing
+}

@@ -1,0 +1,172 @@
+package schedule_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const stepDuration = 20 * time.Millisecond
+
+// driver runs a planner in virtual time, against real participants that read the registry's boards directly.
+type driver struct {
+	*harness
+	planner schedule.Planner
+	uptime  time.Duration
+	// The first connectedCount keypers are connected, and the first answeringCount answer.
+	connectedCount, answeringCount int
+	board                          *dkg.Board
+	participants                   []*dkg.Participant
+	startTimes                     []time.Duration
+}
+
+func newDriver(t *testing.T, epochRounds, epochsAhead uint64) *driver {
+	return &driver{harness: newHarness(t, networktest.Options{EpochRounds: epochRounds}), planner: schedule.Planner{EpochsAhead: epochsAhead}, connectedCount: 4, answeringCount: 4}
+}
+
+func (d *driver) getNow() time.Time { return d.Genesis.Time.Add(time.Hour + d.uptime) }
+
+func (d *driver) getHorizon() int {
+	_, last := d.state.GetScheduleEnd()
+	return int(last) - int(d.Genesis.GetDueRound(d.getNow()))
+}
+
+func (d *driver) applyOnce(request *command) {
+	refusal, err := d.state.Apply(d.store, request)
+	require.NoError(d.t, refusal)
+	require.NoError(d.t, err)
+	if data := request.GetBoardEntry(); data != nil {
+		entry, err := d.board.GetSession().Verify(data)
+		require.NoError(d.t, err)
+		require.NoError(d.t, d.board.Apply(entry))
+	}
+	if epoch := network.Epoch(request.GetStartDkg()); epoch != 0 {
+		d.board, d.participants = dkg.NewBoard(dkg.NewSession(d.Chain.ID, epoch, d.Chain.GetLatestRoster())), nil
+		d.startTimes = append(d.startTimes, d.uptime)
+		for index, keyper := range d.Keypers {
+			participant, err := dkg.NewParticipant(d.board, keyper.Key, keyper.DecryptionSeed, d.NewRandom(fmt.Sprint(epoch, index)))
+			require.NoError(d.t, err)
+			d.participants = append(d.participants, participant)
+		}
+	}
+}
+
+// run calls check, if it is not nil, before each step.
+func (d *driver) run(duration time.Duration, check func()) {
+	isConnected := func(identity network.Identity) bool {
+		return slices.ContainsFunc(d.Keypers[:d.connectedCount], func(keyper networktest.Node) bool { return keyper.Member.Identity == identity })
+	}
+	for end := d.uptime + duration; d.uptime < end; d.uptime += stepDuration {
+		if check != nil {
+			check()
+		}
+		for _, request := range d.planner.Plan(d.state, schedule.Observation{Now: d.getNow(), Uptime: d.uptime, IsConnected: isConnected}) {
+			d.applyOnce(request)
+		}
+		for _, participant := range d.participants[:min(len(d.participants), d.answeringCount)] {
+			step, err := participant.ComputeStep()
+			if require.NoError(d.t, err); step.Entry != nil {
+				d.applyOnce(&command{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: step.Entry}})
+			}
+		}
+		for _, signer := range d.Registries {
+			if vote := d.state.SignPending(signer.Key); vote != nil {
+				d.applyOnce(vote)
+			}
+		}
+	}
+}
+
+func (d *driver) requireHorizon(minimum, maximum int) func() {
+	return func() {
+		if horizon := d.getHorizon(); horizon < minimum || horizon > maximum {
+			d.t.Fatalf("at %s the horizon is %d rounds, expected %d to %d", d.uptime, horizon, minimum, maximum)
+		}
+	}
+}
+
+func TestEpochsHaveTheirExactLengthAndKeepTheHorizon(t *testing.T) {
+	for _, test := range []struct{ rounds, ahead, answeringCount int }{{2, 1, 4}, {2, 1, 3}, {10, 1, 3}, {10, 3, 4}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			d := newDriver(t, uint64(test.rounds), uint64(test.ahead))
+			d.connectedCount, d.answeringCount = test.answeringCount, test.answeringCount
+			d.run(4*time.Second, nil)
+			d.run(time.Duration(4*test.rounds)*time.Second, d.requireHorizon(test.ahead*test.rounds, (test.ahead+2)*test.rounds))
+			entries := d.listEntries()
+			if first := entries[0].Assignment.FirstRound; first != 3603 {
+				t.Errorf("the first round is %d, expected 3603", first)
+			}
+			for index, entry := range entries {
+				if assignment := entry.Assignment; int(assignment.Epoch) != index+1 || int(assignment.LastRound-assignment.FirstRound)+1 != test.rounds {
+					t.Errorf("assignment %+v, expected epoch %d with %d rounds", assignment.Assignment, index+1, test.rounds)
+				}
+			}
+			for _, start := range d.startTimes[1:] {
+				if offset := start % time.Second; offset < time.Second/10 || offset > time.Second/4 {
+					t.Errorf("a DKG started %s after a trigger", offset)
+				}
+			}
+		})
+	}
+}
+
+func TestLateDKGExtendsTheEpochAndRetriesWithGrowingTimeouts(t *testing.T) {
+	d := newDriver(t, 20, 1)
+	d.run(4*time.Second, nil)
+	scheduled, _ := d.state.GetScheduleEnd()
+	d.answeringCount, d.startTimes = 2, nil
+	d.run(25*time.Second, d.requireHorizon(20, 60))
+	d.run(30*time.Second, d.requireHorizon(20, 23))
+	if starts := d.startTimes; len(starts) < 3 || starts[2]-starts[1] < (starts[1]-starts[0])*3/2 {
+		t.Fatalf("DKGs started at %v, expected growing gaps", starts)
+	}
+	if epoch, _ := d.state.GetScheduleEnd(); epoch != scheduled {
+		t.Fatalf("epoch %d was scheduled with 2 of 3 required keypers", epoch)
+	}
+	d.connectedCount, d.answeringCount = 3, 3
+	d.run(5*time.Second, d.requireHorizon(20, 60))
+	if epoch, _ := d.state.GetScheduleEnd(); epoch <= scheduled || d.state.GetFailureCount() != 0 {
+		t.Fatalf("epoch %d and %d failures after the threshold returned", epoch, d.state.GetFailureCount())
+	}
+}
+
+func TestNoDKGStartsBelowTheThresholdAndNoRoundIsSkipped(t *testing.T) {
+	d := newDriver(t, 10, 1)
+	d.run(4*time.Second, nil)
+	next := d.state.GetNextEpoch()
+	d.connectedCount, d.answeringCount, d.planner = 2, 2, schedule.Planner{EpochsAhead: 1}
+	d.uptime += 10 * time.Minute
+	d.run(stepDuration, nil)
+	d.run(10*time.Second, d.requireHorizon(10, 12))
+	if d.state.GetNextEpoch() != next {
+		t.Fatal("a DKG started with 2 of 3 required keypers connected")
+	}
+	entries := d.listEntries()
+	for index := 1; index < len(entries); index++ {
+		if entries[index].Assignment.FirstRound != entries[index-1].Assignment.LastRound+1 {
+			t.Fatalf("assignment %d does not follow its predecessor", index)
+		}
+	}
+}
+
+func TestRepeatedRequestsAddOneEpochAtMost(t *testing.T) {
+	d := newDriver(t, 3600, 1)
+	d.run(4*time.Second, nil)
+	before := d.getHorizon()
+	for range 3 {
+		_, err := d.state.Apply(d.store, &command{Kind: &peerpb.RegistryCommand_RequestDkg{RequestDkg: uint64(d.state.GetNextEpoch())}})
+		require.NoError(d.t, err)
+		d.run(2*time.Second, nil)
+	}
+	if added := d.getHorizon() + 6 - before; added != 3600 {
+		t.Fatalf("3 requests added %d rounds, expected 3600", added)
+	}
+}

@@ -1,0 +1,53 @@
+package keystore
+
+import (
+	"bytes"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestGenerateNeverOverwrites(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "node", "keys")
+	keys, err := Generate(directory)
+	require.NoError(t, err)
+	_, err = Generate(directory)
+	require.ErrorIs(t, fs.ErrExist, err)
+	loaded, err := Load(directory)
+	if err != nil || !loaded.Identity.Equal(keys.Identity) || loaded.DecryptionSeed != keys.DecryptionSeed {
+		t.Fatalf("Load returned other keys: %v", err)
+	}
+	require.NoError(t, os.Remove(filepath.Join(directory, decryptionFileName)))
+	_, generateErr := Generate(directory)
+	_, loadErr := Load(directory)
+	require.ErrorIs(t, fs.ErrExist, generateErr)
+	require.ErrorIs(t, fs.ErrNotExist, loadErr)
+
+	expected := "keys of " + network.GetIdentity(keys.Identity).String()
+	encoded, _ := json.Marshal(keys)
+	if printed := fmt.Sprintf("%v|%#v|%x|%s", keys, *keys, keys, bytes.Trim(encoded, `"`)); printed != strings.Repeat(expected+"|", 3)+expected {
+		t.Error("printed keys show more than the public identity")
+	}
+}
+
+func FuzzKeyFile(f *testing.F) {
+	encoded := encodeSeed([32]byte{1})
+	f.Add(pem.EncodeToMemory(&pem.Block{Type: decryptionBlockType, Bytes: encoded}))
+	encoded[9]++
+	f.Add(pem.EncodeToMemory(&pem.Block{Type: decryptionBlockType, Bytes: encoded}))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		contents, _ := keyfile.DecodePEM(text, decryptionBlockType)
+		if seed, err := parseSeed(contents); err == nil && !bytes.Equal(encodeSeed(seed), contents) {
+			t.Fatalf("accepted the non-canonical seed %x", contents)
+		}
+	})
+}

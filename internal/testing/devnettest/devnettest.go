@@ -1,0 +1,119 @@
+// Package devnettest starts small devnets in tests, with the test binary as the node program.
+package devnettest
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// commandVariable makes the test binary act as the tuvalo command.
+	commandVariable = "TUVALO_TEST_COMMAND"
+	// Timeout bounds a test's waits. It is far above their usual duration.
+	Timeout = 3 * time.Minute
+)
+
+// Main is the body of TestMain in a package that calls Start.
+func Main(m *testing.M) {
+	if os.Getenv(commandVariable) != "" {
+		os.Exit(cli.Execute(cli.NewCommand()))
+	}
+	os.Setenv(commandVariable, "1")
+	os.Exit(m.Run())
+}
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// Start runs a devnet until the test ends. Zero options select a temporary
+// directory, 4 keypers, 3 registry nodes, 3 gateways and a period of 200 ms.
+func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
+	t.Helper()
+	options.Directory = cmp.Or(options.Directory, t.TempDir())
+	options.KeyperCount = cmp.Or(options.KeyperCount, 4)
+	options.RegistryCount = cmp.Or(options.RegistryCount, 3)
+	options.GatewayCount = cmp.Or(options.GatewayCount, 3)
+	options.Period = cmp.Or(options.Period, 200*time.Millisecond)
+	cluster, err := devnet.Start(NewContext(t), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, node := range cluster.GetNodes() {
+				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(8))
+			}
+		}
+		if err := cluster.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	return cluster
+}
+
+// Connect returns a client, which is closed when the test ends, and the exchange's view of it.
+func Connect(t testing.TB, cluster *devnet.Cluster) (*client.Client, *client.Exchange) {
+	t.Helper()
+	connection, err := cluster.NewClient()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(connection.Close)
+	exchange, err := connection.NewExchange(cluster.ExchangeKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return connection, exchange
+}
+
+// WaitUntil polls check until it succeeds, and fails the test with its last error after Timeout.
+func WaitUntil(t testing.TB, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(20 * time.Millisecond) {
+		err := check()
+		if err == nil {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s: %v", Timeout, err)
+		}
+	}
+}
+
+// SubmitBid stores payload in a near round. On a slow machine a round can close
+// first; the bid is then sealed again to a round twice as far away.
+func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, payload []byte) (*proof.Receipt, error) {
+	for offset := uint64(3); ; {
+		round, err := connection.FindRoundAfter(ctx, offset)
+		if err != nil {
+			return nil, err
+		}
+		var receipt *proof.Receipt
+		sealed, err := connection.Seal(ctx, trader, round, payload)
+		if err == nil {
+			receipt, err = connection.Submit(ctx, sealed)
+		}
+		switch {
+		case errors.Is(err, client.ErrTooLate):
+			offset *= 2
+		case errors.Is(err, client.ErrUnscheduled):
+			offset = 3
+		default:
+			return receipt, err
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package formattest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
+	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	anyPort = "127.0.0.1:0"
+	// tokenLifetime makes a token valid by the fixture's clock, whatever the date is.
+	tokenLifetime = 100 * 365 * 24 * time.Hour
+	// localTimeout bounds a call that a ready node answers from its own disk.
+	localTimeout = 30 * time.Second
+)
+
+var setups = map[network.Role]func(*node.Runtime) error{
+	network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
+}
+
+// newEnvironment returns a clock that starts at start, and a network in which the
+// recorded addresses lead to the nodes of this environment and nowhere else.
+func newEnvironment(start time.Time) node.Environment {
+	var listenerAddresses sync.Map
+	real, createdAt := node.NewEnvironment(), time.Now()
+	return node.Environment{
+		FS:  real.FS,
+		Now: func() time.Time { return start.Add(time.Since(createdAt)) },
+		Listen: func(address string) (net.Listener, error) {
+			listener, err := real.Listen(anyPort)
+			if err == nil {
+				listenerAddresses.Store(address, listener.Addr().String())
+			}
+			return listener, err
+		},
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if actual, found := listenerAddresses.Load(address); found {
+				return real.Dial(ctx, actual.(string))
+			}
+			return nil, fmt.Errorf("no node of this environment has address %s", address)
+		},
+	}
+}
+
+// server is a node that runs in this process until the test ends.
+type server struct {
+	name    string
+	runtime *node.Runtime
+	public  *httptest.Server
+	token   string
+	// initialAppliedIndex was read after the stores were opened, before any task ran.
+	initialAppliedIndex float64
+}
+
+func (f *fixture) loadNode(t *testing.T, name string) (network.Role, node.Config) {
+	described, err := descriptor.Load(f.join("nodes", name, "descriptor.json"))
+	require.NoError(t, err)
+	config, err := node.LoadConfig(f.join("nodes", name, "config.toml"))
+	require.NoError(t, err)
+	config.PublicListen, config.AdminListen, config.LogLevel = anyPort, anyPort, slog.LevelWarn
+	return described.Role, config
+}
+
+// startServer runs the real server of the named node. Without --bootstrap, a replica cannot start over.
+func (f *fixture) startServer(t *testing.T, env node.Environment, name string) *server {
+	role, config := f.loadNode(t, name)
+	return f.startNode(t, env, name, role, config, setups[role])
+}
+
+func (f *fixture) startNode(t *testing.T, env node.Environment, name string, role network.Role, config node.Config, setup func(*node.Runtime) error) *server {
+	exchangeKey, err := keyfile.Load(f.join(devnet.ExchangeKeyFileName))
+	require.NoError(t, err)
+	s := &server{name: name}
+	s.token, err = credential.IssueToken(exchangeKey, f.chain.ID, tokenLifetime)
+	require.NoError(t, err)
+
+	started, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		result <- node.Run(t.Context(), role, config, env, func(runtime *node.Runtime) error {
+			err := setup(runtime)
+			if err == nil {
+				s.runtime = runtime
+				s.initialAppliedIndex, _ = s.findMetric("tuvalo_replication_applied_index")
+				s.public = httptest.NewServer(runtime.Public)
+				runtime.OnClose(func() error { s.public.Close(); return nil })
+				close(started)
+			}
+			return err
+		})
+	}()
+	select {
+	case err := <-result:
+		t.Fatalf("start %s: %v", name, err)
+	case <-started:
+	}
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Errorf("%s failed: %v", name, err)
+		}
+	})
+	return s
+}
+
+// findMetric returns the sum of a counter or gauge over its labels.
+func (s *server) findMetric(name string) (sum float64, found bool) {
+	families, _ := s.runtime.Metrics.(prometheus.Gatherer).Gather() // A failed collector's metric is not found.
+	for _, family := range families {
+		if family.GetName() == name {
+			for _, metric := range family.GetMetric() {
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			}
+			return sum, true
+		}
+	}
+	return 0, false
+}
+
+func (s *server) getMetric(t *testing.T, name string) float64 {
+	t.Helper()
+	value, found := s.findMetric(name)
+	if !found {
+		t.Fatalf("%s has no metric %s", s.name, name)
+	}
+	return value
+}
+
+// checkCalls repeats the recorded calls of the server's role.
+func (s *server) checkCalls(t *testing.T, calls []recordedCall) {
+	if s.runtime.Role != network.RoleKeyper {
+		devnettest.WaitUntil(t, func() error {
+			if s.getMetric(t, "tuvalo_replication_caught_up") != 1 {
+				return fmt.Errorf("%s has not replayed its log: %v", s.name, s.runtime.GetStatus().GetProblems())
+			}
+			return nil
+		})
+	}
+	for _, call := range calls {
+		if !slices.Contains(call.Roles, s.runtime.Role) {
+			continue
+		}
+		response := s.post(t, call)
+		var expected, actual any
+		require.NoError(t, json.Unmarshal(call.Response, &expected))
+		if err := json.Unmarshal(response, &actual); err != nil || !containsJSON(actual, expected) {
+			t.Fatalf("%s: %s %s\nreturned %s\nexpected %s", s.name, call.Procedure, call.Request, response, call.Response)
+		}
+	}
+}
+
+// post repeats call while the node answers that it is unavailable, for localTimeout.
+func (s *server) post(t *testing.T, call recordedCall) []byte {
+	ctx, cancel := context.WithTimeout(t.Context(), localTimeout)
+	defer cancel()
+	var body []byte
+	devnettest.WaitUntil(t, func() error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.public.URL+call.Procedure, bytes.NewReader(call.Request))
+		require.NoError(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + s.token}}
+		response, err := s.public.Client().Do(request)
+		if err != nil {
+			t.Fatalf("%s: %s %s: %v; previous answer: %s", s.name, call.Procedure, call.Request, err, body)
+		}
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+		require.NoError(t, err)
+		if response.StatusCode == http.StatusServiceUnavailable {
+			return fmt.Errorf("%s", body)
+		}
+		return nil
+	})
+	return body
+}
+
+// containsJSON reports whether actual equals expected, apart from further fields in its objects.
+func containsJSON(actual, expected any) bool {
+	switch expected := expected.(type) {
+	case map[string]any:
+		object, matches := actual.(map[string]any)
+		for key, value := range expected {
+			matches = matches && containsJSON(object[key], value)
+		}
+		return matches
+	case []any:
+		list, isList := actual.([]any)
+		return isList && slices.EqualFunc(list, expected, containsJSON)
+	}
+	return actual == expected
+}
+
+func (s *server) checkRelease(t *testing.T, expected network.Release) {
+	t.Helper()
+	request := connect.NewRequest(&tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(expected.Round)}})
+	response, err := tuvalov1connect.NewRoundServiceClient(s.public.Client(), s.public.URL).GetRound(t.Context(), request)
+	if err != nil {
+		t.Fatalf("%s: %v", s.name, err)
+	}
+	if actual := new(convert.Reader).ReadRelease(response.Msg.GetRelease()); actual != expected {
+		t.Fatalf("%s released %+v, expected %+v", s.name, actual, expected)
+	}
+}
+
+func (s *server) checkPlaintexts(t *testing.T, expected recordedRound) {
+	t.Helper()
+	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(expected.Release.Round), StripeCount: 1})
+	request.Header().Set("Authorization", "Bearer "+s.token)
+	stream, err := tuvalov1connect.NewExchangeServiceClient(s.public.Client(), s.public.URL).OpenRound(devnettest.NewContext(t), request)
+	require.NoError(t, err)
+	defer stream.Close()
+	actual := recordedRound{Payloads: make([][]byte, len(expected.Payloads))}
+	for stream.Receive() {
+		for _, opened := range stream.Msg().GetBids() {
+			if opened.GetInvalid() || opened.GetIndex() >= uint64(len(actual.Payloads)) {
+				t.Fatalf("round %d has an invalid or surplus bid: %v", expected.Release.Round, opened)
+			}
+			actual.Payloads[opened.GetIndex()] = opened.GetPayload()
+		}
+		actual.Release = new(convert.Reader).ReadRelease(stream.Msg().GetSummary().GetRelease())
+	}
+	require.NoError(t, stream.Err())
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("opened %+v, expected %+v", actual, expected)
+	}
+}

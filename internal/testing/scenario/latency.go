@@ -1,0 +1,159 @@
+package scenario
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Figure is a measured number. A missing result is infinite, and null in JSON.
+type Figure float64
+
+// MarshalJSON implements json.Marshaler.
+func (f Figure) MarshalJSON() ([]byte, error) {
+	if math.IsInf(float64(f), 0) || math.IsNaN(float64(f)) {
+		return []byte("null"), nil
+	}
+	return json.Marshal(math.Round(float64(f)*1000) / 1000)
+}
+
+// Latency summarises a set of latencies in milliseconds, by nearest rank.
+type Latency struct {
+	P50 Figure `json:"p50"`
+	P99 Figure `json:"p99"`
+	Max Figure `json:"max"`
+}
+
+func summarize(samples []Figure) Latency {
+	if len(samples) == 0 {
+		return Latency{}
+	}
+	slices.Sort(samples)
+	getPercentile := func(percent int) Figure { return samples[(len(samples)*percent+99)/100-1] }
+	return Latency{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+}
+
+func measureMillis(start, end checker.Instant) Figure {
+	if end == 0 {
+		return Figure(math.Inf(1))
+	}
+	return Figure(end.Sub(start).Seconds() * 1000)
+}
+
+// RoundResult is what clients measured for one round, from its trigger time.
+type RoundResult struct {
+	Round     network.Round `json:"round"`
+	Epoch     network.Epoch `json:"epoch"`
+	BidCount  int           `json:"bid_count"`
+	ReleaseMs Figure        `json:"release_ms"`
+	OpenMs    Figure        `json:"open_ms"`
+}
+
+func listRounds(history *checker.History) []RoundResult {
+	var rounds []RoundResult
+	for round := history.FirstRound; round <= history.LastRound; round++ {
+		rounds = append(rounds, RoundResult{Round: round, ReleaseMs: measureMillis(0, 0), OpenMs: measureMillis(0, 0)})
+	}
+	isInRun := func(round network.Round) bool { return history.FirstRound <= round && round <= history.LastRound }
+	for _, stream := range history.Streams {
+		for _, delivery := range stream.Deliveries {
+			if round := delivery.Release.Round; stream.Timely && isInRun(round) {
+				result := &rounds[round-history.FirstRound]
+				result.Epoch, result.ReleaseMs = delivery.Release.Epoch, measureMillis(history.GetTriggerTime(round), delivery.ReceivedAt)
+			}
+		}
+	}
+	for _, opening := range history.Openings {
+		if round := opening.Release.Round; opening.Live && isInRun(round) {
+			result := &rounds[round-history.FirstRound]
+			result.BidCount, result.OpenMs = len(opening.Bids), measureMillis(history.GetTriggerTime(round), opening.ReceivedAt)
+		}
+	}
+	return rounds
+}
+
+// Summary holds the figures of the rounds due, and the bids scheduled, in one interval.
+type Summary struct {
+	RoundCount        int `json:"round_count"`
+	KeyChangeCount    int `json:"key_change_count"`
+	AcknowledgedCount int `json:"acknowledged_count"`
+	OpenedCount       int `json:"opened_count"`
+	// TooLateCount counts bids that lost the race with their trigger, and RefusedCount all other refusals.
+	TooLateCount int `json:"too_late_count"`
+	RefusedCount int `json:"refused_count"`
+	UnknownCount int `json:"unknown_count"`
+	// FollowUpCount counts the checked answers to later questions about bids.
+	FollowUpCount int `json:"follow_up_count"`
+	// LateAdmissionMs is the longest time after its trigger at which an acknowledged bid was sent.
+	LateAdmissionMs Figure `json:"late_admission_ms"`
+	// BacklogMs is the longest time from the end of an outage to a release that it held up.
+	BacklogMs Figure `json:"backlog_ms"`
+
+	OpenMs       Latency `json:"open_ms"`
+	ReleaseMs    Latency `json:"release_ms"`
+	AckMs        Latency `json:"ack_ms"`
+	SubscriberMs Latency `json:"subscriber_ms"`
+	// SendLagMs is the load generator's own delay, which AckMs includes.
+	SendLagMs Latency `json:"send_lag_ms"`
+}
+
+func summarizeInterval(history *checker.History, rounds []RoundResult, start, end checker.Instant) Summary {
+	var summary Summary
+	var opens, releases, acks, sendLags, subscribers []Figure
+	contains := func(instant checker.Instant) bool { return start < instant && instant <= end }
+	for index, round := range rounds {
+		due := history.GetTriggerTime(round.Round)
+		if !contains(due) {
+			continue
+		}
+		summary.RoundCount++
+		summary.OpenedCount += round.BidCount
+		if index > 0 && round.Epoch > rounds[index-1].Epoch {
+			summary.KeyChangeCount++
+		}
+		if earliest := history.GetEarliestRelease(round.Round); earliest > due {
+			summary.BacklogMs = max(summary.BacklogMs, round.ReleaseMs-measureMillis(due, earliest))
+		}
+		opens, releases = append(opens, round.OpenMs), append(releases, round.ReleaseMs)
+	}
+	for _, stream := range history.Streams {
+		for _, delivery := range stream.Deliveries {
+			if due := history.GetTriggerTime(delivery.Release.Round); !stream.Timely && !stream.Final && contains(due) {
+				subscribers = append(subscribers, measureMillis(due, delivery.ReceivedAt))
+			}
+		}
+	}
+	for index := range history.Bids {
+		bid := &history.Bids[index]
+		if !contains(bid.ScheduledAt) {
+			continue
+		}
+		sendLags = append(sendLags, measureMillis(bid.ScheduledAt, bid.SentAt))
+		switch bid.Outcome {
+		case checker.OutcomeAcknowledged:
+			summary.AcknowledgedCount++
+			summary.LateAdmissionMs = max(summary.LateAdmissionMs, measureMillis(history.GetTriggerTime(bid.Round), bid.SentAt))
+			acks = append(acks, measureMillis(bid.ScheduledAt, bid.AnsweredAt))
+		case checker.OutcomeTooLate:
+			summary.TooLateCount++
+			acks = append(acks, measureMillis(bid.ScheduledAt, bid.AnsweredAt))
+		case checker.OutcomeUnknown:
+			summary.UnknownCount++
+			acks = append(acks, measureMillis(0, 0))
+		default:
+			summary.RefusedCount++
+			acks = append(acks, measureMillis(0, 0))
+		}
+	}
+	for index := range history.FollowUps {
+		if contains(history.FollowUps[index].Bid.ScheduledAt) {
+			summary.FollowUpCount++
+		}
+	}
+	summary.OpenMs, summary.ReleaseMs, summary.AckMs = summarize(opens), summarize(releases), summarize(acks)
+	summary.SubscriberMs, summary.SendLagMs = summarize(subscribers), summarize(sendLags)
+	return summary
+}

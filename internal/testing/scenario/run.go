@@ -1,0 +1,228 @@
+package scenario
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	setupTimeout = 5 * time.Minute
+	// settleTimeout bounds each wait after the last round is due.
+	settleTimeout       = 60 * time.Second
+	enrolmentBatchSize  = 10_000
+	keyperSubscriptions = 4
+	// sideCheckInterval spaces the late bids and early proofs when the period is short.
+	sideCheckInterval = 500 * time.Millisecond
+)
+
+// Options says where a scenario runs.
+type Options struct {
+	// Directory receives a new devnet. Its nodes are processes of the running
+	// executable, whose node commands must call faultnode.Run.
+	Directory string
+	// Genesis and ExchangeKey select a running network instead.
+	Genesis        *network.Genesis
+	ExchangeKey    ed25519.PrivateKey
+	ClockTolerance time.Duration
+	// BidRetention is that of a running network's gateways, if it is shorter than the run.
+	BidRetention time.Duration
+	// OutageFile lists the outages of a running network. It is read after the run.
+	OutageFile string
+	OnEvent    func(Event)
+}
+
+type runner struct {
+	scenario  *Scenario
+	options   Options
+	recorder  *recorder
+	generator *generator
+	timeline  *timeline
+	endpoints []adminEndpoint
+	start     checker.Instant
+	// scrapes holds the metrics at each boundary of a window.
+	scrapes map[time.Duration][]*nodeMetrics
+}
+
+// Run runs scenario. A broken promise is in the report; an error means that the run itself failed.
+func Run(ctx context.Context, scenario *Scenario, options Options) (report *Report, err error) {
+	r := &runner{scenario: scenario, options: options, recorder: &recorder{http: newHTTPClient()}}
+	defer r.recorder.http.CloseIdleConnections()
+	r.timeline = &timeline{scenario: scenario, recorder: r.recorder, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{}}
+	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
+	defer cancel()
+	if options.Genesis == nil {
+		if err := r.openDevnet(); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, r.timeline.cluster.Stop()) }()
+		if err := r.startDevnet(setupContext); err != nil {
+			return nil, err
+		}
+	} else if len(scenario.Faults) > 0 {
+		return nil, errors.New("a scenario with faults needs its own devnet, not a running network")
+	}
+	if r.recorder.client, err = client.New(r.options.Genesis, client.Options{}); err != nil {
+		return nil, err
+	}
+	defer r.recorder.client.Close()
+	if err := r.prepareClients(setupContext); err != nil {
+		return nil, err
+	}
+	incomplete, err := r.runLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	incomplete = append(incomplete, r.settle(ctx)...)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return r.createReport(ctx, incomplete)
+}
+
+func (r *runner) openDevnet() (err error) {
+	size := r.scenario.Network
+	r.timeline.cluster, err = devnet.Open(devnet.Options{
+		Directory: r.options.Directory, OnExit: r.timeline.recordExit,
+		KeyperCount: size.Keypers, Threshold: size.Threshold, RegistryCount: size.Registries, GatewayCount: size.Gateways,
+		NonVotingGatewayCount: size.NonVotingGateways, Period: size.Period.Duration, EpochDuration: size.EpochDuration.Duration,
+	})
+	return err
+}
+
+func (r *runner) startDevnet(ctx context.Context) error {
+	cluster := r.timeline.cluster
+	r.options.Genesis, r.options.ExchangeKey = cluster.Genesis, cluster.ExchangeKey
+	for _, member := range cluster.GetNodes() {
+		r.endpoints = append(r.endpoints, adminEndpoint{member.Role, member.AdminURL})
+	}
+	if err := r.timeline.publishFaults(); err != nil {
+		return err
+	}
+	return cluster.StartNodes(ctx)
+}
+
+// prepareClients enrols new traders, plans the load and fixes the start time.
+func (r *runner) prepareClients(ctx context.Context) (err error) {
+	genesis, recorder := r.options.Genesis, r.recorder
+	if recorder.exchange, err = recorder.client.NewExchange(r.options.ExchangeKey); err != nil {
+		return err
+	}
+	keys := make([]ed25519.PrivateKey, r.scenario.Clients.Traders+1)
+	traders := make([]client.Trader, len(keys))
+	for index := range keys {
+		if _, keys[index], err = ed25519.GenerateKey(nil); err != nil {
+			return err
+		}
+		// The load is the scenario's to choose, so no rate limit may shape it.
+		traders[index] = client.Trader{Identity: network.GetIdentity(keys[index]), BidsPerSecond: 1_000_000}
+	}
+	for batch := range slices.Chunk(traders, enrolmentBatchSize) {
+		if err := recorder.exchange.EnrollTraders(ctx, batch...); err != nil {
+			return fmt.Errorf("enrol traders: %w", err)
+		}
+	}
+	recorder.genesis, recorder.lateTrader = genesis, keys[0]
+	period := genesis.GetPeriod()
+	r.generator = &generator{client: recorder.client, options: r.scenario.Clients, traders: keys[1:], plan: createPlan(r.scenario, period)}
+
+	// A new network needs a moment until its schedule reaches one epoch ahead.
+	var progress client.Progress
+	if !poll(ctx, retryDelay, func() bool {
+		progress, err = recorder.client.GetProgress(ctx)
+		return err == nil && progress.LastScheduledRound >= max(progress.TriggeredRound, progress.FirstScheduledRound)+network.Round(genesis.EpochRounds)
+	}) {
+		return fmt.Errorf("wait for a schedule that reaches one epoch ahead: %w", errors.Join(ctx.Err(), err))
+	}
+	startRound := max(progress.FirstScheduledRound, genesis.GetDueRound(time.Now().Add(r.scenario.Clients.SealAhead.Duration+time.Second))+1)
+	lastOffset := int32((r.scenario.Duration.Duration + period - 1) / period)
+	for _, planned := range r.generator.plan {
+		lastOffset = max(lastOffset, planned.roundOffset)
+	}
+	recorder.history = checker.History{
+		Genesis: *genesis, NetworkID: genesis.ComputeID(), ClockTolerance: r.options.ClockTolerance, BidRetention: r.options.BidRetention,
+		FirstRound: startRound + 1, LastRound: startRound + network.Round(lastOffset),
+	}
+	r.start = recorder.history.GetTriggerTime(startRound)
+	r.timeline.start = r.start
+	return nil
+}
+
+// runLoad runs all clients and faults until the last round has opened. It
+// returns the errors of clients that did not get that far.
+func (r *runner) runLoad(ctx context.Context) (incomplete []error, err error) {
+	recorder, history := r.recorder, &r.recorder.history
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+
+	roster := recorder.client.GetChain().GetLatestRoster()
+	for index := range r.scenario.Clients.Subscribers + r.scenario.Clients.StalledSubscribers {
+		kind := subscriberLive
+		if index >= r.scenario.Clients.Subscribers {
+			kind = subscriberStalled
+		}
+		background.Go(func() { recorder.subscribe(ctx, roster.Gateways[index%len(roster.Gateways)], kind) })
+	}
+	for index := range keyperSubscriptions {
+		background.Go(func() {
+			recorder.subscribe(ctx, roster.Keypers[index*len(roster.Keypers)/keyperSubscriptions], subscriberLive)
+		})
+	}
+	background.Go(func() { recorder.queryRandomNodes(ctx, r.scenario.Seed) })
+	sampler := newFollowUpSampler(recorder, r.scenario.Clients.FollowUpsPerSecond, &background)
+	r.generator.onOutcome = func(trader ed25519.PrivateKey, sealed *bid.Sealed, record checker.Bid) {
+		sampler.sampleBid(ctx, trader, sealed, record)
+	}
+	incomplete = make([]error, 3)
+	if r.scenario.Clients.FollowUpsPerSecond > 0 {
+		background.Go(func() { incomplete[2] = recorder.reopenRandomRounds(ctx) })
+	}
+
+	group, groupContext := errgroup.WithContext(ctx)
+	streamContext, cancelStreams := context.WithDeadline(groupContext, time.Unix(0, int64(history.GetTriggerTime(history.LastRound).Add(settleTimeout))))
+	defer cancelStreams()
+	group.Go(func() error {
+		step := network.Round(max(1, sideCheckInterval/r.options.Genesis.GetPeriod()))
+		incomplete[0] = recorder.watchReleases(streamContext, func(round network.Round) {
+			if round%step == 0 {
+				background.Go(func() { recorder.submitLateBids(ctx, round) })
+				background.Go(func() { recorder.recordEarlyProof(ctx, round) })
+			}
+		})
+		return nil
+	})
+	group.Go(func() error { incomplete[1] = recorder.openRounds(streamContext); return nil })
+	group.Go(func() error { r.generator.run(groupContext, r.start, history.FirstRound-1); return nil })
+	group.Go(func() error { r.scrapeWindows(groupContext); return nil })
+	group.Go(func() error { return r.timeline.run(groupContext) })
+	err = group.Wait()
+	return incomplete, err
+}
+
+// scrapeWindows scrapes half a period late, so that it does not compete with a release.
+func (r *runner) scrapeWindows(ctx context.Context) {
+	offsets := []time.Duration{0, r.scenario.Duration.Duration}
+	for _, window := range r.scenario.Windows {
+		offsets = append(offsets, window.From.Duration, window.To.Duration)
+	}
+	slices.Sort(offsets)
+	r.scrapes = map[time.Duration][]*nodeMetrics{}
+	for _, offset := range slices.Compact(offsets) {
+		sleepUntil(ctx, r.start.Add(offset+r.options.Genesis.GetPeriod()/2))
+		r.scrapes[offset] = scrapeNodes(ctx, r.endpoints)
+	}
+}

@@ -1,0 +1,204 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// triggerLead is how long before a trigger a before_trigger fault strikes.
+	triggerLead  = 5 * time.Millisecond
+	pollInterval = 10 * time.Millisecond
+)
+
+// Event is a fault or its end, as it happened.
+type Event struct {
+	OffsetMs Figure   `json:"offset_ms"`
+	Action   string   `json:"action"`
+	Undo     bool     `json:"undo,omitempty"`
+	Nodes    []string `json:"nodes"`
+}
+
+// timeline applies a scenario's faults to a devnet.
+type timeline struct {
+	scenario *Scenario
+	cluster  *devnet.Cluster
+	recorder *recorder
+	start    checker.Instant
+	onEvent  func(Event)
+
+	mutex sync.Mutex
+	// active maps each fault in force to its targets.
+	active     map[*Fault][]*devnet.Node
+	outage     *checker.Outage
+	recoveries map[string]Recovery
+	crashes    []string
+}
+
+// run returns once every fault has been applied and undone.
+func (t *timeline) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range t.scenario.Faults {
+		group.Go(func() error {
+			if err := t.runFault(ctx, &t.scenario.Faults[index]); err != nil {
+				return fmt.Errorf("fault %d (%s): %w", index+1, t.scenario.Faults[index].Action, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (t *timeline) runFault(ctx context.Context, fault *Fault) error {
+	end := t.start.Add(t.scenario.Duration.Duration)
+	if !sleepUntil(ctx, t.start.Add(fault.At.Duration)) {
+		return ctx.Err()
+	}
+	searchContext, cancel := context.WithDeadline(ctx, time.Unix(0, int64(end)))
+	defer cancel()
+	var nodes []*devnet.Node
+	for _, target := range fault.Targets {
+		found, err := t.findTargets(searchContext, target)
+		if err != nil {
+			return fmt.Errorf("target %s: %w", target, err)
+		}
+		nodes = append(nodes, found...)
+	}
+	if err := t.waitForCondition(searchContext, fault.When); err != nil {
+		return fmt.Errorf("wait for %s: %w", fault.When, err)
+	}
+
+	firstMissed := t.cluster.Genesis.GetDueRound(time.Now())
+	t.reportEvent(fault, nodes, false)
+	if err := t.apply(fault, nodes); err != nil || fault.Action == actionBackup {
+		return err
+	}
+	if fault.For.Duration > 0 {
+		end = min(end, checker.Now().Add(fault.For.Duration))
+	}
+	if !sleepUntil(ctx, end) {
+		return ctx.Err()
+	}
+	t.reportEvent(fault, nodes, true)
+	restartedAt := checker.Now()
+	if err := t.undo(fault, nodes); err != nil {
+		return err
+	}
+	if fault.Name != "" {
+		recovery := t.measureRecovery(ctx, nodes, firstMissed, restartedAt)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.recoveries[fault.Name] = recovery
+	}
+	return nil
+}
+
+func (t *timeline) reportEvent(fault *Fault, nodes []*devnet.Node, undo bool) {
+	event := Event{OffsetMs: measureMillis(t.start, checker.Now()), Action: fault.Action, Undo: undo}
+	for _, target := range nodes {
+		event.Nodes = append(event.Nodes, target.Name)
+	}
+	t.onEvent(event)
+}
+
+func (t *timeline) findTargets(ctx context.Context, target string) ([]*devnet.Node, error) {
+	match := targetPattern.FindStringSubmatch(target)
+	nodes, selector := t.cluster.GetNodes(network.Role(match[1])), match[2]
+	if selector == "all" {
+		return nodes, nil
+	}
+	if match[3] == "" {
+		found, err := t.waitForStatus(ctx, nodes, func(status *nodeStatus) bool { return status.GetRaftState() == selector })
+		return []*devnet.Node{found}, err
+	}
+	// targetPattern admits only short digit strings.
+	first, _ := strconv.Atoi(match[3])
+	last, _ := strconv.Atoi(match[4])
+	if last = max(first, last); last >= len(nodes) {
+		return nil, fmt.Errorf("index %d is not below the node count %d", last, len(nodes))
+	}
+	return nodes[first : last+1], nil
+}
+
+func (t *timeline) waitForCondition(ctx context.Context, condition string) error {
+	switch genesis := t.cluster.Genesis; condition {
+	case whenBeforeTrigger:
+		next := genesis.GetTriggerTime(genesis.GetDueRound(time.Now().Add(triggerLead)) + 1)
+		sleepPrecisely(ctx, checker.Instant(next.UnixNano()).Add(-triggerLead))
+	case whenDKG:
+		_, err := t.waitForStatus(ctx, t.cluster.GetNodes(network.RoleRegistry), func(status *nodeStatus) bool {
+			phase := status.GetDkg().GetPhase()
+			return phase != "" && phase != "idle"
+		})
+		return err
+	}
+	return ctx.Err()
+}
+
+// waitForStatus polls nodes and returns the first whose status is accepted.
+func (t *timeline) waitForStatus(ctx context.Context, nodes []*devnet.Node, accept func(*nodeStatus) bool) (*devnet.Node, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan *devnet.Node, len(nodes))
+	var polls sync.WaitGroup
+	for _, candidate := range nodes {
+		polls.Go(func() {
+			if t.recorder.pollStatus(ctx, candidate.URL, pollInterval, accept) {
+				found <- candidate
+				cancel()
+			}
+		})
+	}
+	polls.Wait()
+	if len(found) == 0 {
+		return nil, ctx.Err()
+	}
+	return <-found, nil
+}
+
+// isAffected reports whether a fault in force with one of the actions has target. The caller holds the mutex.
+func (t *timeline) isAffected(target *devnet.Node, actions ...string) bool {
+	for fault, nodes := range t.active {
+		if slices.Contains(actions, fault.Action) && slices.Contains(nodes, target) {
+			return true
+		}
+	}
+	return false
+}
+
+// updateOutage records whether the conditions of promise 3 hold. It is called
+// after a fault is applied and before it is undone, so an outage is never
+// recorded as longer than it was. The caller holds the mutex.
+func (t *timeline) updateOutage() {
+	running, usable := map[network.Role]int{}, map[network.Role]int{}
+	for _, member := range t.cluster.GetNodes() {
+		if t.isAffected(member, actionKill, actionStop, actionPowerLoss, actionPause) {
+			continue
+		}
+		running[member.Role]++
+		if !t.isAffected(member, actionPartition, actionFullDisk) {
+			usable[member.Role]++
+		}
+	}
+	roster := &t.cluster.Genesis.Roster
+	isOutage := usable[network.RoleKeyper] < roster.Threshold || usable[network.RoleRegistry] < roster.GetRegistryMajority()
+	belowThreshold, now := running[network.RoleKeyper] < roster.Threshold, checker.Now()
+	if t.outage != nil && (!isOutage || t.outage.BelowThreshold != belowThreshold) {
+		t.outage.End = now
+		t.recorder.record(func(history *checker.History) { history.Outages = append(history.Outages, *t.outage) })
+		t.outage = nil
+	}
+	if t.outage == nil && isOutage {
+		t.outage = &checker.Outage{Start: now, BelowThreshold: belowThreshold}
+	}
+}
