@@ -77,7 +77,7 @@ lint-typescript: $(NODE_MODULES)
 bench-typescript: build $(NODE_MODULES)
 	$(NPM) run bench
 
-# Runs SEEDS seeds of the simulation, or checks that it finds each planted bug. See docs/simulation.md.
+# Runs SEEDS seeds of the simulation, or checks that it finds each planted bug. See docs/design/simulation.md.
 SEEDS ?= 10000
 .PHONY: simulate simulate-plants
 simulate:
@@ -99,7 +99,7 @@ fuzz:
 		done; \
 	done; exit $$status
 
-# Checks that tuvalo-bench finds each planted bug. See docs/scenarios.md.
+# Checks that tuvalo-bench finds each planted bug. See docs/reference/scenarios.md.
 .PHONY: scenario-plants
 scenario-plants:
 	go test ./cmd/tuvalo-bench -timeout 0 -parallel 4 -run TestPlantedBugsAreFound -v -plants

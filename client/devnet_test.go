@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -188,7 +189,7 @@ func (l *auctionLoad) reportError(err error) bool {
 // waitForRound waits until both streams have delivered the round that getRound returns.
 func (l *auctionLoad) waitForRound(getRound func() network.Round) {
 	l.t.Helper()
-	devnettest.WaitUntil(l.t, func() error {
+	wait.Until(l.t, func() error {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if round := getRound(); min(l.openedRound, l.releasedRound) < round && !l.t.Failed() {

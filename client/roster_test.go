@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -61,7 +63,7 @@ func TestRosterChangeUnderLoadHasNoLateRound(t *testing.T) {
 			break
 		}
 	}
-	devnettest.WaitUntil(t, func() error {
+	wait.Until(t, func() error {
 		for _, report := range operator.GetStatus(ctx) {
 			if report.Err != nil {
 				return report.Err

@@ -12,7 +12,7 @@ Two cores of a busy Zen 5 machine, empty Go build and npm caches, and Go modules
 The first `make test` hung in `internal/transport` until the timeout of 10 minutes. That was a fault of the mesh, not of the
 test; see [mesh-carrier.md](mesh-carrier.md#a-connection-that-stalls-in-one-direction). The four runs above came after the fix, and passed.
 
-The examples of `docs/cli.md` and `docs/api.md` ran unchanged.
+The examples of `docs/reference/cli.md` and `docs/reference/api.md` ran unchanged.
 
 ## Files as people save them
 

@@ -1,6 +1,6 @@
 # Do the tests for known failures fail?
 
-docs/testing.md names a test for each failure seen in a similar system. A passing test shows nothing until the failure makes it
+docs/design/testing.md names a test for each failure seen in a similar system. A passing test shows nothing until the failure makes it
 fail, so each row's bug was planted in the product code, one at a time with `go test -overlay`, and the named test was run.
 
 Most were noticed at once. These were not:

@@ -76,7 +76,7 @@ block cache up to the memory limit. One key change cannot show whether anything 
 - **14 conflicts were refused as `TOO_LATE` in the first run.** All came just after an outage, when the client's newest release was old, so it aimed the conflict at a
   round before the original's. A gateway that has applied that round's close but not yet the original finds no conflict, and `TOO_LATE` is true. The record lacked the conflict's
   round, so this is inferred from the times and the code. Catching up before every such refusal would add a round trip to each batch with a late bid, for a better message only. The check
-  is unchanged, a second reader agreed with this, the conflict now goes to the same or a later round, where only `ID_CONFLICT` is right, and docs/gateway.md states the limit.
+  is unchanged, a second reader agreed with this, the conflict now goes to the same or a later round, where only `ID_CONFLICT` is right, and docs/design/gateway.md states the limit.
 - **A wiped gateway can stay out for minutes.** Its 1.5 GB took 15 to 45 s, and the transfer starts over with each change of leader and each restart. With a fault every 12 s one
   needed 3 minutes. No promise bounds this, but the group has one spare member fewer meanwhile, and a state of terabytes would need hours under one leader.
 - **With the gateways cut off from half of the keypers**, releases reached the client after 1.3 s instead of 0.1 s.

@@ -61,7 +61,7 @@ their fixes. Of the sizes and rates above, only those of 3 were measured; the re
 
 ## Checked and found sound
 
-- **Domain separation.** There are 23 domains, listed in docs/cryptography.md; `TestEveryDomainIsDefinedOnceAndDocumented`
+- **Domain separation.** There are 23 domains, listed in docs/design/cryptography.md; `TestEveryDomainIsDefinedOnceAndDocumented`
   keeps them distinct. The domain has a length prefix, and so has each variable field and list. Every signed digest binds
   the network, the DKG's through the session ID. TLS, X.509 and JWT inputs are longer than the 32 bytes of a digest and
   differ in their first byte. Round keys and release signatures use different hash-to-curve tags, so a signature share

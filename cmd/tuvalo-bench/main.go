@@ -1,5 +1,5 @@
 // Command tuvalo-bench runs load and faults against a Tuvalo network and checks
-// every promise. docs/scenarios.md is its manual.
+// every promise. docs/reference/scenarios.md is its manual.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// Package operationstest_test follows docs/operations.md and docs/runbook.md on
+// Package operationstest_test follows docs/guides/operations.md and docs/guides/runbook.md on
 // real processes, over TLS, using only the command line and the admin listeners.
 package operationstest_test
 
@@ -24,9 +24,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -163,7 +165,7 @@ func (n *operatedNode) fetchAdminPage(path string) (string, error) {
 func (d *deployment) waitForReadiness(prefix string, nodes ...*operatedNode) {
 	d.Helper()
 	for _, node := range nodes {
-		devnettest.WaitUntil(d, func() error {
+		wait.Until(d, func() error {
 			if !node.IsRunning() {
 				d.Fatalf("%s has exited", node.Name)
 			}

@@ -10,8 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 )
 
 // releaseDeadline is the promised limit on a release's lateness.
@@ -67,7 +68,7 @@ func (d *deployment) startLoad() (finishLoad func()) {
 			acknowledged[receipt.BidID], lastRound = hex.EncodeToString([]byte(payload)), max(lastRound, receipt.Round)
 		}
 		var lines []string
-		devnettest.WaitUntil(d, func() error {
+		wait.Until(d, func() error {
 			// The last element is an incomplete line or empty.
 			if lines = strings.SplitAfter(string(d.readFile(streamFile.Name())), "\n"); uint64(len(lines)-1) <= lastRound-firstRound {
 				return fmt.Errorf("the stream has %d rounds from %d, expected round %d", len(lines)-1, firstRound, lastRound)

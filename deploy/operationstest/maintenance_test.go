@@ -10,8 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -23,7 +24,7 @@ func TestEveryAlertHasAUnitTestAndARunbookEntry(t *testing.T) {
 	if len(alerts) == 0 {
 		t.Fatalf("%s has no alert", rulesFile)
 	}
-	for _, path := range []string{"../prometheus/alerts_test.yml", "../../docs/runbook.md"} {
+	for _, path := range []string{"../prometheus/alerts_test.yml", "../../docs/guides/runbook.md"} {
 		for _, alert := range alerts {
 			if !bytes.Contains(d.readFile(path), alert[1]) {
 				t.Errorf("%s does not mention %s", path, alert[1])
@@ -41,7 +42,7 @@ func TestMaintenance(t *testing.T) {
 	d.startNodes(registry)
 	d.changeRoster(formatReplacement(nil, []*operatedNode{registry}), listKeyDirectories(keyper)...)
 	d.waitForVote(registry)
-	devnettest.WaitUntil(t, func() error { _, err := os.Stat(registry.join("data/registry-joined")); return err })
+	wait.Until(t, func() error { _, err := os.Stat(registry.join("data/registry-joined")); return err })
 
 	maintained := []*operatedNode{registry, keyper, gateway}
 	for _, node := range maintained {

@@ -9,8 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -93,7 +94,7 @@ func (d *deployment) waitForVote(node *operatedNode) {
 	if node.Role == network.RoleKeyper || bytes.Contains(d.readFile(node.join("descriptor.json")), []byte("non_voting")) {
 		return
 	}
-	devnettest.WaitUntil(d, func() error {
+	wait.Until(d, func() error {
 		metrics, err := node.fetchAdminPage("/metrics")
 		if err == nil && !strings.Contains(metrics, fmt.Sprintf("tuvalo_replication_voting{group=%q} 1", node.Role)) {
 			err = fmt.Errorf("%s does not vote", node.Name)
@@ -121,7 +122,7 @@ func (d *deployment) checkTakeover(newKeypers []*operatedNode) {
 	}
 	d.startNodes(newKeypers...)
 	announced := map[takeoverStatus]bool{initial: true}
-	devnettest.WaitUntil(d, func() error {
+	wait.Until(d, func() error {
 		current := d.fetchTakeoverStatus()
 		if current.InEffect {
 			return nil
@@ -152,7 +153,7 @@ func (d *deployment) checkRequestedDKG(registry *operatedNode) {
 	if releases[0].Epoch >= request.Epoch || !releases[1].TriggerTime.Equal(request.TriggerTime) {
 		d.Errorf("the request's answer %+v contradicts the releases %+v", request, releases)
 	}
-	devnettest.WaitUntil(d, func() error {
+	wait.Until(d, func() error {
 		if epoch := decodeLines[roundLine](d, d.runCommand("round get +1 --json %s", networkFlags))[0].Epoch; epoch < request.Epoch {
 			return fmt.Errorf("epoch is %d, expected at least %d", epoch, request.Epoch)
 		}

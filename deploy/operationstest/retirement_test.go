@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -25,7 +25,7 @@ func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 	gateway.Stop()
 	unarchived := waitForRound("+2")
 	d.startNodes(newKeypers...)
-	devnettest.WaitUntil(d, func() error {
+	wait.Until(d, func() error {
 		waitForRound("+1")
 		if !d.fetchTakeoverStatus().InEffect {
 			return errors.New("the new keypers are not in effect")

@@ -1,5 +1,5 @@
 # Alerts for nodes that are scraped under the job "tuvalo", at least every 30 s.
-# docs/runbook.md says what to do about each.
+# docs/guides/runbook.md says what to do about each.
 groups:
   - name: tuvalo
     rules:

@@ -8,13 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 )
 
 func TestMain(m *testing.M) {
@@ -29,12 +28,7 @@ func TestScripts(t *testing.T) {
 }
 
 func pollScript(script *testscript.TestScript, check func() error) {
-	for deadline := time.Now().Add(devnettest.Timeout); ; time.Sleep(50 * time.Millisecond) {
-		if err := check(); err == nil || time.Now().After(deadline) {
-			script.Check(err)
-			return
-		}
-	}
+	script.Check(wait.Poll(wait.Timeout, check))
 }
 
 // wait-until FILE waits for the file. [!] wait-until TEXT COMMAND... repeats the

@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -148,7 +149,7 @@ func (c *testCluster) waitForRounds(count network.Round) network.Round {
 
 func (c *testCluster) waitUntil(name string, isDone func() bool) {
 	c.t.Helper()
-	devnettest.WaitUntil(c.t, func() error {
+	wait.Until(c.t, func() error {
 		if !isDone() {
 			return fmt.Errorf("waiting for %s", name)
 		}

@@ -4,9 +4,8 @@ import (
 	"net"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 )
 
 func TestBothEndsOfAConnectionSelectTheCongestionControl(t *testing.T) {

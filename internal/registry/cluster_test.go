@@ -20,6 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
@@ -27,8 +28,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -290,18 +291,13 @@ func (n *testNode) newRosterClient() tuvalov1connect.RosterServiceClient {
 
 func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	poll, timeout := time.Tick(5*time.Millisecond), time.After(waitTimeout)
-	for !condition() {
-		select {
-		case <-poll:
-		case <-timeout:
-			for _, n := range c.nodes {
-				if n.cancel != nil {
-					c.t.Log(n.runtime.GetStatus())
-				}
+	if err := wait.Poll(waitTimeout, wait.NewCheck(description, condition)); err != nil {
+		for _, n := range c.nodes {
+			if n.cancel != nil {
+				c.t.Log(n.runtime.GetStatus())
 			}
-			c.t.Fatalf("timed out waiting until %s", description)
 		}
+		c.t.Fatal(err)
 	}
 }
 

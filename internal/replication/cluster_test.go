@@ -20,6 +20,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -244,12 +245,7 @@ func (c *cluster) describe() (description string) {
 
 // pollCondition reports whether condition holds within timeout of fake time.
 func pollCondition(timeout time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(timeout); !condition(); <-time.After(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			return false
-		}
-	}
-	return true
+	return wait.Poll(timeout, wait.NewCheck("the condition", condition)) == nil
 }
 
 func (c *cluster) waitUntil(description string, condition func() bool) {

@@ -10,8 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // createUncompactedState returns a file system whose database needs a compaction.

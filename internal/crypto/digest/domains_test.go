@@ -13,7 +13,7 @@ import (
 // checker and the test fixtures, which restate digests on purpose.
 func TestEveryDomainIsDefinedOnceAndDocumented(t *testing.T) {
 	module, pattern, owners := os.DirFS("../../.."), regexp.MustCompile(`"tuvalo/([a-z-]+)/v1"`), map[string]string{}
-	documentation, err := fs.ReadFile(module, "docs/cryptography.md")
+	documentation, err := fs.ReadFile(module, "docs/design/cryptography.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func TestEveryDomainIsDefinedOnceAndDocumented(t *testing.T) {
 				t.Errorf("domain %s is defined in %s and in %s", name, owners[name], path)
 			}
 			if owners[name] = path; !regexp.MustCompile("[`(]" + name + "[`;]").Match(documentation) {
-				t.Errorf("docs/cryptography.md does not describe domain %s", name)
+				t.Errorf("docs/design/cryptography.md does not describe domain %s", name)
 			}
 		}
 		return err

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

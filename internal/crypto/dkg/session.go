@@ -14,7 +14,7 @@
 // Whoever orders the entries can stall a DKG, but cannot learn a share: a
 // Participant acts only on entries that its own Session has verified. No share
 // of an honest dealer is ever published. The package performs no I/O and starts
-// no goroutine. docs/cryptography.md has the byte formats.
+// no goroutine. docs/design/cryptography.md has the byte formats.
 package dkg
 
 import (

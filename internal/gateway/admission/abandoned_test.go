@@ -3,9 +3,10 @@ package admission
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 )
 
 func TestBidSealedToAnAbandonedEpochIsRefused(t *testing.T) {

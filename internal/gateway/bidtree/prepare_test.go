@@ -3,8 +3,9 @@ package bidtree
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )

@@ -4,9 +4,8 @@ import (
 	"log/slog"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 )
 
 func getNiceness(t *testing.T) int {

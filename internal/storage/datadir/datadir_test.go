@@ -13,8 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -26,9 +26,10 @@ func TestOpenRefusesOtherOwners(t *testing.T) {
 	directory := datadirtest.Open(t, fileSystem)
 	_, err := datadirtest.TryOpen(fileSystem)
 	_, stoppedErr := datadir.OpenStopped(fileSystem, datadirtest.Path)
-	require.ErrorIs(t, datadir.ErrLocked, err, stoppedErr)
+	require.ErrorIs(t, err, datadir.ErrLocked)
+	require.ErrorIs(t, stoppedErr, datadir.ErrLocked)
 	// The second copy alone must be enough.
-	require.NoError(t, faultfs.FlipBit(fileSystem, directory.Join("tuvalo.binding"), 20), directory.Close())
+	require.NoError(t, errors.Join(faultfs.FlipBit(fileSystem, directory.Join("tuvalo.binding"), 20), directory.Close()))
 	for cause, other := range map[string]datadir.Binding{
 		"its network":  {Role: directory.Role, Self: directory.Self},
 		"its role":     {NetworkID: directory.NetworkID, Role: network.RoleGateway, Self: directory.Self},
@@ -58,8 +59,8 @@ func TestOpenRefusesForeignPaths(t *testing.T) {
 		return directory.Close()
 	}
 	notesPath := filepath.Join(path, "notes.txt")
-	require.NoError(t, os.Mkdir(filepath.Join(path, "lost+found"), 0o700), os.WriteFile(notesPath, nil, 0o600))
-	require.ErrorIs(t, datadir.ErrForeign, openPath(path))
+	require.NoError(t, errors.Join(os.Mkdir(filepath.Join(path, "lost+found"), 0o700), os.WriteFile(notesPath, nil, 0o600)))
+	require.ErrorIs(t, openPath(path), datadir.ErrForeign)
 	if entries, _ := os.ReadDir(path); len(entries) != 2 {
 		t.Errorf("the refused directory now holds %v", entries)
 	}
@@ -68,30 +69,30 @@ func TestOpenRefusesForeignPaths(t *testing.T) {
 	}
 	require.NoError(t, os.Remove(notesPath))
 	_, err := datadir.OpenStopped(vfs.Default, path)
-	require.ErrorIs(t, datadir.ErrForeign, err)
-	require.NoError(t, openPath(path), openPath(path+"/"))
+	require.ErrorIs(t, err, datadir.ErrForeign)
+	require.NoError(t, errors.Join(openPath(path), openPath(path+"/")))
 }
 
 func TestOpenRefusesNewerFormat(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	directory := datadirtest.Open(t, fileSystem)
-	require.NoError(t, directory.Close(), faultfs.RewriteFile(fileSystem, directory.Join("tuvalo.binding"), func(data []byte) []byte {
+	require.NoError(t, errors.Join(directory.Close(), faultfs.RewriteFile(fileSystem, directory.Join("tuvalo.binding"), func(data []byte) []byte {
 		body := data[:len(data)-4]
 		body[7]++
 		return binary.BigEndian.AppendUint32(body, crc32.Checksum(slices.Concat([]byte("tuvalo.binding"), body), crc32.MakeTable(crc32.Castagnoli)))
-	}))
+	})))
 	_, err := datadirtest.TryOpen(fileSystem)
-	require.ErrorIs(t, datadir.ErrNewerFormat, err)
+	require.ErrorIs(t, err, datadir.ErrNewerFormat)
 }
 
 func TestLostBindingKeepsOwnFilesAndDisownsForeignOnes(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	directory := datadirtest.Open(t, fileSystem)
-	require.NoError(t, directory.WriteFile("state", []byte("value")), directory.Close())
+	require.NoError(t, errors.Join(directory.WriteFile("state", []byte("value")), directory.Close()))
 	for _, self := range []network.Identity{{9}, directory.Self} {
-		require.NoError(t, fileSystem.Remove(directory.Join("tuvalo.binding")), faultfs.FlipBit(fileSystem, directory.Join("tuvalo.binding.copy"), 7))
+		require.NoError(t, errors.Join(fileSystem.Remove(directory.Join("tuvalo.binding")), faultfs.FlipBit(fileSystem, directory.Join("tuvalo.binding.copy"), 7)))
 		_, err := datadir.OpenStopped(fileSystem, datadirtest.Path)
-		require.ErrorIs(t, datadir.ErrCorrupt, err)
+		require.ErrorIs(t, err, datadir.ErrCorrupt)
 		reopened, err := datadir.Open(fileSystem, datadirtest.Path, directory.NetworkID, directory.Role, self)
 		require.NoError(t, err)
 		if _, err := reopened.ReadFile("state"); errors.Is(err, datadir.ErrCorrupt) == (self == directory.Self) {
@@ -118,7 +119,7 @@ func TestWriteFileIsAtomicAndDurable(t *testing.T) {
 		if acknowledged == 0 && errors.Is(err, datadir.ErrNotFound) {
 			return
 		}
-		require.NoError(t, err, directory.MakeDirectory("a/b"))
+		require.NoError(t, errors.Join(err, directory.MakeDirectory("a/b")))
 		if names, _ := recovered.List(directory.Join("a/b")); payload[0] < acknowledged || len(names) != 1 {
 			t.Fatalf("recovered value %d in %v after value %d was acknowledged", payload[0], names, acknowledged)
 		}
@@ -134,12 +135,14 @@ func TestFailureIsSticky(t *testing.T) {
 	}
 	fileSystem.SetHook(nil)
 	<-directory.Failed()
-	require.ErrorIs(t, syscall.ENOSPC, directory.WriteFile("state", nil), directory.RemoveFile("state"), directory.SyncDirectory("."))
+	require.ErrorIs(t, directory.WriteFile("state", nil), syscall.ENOSPC)
+	require.ErrorIs(t, directory.RemoveFile("state"), syscall.ENOSPC)
+	require.ErrorIs(t, directory.SyncDirectory("."), syscall.ENOSPC)
 }
 
 func TestReadFileDetectsMovedFile(t *testing.T) {
 	directory := datadirtest.Open(t, vfs.NewMem())
-	require.NoError(t, directory.WriteFile("files/a", nil), directory.FS.Rename(directory.Join("files/a"), directory.Join("files/b")))
+	require.NoError(t, errors.Join(directory.WriteFile("files/a", nil), directory.FS.Rename(directory.Join("files/a"), directory.Join("files/b"))))
 	if damage, err := datadir.VerifyFiles(directory, "files"); err != nil || len(damage) != 1 || damage[0].String() != "files/b: damaged data: checksum mismatch" {
 		t.Errorf("VerifyFiles = %v, %v", damage, err)
 	}
@@ -154,13 +157,13 @@ func FuzzReadFile(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, offset uint16, mask byte, size uint16) {
 		directory := datadirtest.Open(t, vfs.NewMem())
 		isIntact := false
-		require.NoError(t, directory.WriteFile("file", payload), faultfs.RewriteFile(directory.FS, directory.Join("file"), func(data []byte) []byte {
+		require.NoError(t, errors.Join(directory.WriteFile("file", payload), faultfs.RewriteFile(directory.FS, directory.Join("file"), func(data []byte) []byte {
 			isIntact = mask == 0 && int(size) >= len(data)
 			data[int(offset)%len(data)] ^= mask
 			return data[:min(int(size), len(data))]
-		}))
+		})))
 		if actual, err := directory.ReadFile("file"); !isIntact {
-			require.ErrorIs(t, datadir.ErrCorrupt, err)
+			require.ErrorIs(t, err, datadir.ErrCorrupt)
 		} else if err != nil || !slices.Equal(actual, payload) {
 			t.Fatalf("ReadFile = %x, %v; expected %x", actual, err, payload)
 		}

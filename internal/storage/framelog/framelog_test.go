@@ -2,14 +2,15 @@ package framelog
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -77,7 +78,7 @@ func TestRestartSyncsFrameFromPageCache(t *testing.T) {
 		}
 		return nil
 	})
-	require.ErrorIs(t, syscall.EIO, log.Commit(0, 1, []byte("a")))
+	require.ErrorIs(t, log.Commit(0, 1, []byte("a")), syscall.EIO)
 	fileSystem.SetHook(nil)
 	require.NoError(t, log.directory.Close())
 	_, restarted := openTestLog(t, datadirtest.Open(t, fileSystem))
@@ -91,7 +92,7 @@ func TestPruneBoundsSize(t *testing.T) {
 	log, _ := openTestLog(t, directory)
 	syncCount := directory.GetSyncCount()
 	for round := range network.Round(40) {
-		require.NoError(t, log.Commit(0, round+2, bytes.Repeat([]byte{'a' + byte(round%4)}, rotationSize/4)), log.Prune(round))
+		require.NoError(t, errors.Join(log.Commit(0, round+2, bytes.Repeat([]byte{'a' + byte(round%4)}, rotationSize/4)), log.Prune(round)))
 		if names, _ := directory.ListFiles("log"); len(names) > 2 || log.GetSize() > 2*rotationSize {
 			t.Fatalf("round %d: %d bytes in %v", round, log.GetSize(), names)
 		}
@@ -107,7 +108,7 @@ func TestPruneBoundsSize(t *testing.T) {
 func TestCommitAfterRemoveStream(t *testing.T) {
 	fileSystem := faultfs.NewCrashFS(1)
 	log, _ := openTestLog(t, datadirtest.Open(t, fileSystem))
-	require.NoError(t, log.Commit(1, 1, []byte("a")), log.Commit(2, 1, []byte("b")), RemoveStream(log.directory, "log", 1), log.Commit(1, 1, []byte("c")))
+	require.NoError(t, errors.Join(log.Commit(1, 1, []byte("a")), log.Commit(2, 1, []byte("b")), RemoveStream(log.directory, "log", 1), log.Commit(1, 1, []byte("c"))))
 	if log, labels := openTestLog(t, datadirtest.Open(t, fileSystem.LosePowerKeeping(0))); labels != "cb" || len(log.GetDamage()) > 0 {
 		t.Errorf("recovered %q with damage %v", labels, log.GetDamage())
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ecdh"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -11,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 func TestLoadKeyFileWorksOrNamesCause(t *testing.T) {
@@ -20,7 +21,7 @@ func TestLoadKeyFileWorksOrNamesCause(t *testing.T) {
 	data, readErr := os.ReadFile(path)
 	otherKey, otherErr := ecdh.X25519().NewPrivateKey(make([]byte, 32))
 	otherEncoded, marshalErr := x509.MarshalPKCS8PrivateKey(otherKey)
-	require.NoError(t, generateErr, readErr, otherErr, marshalErr)
+	require.NoError(t, errors.Join(generateErr, readErr, otherErr, marshalErr))
 	text := string(data)
 	for name, test := range map[string]struct {
 		text  string
@@ -40,7 +41,7 @@ func TestLoadKeyFileWorksOrNamesCause(t *testing.T) {
 		"X25519":           {string(pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: otherEncoded})), 0o600, "expected an Ed25519 key"},
 		"oversized":        {strings.Repeat(text, 1000), 0o600, "larger than"},
 	} {
-		require.NoError(t, os.Remove(path), os.WriteFile(path, []byte(test.text), 0o600), os.Chmod(path, test.mode))
+		require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, []byte(test.text), 0o600), os.Chmod(path, test.mode)))
 		loaded, err := Load(path)
 		if test.cause == "" && !key.Equal(loaded) || test.cause != "" && !strings.Contains(fmt.Sprint(err), test.cause) {
 			t.Errorf("%s: error %v, expected %q", name, err, test.cause)

@@ -11,7 +11,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -21,7 +22,7 @@ func TestGenerateNeverOverwrites(t *testing.T) {
 	keys, err := Generate(directory)
 	require.NoError(t, err)
 	_, err = Generate(directory)
-	require.ErrorIs(t, fs.ErrExist, err)
+	require.ErrorIs(t, err, fs.ErrExist)
 	loaded, err := Load(directory)
 	if err != nil || !loaded.Identity.Equal(keys.Identity) || loaded.DecryptionSeed != keys.DecryptionSeed {
 		t.Fatalf("Load returned other keys: %v", err)
@@ -29,8 +30,8 @@ func TestGenerateNeverOverwrites(t *testing.T) {
 	require.NoError(t, os.Remove(filepath.Join(directory, decryptionFileName)))
 	_, generateErr := Generate(directory)
 	_, loadErr := Load(directory)
-	require.ErrorIs(t, fs.ErrExist, generateErr)
-	require.ErrorIs(t, fs.ErrNotExist, loadErr)
+	require.ErrorIs(t, generateErr, fs.ErrExist)
+	require.ErrorIs(t, loadErr, fs.ErrNotExist)
 
 	expected := "keys of " + network.GetIdentity(keys.Identity).String()
 	encoded, _ := json.Marshal(keys)

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -55,7 +55,7 @@ func TestFutureKeyShareNeedsItsTrigger(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
 	entry := fixture.Assign(0, 2, 9, 1)
 	stores := openStores(t, vfs.NewMem(), testKeys)
-	require.NoError(t, stores.shares.SaveBatch(1, 1, makeShares(1, 12)), stores.secrets.Save(1, network.Hash{}, []byte("plaintext")))
+	require.NoError(t, errors.Join(stores.shares.SaveBatch(1, 1, makeShares(1, 12)), stores.secrets.Save(1, network.Hash{}, []byte("plaintext"))))
 	tracker := trigger.NewTracker(fixture.Chain)
 	readShare := func(round network.Round) error {
 		share, err := stores.shares.Read(tracker.GetTrigger(), entry, round)
@@ -72,16 +72,20 @@ func TestFutureKeyShareNeedsItsTrigger(t *testing.T) {
 	}
 	minority := fixture.Registries[:len(fixture.Registries)/2]
 	addTicks(minority, 12)
-	require.ErrorIs(t, ErrNotTriggered, readShare(2))
+	require.ErrorIs(t, readShare(2), ErrNotTriggered)
 	addTicks(fixture.Registries, 5)
-	require.NoError(t, readShare(2), readShare(5))
-	require.ErrorIs(t, ErrNotTriggered, readShare(6), readShare(12))
+	require.NoError(t, errors.Join(readShare(2), readShare(5)))
+	require.ErrorIs(t, readShare(6), ErrNotTriggered)
+	require.ErrorIs(t, readShare(12), ErrNotTriggered)
 	addTicks(fixture.Registries, 12)
 	_, nilEntryErr := stores.shares.Read(tracker.GetTrigger(), nil, 5)
-	require.ErrorIs(t, ErrNotAssigned, readShare(1), readShare(10), nilEntryErr)
-	require.NoError(t, stores.shares.Prune(5), readShare(5))
+	require.ErrorIs(t, readShare(1), ErrNotAssigned)
+	require.ErrorIs(t, readShare(10), ErrNotAssigned)
+	require.ErrorIs(t, nilEntryErr, ErrNotAssigned)
+	require.NoError(t, errors.Join(stores.shares.Prune(5), readShare(5)))
 	_, otherEpochErr := stores.shares.Read(tracker.GetTrigger(), fixture.Assign(0, 2, 9, 2), 5)
-	require.ErrorIs(t, ErrNotFound, readShare(4), otherEpochErr)
+	require.ErrorIs(t, readShare(4), ErrNotFound)
+	require.ErrorIs(t, otherEpochErr, ErrNotFound)
 
 	// The disk alone reveals nothing, and other keys decrypt nothing.
 	for _, subdirectory := range []string{secretSubdirectory, keyShareSubdirectory} {
@@ -93,7 +97,8 @@ func TestFutureKeyShareNeedsItsTrigger(t *testing.T) {
 	require.NoError(t, stores.directory.Close())
 	stores = openStores(t, stores.directory.FS, &Keys{})
 	_, _, err := stores.secrets.Load(1)
-	require.ErrorIs(t, ErrNotFound, readShare(5), err)
+	require.ErrorIs(t, readShare(5), ErrNotFound)
+	require.ErrorIs(t, err, ErrNotFound)
 }
 
 func TestSaveBatchKeepsFirstValue(t *testing.T) {
@@ -111,7 +116,7 @@ func TestSaveBatchKeepsFirstValue(t *testing.T) {
 		t.Errorf("one new batch and one repeated batch took %d fsyncs", count)
 	}
 	stores = openStores(t, fileSystem.LosePower(), testKeys)
-	require.ErrorIs(t, ErrConflict, stores.shares.SaveBatch(1, 4, makeShares(99, 2)))
+	require.ErrorIs(t, stores.shares.SaveBatch(1, 4, makeShares(99, 2)), ErrConflict)
 	if stores.shares.Has(1, 4) {
 		t.Error("a refused batch was partly saved")
 	}
@@ -157,7 +162,7 @@ func TestDamagedSecretsAreNamedAndReplaceable(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	stores := openStores(t, fileSystem, testKeys)
 	saveAll := func() {
-		require.NoError(t, stores.secrets.Save(1, network.Hash{}, []byte("secret")), stores.shares.SaveBatch(1, 1, makeShares(1, 3)))
+		require.NoError(t, errors.Join(stores.secrets.Save(1, network.Hash{}, []byte("secret")), stores.shares.SaveBatch(1, 1, makeShares(1, 3))))
 	}
 	saveAll()
 	names, _ := stores.directory.ListFiles(keyShareSubdirectory)
@@ -184,9 +189,9 @@ func FuzzStoredPayload(f *testing.F) {
 	f.Add(make([]byte, 100))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _, err := stores.secrets.decryptSecret(1, payload)
-		require.ErrorIs(t, datadir.ErrCorrupt, err)
+		require.ErrorIs(t, err, datadir.ErrCorrupt)
 		if len(payload) > 0 {
-			require.ErrorIs(t, datadir.ErrCorrupt, stores.shares.recoverBatch(1, payload))
+			require.ErrorIs(t, stores.shares.recoverBatch(1, payload), datadir.ErrCorrupt)
 		}
 	})
 }

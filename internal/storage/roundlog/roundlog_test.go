@@ -13,10 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -42,7 +42,7 @@ func makeRecords(first, last network.Round) (records []Record) {
 	return records
 }
 
-func openTestLog(t require.Failer, fileSystem vfs.FS) *Log {
+func openTestLog(t datadirtest.T, fileSystem vfs.FS) *Log {
 	t.Helper()
 	log, err := openLog(datadirtest.Open(t, fileSystem), testLayout)
 	require.NoError(t, err)
@@ -76,7 +76,9 @@ func TestFaultAtEveryWrite(t *testing.T) {
 		for _, r := range []roundset.Range{{First: 100, Last: 100}, {First: 101, Last: 101}, {First: 60, Last: 99}, {First: 102, Last: 130}, {First: 1, Last: 20}, {First: 22, Last: 59}, {First: 131, Last: 131}, {First: 21, Last: 21}} {
 			if err := storeRounds(log, r.First, r.Last); err != nil {
 				_, getErr := log.Get(100)
-				require.ErrorIs(t, directory.GetFailure(), log.Put(makeRecord(500)), log.Sync(), getErr)
+				require.ErrorIs(t, log.Put(makeRecord(500)), directory.GetFailure())
+				require.ErrorIs(t, log.Sync(), directory.GetFailure())
+				require.ErrorIs(t, getErr, directory.GetFailure())
 				return err
 			}
 			acknowledged = acknowledged.Union(roundset.Set{r})
@@ -136,7 +138,7 @@ func TestAgainstModel(t *testing.T) {
 				offset := getOffset(segment, round) + rapid.Int64Range(0, recordSize-1).Draw(t, "offset")
 				require.NoError(t, faultfs.FlipBit(fileSystem, log.directory.Join(log.getCurrentName(segment)), offset))
 				_, err := log.Get(round)
-				require.ErrorIs(t, ErrCorrupt, err)
+				require.ErrorIs(t, err, ErrCorrupt)
 				delete(synced, round)
 			},
 			"": func(t *rapid.T) {
@@ -183,7 +185,7 @@ func TestDamageIsNamedDroppedAndRepaired(t *testing.T) {
 			t.Run(name+"/"+mode, func(t *testing.T) {
 				fileSystem := faultfs.NewCrashFS(1)
 				log := openTestLog(t, fileSystem)
-				require.NoError(t, storeRounds(log, 1, 90), storeRounds(log, 91, 100))
+				require.NoError(t, errors.Join(storeRounds(log, 1, 90), storeRounds(log, 91, 100)))
 				fileName := log.getCurrentName(test.segment)
 				if test.change == nil {
 					require.NoError(t, fileSystem.Remove(log.directory.Join(fileName)))
@@ -223,10 +225,10 @@ func TestTornPageKeepsSyncedNeighbours(t *testing.T) {
 	for sectorMask := range 256 {
 		fileSystem := vfs.NewMem()
 		log := openTestLog(t, fileSystem)
-		require.NoError(t, storeRounds(log, 1, 3), storeRounds(log, 12, 15))
+		require.NoError(t, errors.Join(storeRounds(log, 1, 3), storeRounds(log, 12, 15)))
 		name := getSegmentName(segment, false)
 		before, readErr := log.directory.ReadRawFile(name)
-		require.NoError(t, readErr, storeRounds(log, 4, 11), log.directory.Close())
+		require.NoError(t, errors.Join(readErr, storeRounds(log, 4, 11), log.directory.Close()))
 		require.NoError(t, faultfs.RewriteFile(fileSystem, log.directory.Join(name), func(after []byte) []byte {
 			for sector := range 8 {
 				if offset := pageSize + 512*sector; sectorMask>>sector&1 == 1 {
@@ -256,7 +258,7 @@ func TestRestartSyncsRecordsFromPageCache(t *testing.T) {
 		}
 		return nil
 	})
-	require.ErrorIs(t, syscall.EIO, storeRounds(log, 1, 5))
+	require.ErrorIs(t, storeRounds(log, 1, 5), syscall.EIO)
 	requireRanges(t, log.GetRanges())
 	fileSystem.SetHook(nil)
 	require.NoError(t, log.directory.Close())
@@ -277,7 +279,7 @@ func TestOperationCounts(t *testing.T) {
 	log := openTestLog(t, fileSystem)
 	syncCount := log.directory.GetSyncCount()
 	for round := range network.Round(425) {
-		require.NoError(t, storeRounds(log, round+1, round+1), log.Sync())
+		require.NoError(t, errors.Join(storeRounds(log, round+1, round+1), log.Sync()))
 	}
 	if count := log.directory.GetSyncCount() - syncCount; count != 425+11 {
 		t.Errorf("425 rounds in 11 segments took %d fsyncs", count)
@@ -289,7 +291,7 @@ func TestOperationCounts(t *testing.T) {
 	readCount = 0
 	_, getErr := log.Get(77)
 	_, err := log.ReadRange(43, 42)
-	if require.NoError(t, getErr, err); readCount != 2 {
+	if require.NoError(t, errors.Join(getErr, err)); readCount != 2 {
 		t.Errorf("Get and ReadRange took %d reads, expected 2", readCount)
 	}
 	unreadableOffset = pageSize
@@ -312,8 +314,8 @@ func TestCallsDoNotWaitForSync(t *testing.T) {
 		duplicate.HeldAtMillis++
 		_, syncedErr := log.Get(1)
 		_, unsyncedErr := log.Get(2)
-		require.NoError(t, syncedErr, log.Put(duplicate, makeRecord(3)))
-		require.ErrorIs(t, ErrNotFound, unsyncedErr)
+		require.NoError(t, errors.Join(syncedErr, log.Put(duplicate, makeRecord(3))))
+		require.ErrorIs(t, unsyncedErr, ErrNotFound)
 	})
 	require.NoError(t, log.Sync())
 	if records, err := log.ReadRange(1, 9); err != nil || !slices.Equal(records, makeRecords(1, 3)) {
@@ -354,10 +356,11 @@ func TestLimits(t *testing.T) {
 	if _, err := log.ReadRange(1, MaxReadCount+1); err == nil {
 		t.Error("ReadRange accepted a count above MaxReadCount")
 	}
-	require.NoError(t, storeRounds(log, roundset.MaxRound, roundset.MaxRound), log.Put(makeRecords(2, MaxPendingRecords+1)...))
+	require.NoError(t, errors.Join(storeRounds(log, roundset.MaxRound, roundset.MaxRound), log.Put(makeRecords(2, MaxPendingRecords+1)...)))
 	requireRanges(t, log.GetRanges(), roundset.Range{First: 2, Last: MaxPendingRecords + 1}, roundset.Range{First: roundset.MaxRound, Last: roundset.MaxRound})
-	require.NoError(t, log.Close(), log.Close())
-	require.ErrorIs(t, ErrClosed, log.Put(), log.Sync())
+	require.NoError(t, errors.Join(log.Close(), log.Close()))
+	require.ErrorIs(t, log.Put(), ErrClosed)
+	require.ErrorIs(t, log.Sync(), ErrClosed)
 	datadirtest.RequireNoDamage(t, log.directory, Verify)
 }
 
@@ -369,17 +372,18 @@ func FuzzSegment(f *testing.F) {
 	f.Add([]byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, header, slot []byte) {
 		log := openTestLog(t, vfs.NewMem())
-		require.NoError(t, storeRounds(log, 1, 2), faultfs.RewriteFile(log.directory.FS, log.directory.Join(getSegmentName(roundset.Range{First: 1, Last: 42}, false)), func(data []byte) []byte {
+		require.NoError(t, errors.Join(storeRounds(log, 1, 2), faultfs.RewriteFile(log.directory.FS, log.directory.Join(getSegmentName(roundset.Range{First: 1, Last: 42}, false)), func(data []byte) []byte {
 			copy(data[:headerSize], header)
 			copy(data[pageSize:][:recordSize], slot)
 			putChecksum(log.directory, data[:headerSize])
 			putChecksum(log.directory, data[pageSize:][:recordSize])
 			return data
-		}))
+		})))
 		_, verifyErr := testLayout.verifyLog(log.directory)
 		log, err := openLog(log.directory, testLayout)
 		if err != nil {
-			require.ErrorIs(t, datadir.ErrNewerFormat, err, verifyErr)
+			require.ErrorIs(t, err, datadir.ErrNewerFormat)
+			require.ErrorIs(t, verifyErr, datadir.ErrNewerFormat)
 		} else if record, err := log.Get(2); err != nil || record != makeRecord(2) {
 			t.Fatalf("the untouched round 2 reads as %v, %v", record, err)
 		}

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -25,7 +25,7 @@ func makeEntries(round network.Round, count int) (entries []Entry) {
 	return entries
 }
 
-func openTestLog(t require.Failer, fileSystem vfs.FS) (*Log, []Entry) {
+func openTestLog(t datadirtest.T, fileSystem vfs.FS) (*Log, []Entry) {
 	t.Helper()
 	log, recovered, err := Open(datadirtest.Open(t, fileSystem))
 	require.NoError(t, err)
@@ -59,7 +59,9 @@ func TestFaultAtEveryWrite(t *testing.T) {
 			}
 			inFlight, finishedThrough = makeEntries(round, 10*int(round)), max(round, 3)-3
 			if err := errors.Join(log.Append(inFlight...), log.Sync(), log.Truncate(finishedThrough)); err != nil {
-				require.ErrorIs(t, directory.GetFailure(), log.Append(), log.Sync(), log.Truncate(0))
+				require.ErrorIs(t, log.Append(), directory.GetFailure())
+				require.ErrorIs(t, log.Sync(), directory.GetFailure())
+				require.ErrorIs(t, log.Truncate(0), directory.GetFailure())
 				return err
 			}
 			acknowledged, inFlight = append(acknowledged, inFlight...), nil
@@ -114,9 +116,9 @@ func TestCallsDoNotWaitForSync(t *testing.T) {
 	fileSystem := faultfs.NewCrashFS(1)
 	log, _ := openTestLog(t, fileSystem)
 	require.NoError(t, log.Append(makeEntries(1, 2)...))
-	datadirtest.RunDuringSync(t, fileSystem, log.Sync, func() { require.NoError(t, log.Append(makeEntries(2, 2)...), log.Truncate(1)) })
+	datadirtest.RunDuringSync(t, fileSystem, log.Sync, func() { require.NoError(t, errors.Join(log.Append(makeEntries(2, 2)...), log.Truncate(1))) })
 	syncCount := log.directory.GetSyncCount()
-	require.NoError(t, log.Sync(), log.Append(makeEntries(3, 2)...), log.Truncate(3), log.Sync())
+	require.NoError(t, errors.Join(log.Sync(), log.Append(makeEntries(3, 2)...), log.Truncate(3), log.Sync()))
 	if count := log.directory.GetSyncCount() - syncCount; count != 1 {
 		t.Errorf("%d fsyncs, expected one for round 2 and none for the truncated round 3", count)
 	}
@@ -129,9 +131,11 @@ func TestLimits(t *testing.T) {
 	}
 	entries := slices.Repeat([]Entry{{Round: 1, Share: make([]byte, MaxShareSize)}}, MaxPendingSize/MaxShareSize*2/3)
 	require.NoError(t, log.Append(entries...))
-	require.ErrorIs(t, ErrFull, log.Append(entries...))
-	require.NoError(t, log.Truncate(1), log.Append(entries...), log.Truncate(1), log.Close(), log.Close())
-	require.ErrorIs(t, ErrClosed, log.Append(), log.Sync(), log.Truncate(1))
+	require.ErrorIs(t, log.Append(entries...), ErrFull)
+	require.NoError(t, errors.Join(log.Truncate(1), log.Append(entries...), log.Truncate(1), log.Close(), log.Close()))
+	require.ErrorIs(t, log.Append(), ErrClosed)
+	require.ErrorIs(t, log.Sync(), ErrClosed)
+	require.ErrorIs(t, log.Truncate(1), ErrClosed)
 }
 
 func FuzzParseEntries(f *testing.F) {

@@ -18,7 +18,7 @@ const (
 	signatureTag = "TUVALO_RELEASE_V1_BLS12381G2_XMD:SHA-256_SSWU_RO_"
 )
 
-// hashFields follows docs/cryptography.md: the length-prefixed domain, then the fields.
+// hashFields follows docs/design/cryptography.md: the length-prefixed domain, then the fields.
 func hashFields(domain string, fields ...any) []byte {
 	hash := sha256.New()
 	for _, field := range append([]any{uint64(len(domain)), []byte(domain)}, fields...) {

@@ -80,20 +80,6 @@ func Connect(t testing.TB, cluster *devnet.Cluster) (*client.Client, *client.Exc
 	return connection, exchange
 }
 
-// WaitUntil polls check until it succeeds, and fails the test with its last error after Timeout.
-func WaitUntil(t testing.TB, check func() error) {
-	t.Helper()
-	for deadline := time.Now().Add(Timeout); ; time.Sleep(20 * time.Millisecond) {
-		err := check()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %s: %v", Timeout, err)
-		}
-	}
-}
-
 // SubmitBid stores payload in a near round. On a slow machine a round can close
 // first; the bid is then sealed again to a round twice as far away.
 func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, payload []byte) (*proof.Receipt, error) {

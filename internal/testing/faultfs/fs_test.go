@@ -20,8 +20,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 const writerDirectoryVariable = "FAULTFS_TEST_WRITER_DIRECTORY"
@@ -58,7 +57,7 @@ func syncDirectory(t testing.TB, fileSystem vfs.FS, path string) {
 	t.Helper()
 	directory, err := fileSystem.OpenDir(path)
 	require.NoError(t, err)
-	require.NoError(t, directory.Sync(), directory.Close())
+	require.NoError(t, errors.Join(directory.Sync(), directory.Close()))
 }
 
 func readTree(t *testing.T, directory string) map[string]string {
@@ -87,17 +86,17 @@ func TestPowerLossRestoresSyncedState(t *testing.T) {
 	writeAt(t, fileSystem, join("overwritten"), 2, []byte("first"), false)
 	writeAt(t, fileSystem, join("overwritten"), 4, bytes.Repeat([]byte("second"), 500), false)
 	writeAt(t, fileSystem, join("temporary"), 0, []byte("synced, but its name is not"), true)
-	require.NoError(t, fileSystem.Rename(join("temporary"), join("replaced")), fileSystem.Remove(join("removed")),
+	require.NoError(t, errors.Join(fileSystem.Rename(join("temporary"), join("replaced")), fileSystem.Remove(join("removed")),
 		fileSystem.Link(join("replaced"), join("link")), fileSystem.Rename(join("nested"), join("moved")),
-		fileSystem.RemoveAll(join("moved")), fileSystem.MkdirAll(join("new/deep"), 0o700))
+		fileSystem.RemoveAll(join("moved")), fileSystem.MkdirAll(join("new/deep"), 0o700)))
 	recreated, createErr := fileSystem.Create(join("recreated"), vfs.WriteCategoryUnspecified)
 	reused, reuseErr := fileSystem.ReuseForWrite(join("reused"), join("recycled"), vfs.WriteCategoryUnspecified)
-	require.NoError(t, createErr, reuseErr)
+	require.NoError(t, errors.Join(createErr, reuseErr))
 	for _, file := range []vfs.File{recreated, reused, reused} {
 		_, err := file.Write([]byte("unsynced"))
 		require.NoError(t, err)
 	}
-	require.NoError(t, recreated.Close(), reused.Close())
+	require.NoError(t, errors.Join(recreated.Close(), reused.Close()))
 	if err := fileSystem.Remove(join("new")); !errors.Is(err, syscall.ENOTEMPTY) {
 		t.Errorf("Remove of a non-empty directory: %v", err)
 	}
@@ -123,7 +122,7 @@ func TestPowerLossKeepsWholeSectors(t *testing.T) {
 		writeAt(t, fileSystem, path, 0, bytes.Repeat([]byte{'n'}, 2*syncedSize), false)
 		_, err := ApplyPowerLoss(directory, seed)
 		data, readErr := os.ReadFile(path)
-		require.NoError(t, err, readErr)
+		require.NoError(t, errors.Join(err, readErr))
 		for offset := 0; offset < max(len(data), syncedSize); offset += sectorSize {
 			sector, oldValue := data[offset:min(offset+sectorSize, len(data))], "o"
 			if offset >= syncedSize {
@@ -231,7 +230,7 @@ func TestPebbleSurvivesKillWithPowerLoss(t *testing.T) {
 		writer := exec.Command(os.Args[0], strconv.Itoa(acknowledgedCount))
 		writer.Env, writer.Stderr = append(os.Environ(), writerDirectoryVariable+"="+directory), os.Stderr
 		output, err := writer.StdoutPipe()
-		require.NoError(t, err, writer.Start())
+		require.NoError(t, errors.Join(err, writer.Start()))
 		lineCount := 0
 		for scanner := bufio.NewScanner(output); scanner.Scan(); {
 			index, _ := strconv.Atoi(scanner.Text())
@@ -275,7 +274,7 @@ func BenchmarkPebbleCommit(b *testing.B) {
 					require.NoError(b, batch.Set(encodeKey(index), value, nil))
 					index++
 				}
-				require.NoError(b, batch.Commit(pebble.Sync), batch.Close())
+				require.NoError(b, errors.Join(batch.Commit(pebble.Sync), batch.Close()))
 			}
 			b.ReportMetric(float64(index)/b.Elapsed().Seconds(), "values/s")
 			require.NoError(b, database.Close())

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -24,9 +25,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -66,7 +67,7 @@ func newGenerator(t *testing.T, name string, options devnet.Options) *generator 
 	return g
 }
 
-// TestGenerate writes a fixture. See "Format fixtures" in docs/storage.md.
+// TestGenerate writes a fixture. See "Format fixtures" in docs/design/storage.md.
 func TestGenerate(t *testing.T) {
 	// An epoch is longer than the 48 rounds for which key shares are stored.
 	g := newGenerator(t, archiveName, devnet.Options{
@@ -149,7 +150,7 @@ func (g *generator) expireBid() network.Round {
 	g.files[receiptFileName] = g.runClientCommand("expired", "bid", "submit", "--key", g.cluster.Join(devnet.TraderKeyFileName), "--round", "+15", "--json")
 	var receipt proof.Receipt
 	require.NoError(g.t, json.Unmarshal(g.files[receiptFileName], &receipt))
-	devnettest.WaitUntil(g.t, func() error {
+	wait.Until(g.t, func() error {
 		if lookup, err := g.client.LookupBid(g.ctx, g.cluster.TraderKey, receipt.BidID); err != nil || lookup.ExpiredRound < receipt.Round {
 			return fmt.Errorf("round %d has not expired: %v", receipt.Round, err) //nolint:errorlint // err may be nil.
 		}
@@ -280,7 +281,7 @@ func (g *generator) recordHistory() {
 // killNetwork leaves two seconds of rounds unfinished, so that their shares are logged, and kills every node.
 func (g *generator) killNetwork() {
 	g.getNode(keyperNames[2]).Kill()
-	devnettest.WaitUntil(g.t, func() error {
+	wait.Until(g.t, func() error {
 		reports := g.client.GetStatus(g.ctx)
 		status := reports[slices.IndexFunc(reports, func(report client.NodeReport) bool { return report.Member.Name == keyperNames[0] })].Status
 		if status.GetTriggeredRound() < status.GetReleasedRound()+20 {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
@@ -21,9 +22,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -127,7 +127,7 @@ func (g *generator) interruptSnapshot() {
 		var isStored atomic.Bool
 		f := &fixture{directory: g.cluster.Directory, chain: g.client.GetChain()}
 		f.startBidLog(t, node.NewEnvironment(), receiverName, func(mesh replication.Mesh) replication.Mesh { return oneChunkMesh{mesh, &isStored} })
-		devnettest.WaitUntil(t, func() error {
+		wait.Until(t, func() error {
 			if !isStored.Load() {
 				return errors.New("no chunk is stored")
 			}
@@ -148,7 +148,7 @@ func (g *generator) replaceRegistryNode() {
 	next := g.newRoster()
 	next.Registries = append(slices.Clone(next.Registries[1:]), added.Member)
 	g.approveRoster(keys.Identity, next)
-	devnettest.WaitUntil(g.t, func() error {
+	wait.Until(g.t, func() error {
 		_, err := os.Stat(filepath.Join(added.Config.DataDirectory, "registry-joined"))
 		return err
 	})

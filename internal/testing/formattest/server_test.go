@@ -18,6 +18,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -27,9 +28,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -156,7 +157,7 @@ func (s *server) getMetric(t *testing.T, name string) float64 {
 // checkCalls repeats the recorded calls of the server's role.
 func (s *server) checkCalls(t *testing.T, calls []recordedCall) {
 	if s.runtime.Role != network.RoleKeyper {
-		devnettest.WaitUntil(t, func() error {
+		wait.Until(t, func() error {
 			if s.getMetric(t, "tuvalo_replication_caught_up") != 1 {
 				return fmt.Errorf("%s has not replayed its log: %v", s.name, s.runtime.GetStatus().GetProblems())
 			}
@@ -181,7 +182,7 @@ func (s *server) post(t *testing.T, call recordedCall) []byte {
 	ctx, cancel := context.WithTimeout(t.Context(), localTimeout)
 	defer cancel()
 	var body []byte
-	devnettest.WaitUntil(t, func() error {
+	wait.Until(t, func() error {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.public.URL+call.Procedure, bytes.NewReader(call.Request))
 		require.NoError(t, err)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + s.token}}

@@ -7,13 +7,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -64,7 +65,7 @@ func TestVotersResumeWithoutRejoining(t *testing.T) {
 			servers = append(servers, f.startServer(t, env, name))
 		}
 		for _, s := range servers {
-			devnettest.WaitUntil(t, func() error {
+			wait.Until(t, func() error {
 				if s.getMetric(t, "tuvalo_replication_voting") != 1 {
 					return fmt.Errorf("%s does not vote: %v", s.name, s.runtime.GetStatus().GetProblems())
 				}
@@ -107,7 +108,7 @@ func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
 		env := newEnvironment(recorded.StoppedAt)
 		f.startServer(t, env, addedRegistryName)
 		other := f.startServer(t, env, votingRegistryNames[0])
-		devnettest.WaitUntil(t, func() error {
+		wait.Until(t, func() error {
 			if other.runtime.GetStatus().GetTriggeredRound() == 0 {
 				return errors.New("no round is triggered")
 			}
@@ -140,7 +141,7 @@ func (f *fixture) startBidLogs(t *testing.T, env node.Environment) (log *bidlog.
 	for _, name := range votingGatewayNames {
 		log = f.startBidLog(t, env, name, func(mesh replication.Mesh) replication.Mesh { return mesh })
 	}
-	devnettest.WaitUntil(t, func() error {
+	wait.Until(t, func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		return log.WaitCurrent(ctx)
@@ -164,7 +165,7 @@ func TestBidLogKeepsItsCursorsOpeningTimesAndReservedCounts(t *testing.T) {
 		require.NoError(t, err)
 		points, _ := bid.DecodePoints([]*bid.Sealed{sealed})
 		var verdicts []bidlog.Verdict
-		devnettest.WaitUntil(t, func() (err error) {
+		wait.Until(t, func() (err error) {
 			verdicts, err = log.Submit(t.Context(), []*bidlog.Submission{{Sealed: sealed, Hash: sealed.ComputeHash(), Point: points[0]}})
 			return err
 		})

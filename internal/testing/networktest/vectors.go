@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
 )
 
 // CheckVectors compares value, as JSON, with the committed file at path.

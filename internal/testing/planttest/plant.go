@@ -11,8 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 )
 
 var runsPlants = flag.Bool("plants", false, "build and run each planted bug, rather than only checking that it applies")

@@ -1,5 +1,5 @@
 // Package scenario runs load and faults against a network of real processes and
-// records a history for package checker. docs/scenarios.md describes the file.
+// records a history for package checker. docs/reference/scenarios.md describes the file.
 //
 // Load is open-loop: every bid has a send time that is fixed before the run,
 // and its latency counts from that time.

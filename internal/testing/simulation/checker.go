@@ -14,7 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// The names of the checks. docs/simulation.md maps them to the promises.
+// The names of the checks. docs/design/simulation.md maps them to the promises.
 const (
 	checkOneShare    = "one-share"
 	checkSavedFirst  = "saved-first"

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
 )
 

@@ -4,7 +4,7 @@
 //
 // Every protocol decision is made by the production packages trigger, dkg,
 // schedule, epochkeys, release and rangesync. This package replaces their I/O:
-// the mesh, the disks, the follower and Raft. docs/simulation.md has the details.
+// the mesh, the disks, the follower and Raft. docs/design/simulation.md has the details.
 //
 // Invariant: a run is a function of its Plan. It uses one goroutine, reads no
 // clock and iterates over no map. Production code must not import this package.

@@ -1,4 +1,4 @@
-// The TypeScript SDK of a Tuvalo network, for traders in Node and in browsers. See docs/typescript-sdk.md.
+// The TypeScript SDK of a Tuvalo network, for traders in Node and in browsers. See docs/reference/typescript-sdk.md.
 export { MAX_PAYLOAD_SIZE, parseBid, type Payload, type PreparedSeal, type SealedBid } from "./bid.js";
 export { type CallOptions, Client, type ClientOptions, type Lookup, type RoundOrTime } from "./client.js";
 export { TraderKey } from "./ed25519.js";

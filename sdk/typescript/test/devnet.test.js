@@ -30,7 +30,7 @@ describe("with every node up", { concurrency: true, timeout: 180_000 }, () => {
   });
 
   test("the example in the docs compiles against the tarball, runs and exits", async () => {
-    const [, example] = /```ts\n(.*?)```/s.exec(await readFile(join(PACKAGE_DIRECTORY, "../../docs/typescript-sdk.md"), "utf8"));
+    const [, example] = /```ts\n(.*?)```/s.exec(await readFile(join(PACKAGE_DIRECTORY, "../../docs/reference/typescript-sdk.md"), "utf8"));
     await writeFile(join(installed.directory, "example.ts"), example);
     const typeRoots = join(PACKAGE_DIRECTORY, "node_modules/@types");
     const flags = ["--strict", "--module", "nodenext", "--target", "es2023", "--typeRoots", typeRoots, "--types", "node"];

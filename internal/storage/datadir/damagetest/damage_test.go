@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/sharelog"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,7 +40,7 @@ func damageFiles(t *testing.T, node *devnet.Node, pattern string) {
 // waitForWarning waits until the node has logged a warning that matches pattern.
 func waitForWarning(t *testing.T, node *devnet.Node, pattern string) {
 	t.Helper()
-	devnettest.WaitUntil(t, func() error {
+	wait.Until(t, func() error {
 		log, err := os.ReadFile(node.LogFile)
 		if err == nil && !regexp.MustCompile(`"WARN".*`+pattern).Match(log) {
 			err = fmt.Errorf("%s has logged no warning that matches %q", node.Name, pattern)
@@ -51,7 +52,7 @@ func waitForWarning(t *testing.T, node *devnet.Node, pattern string) {
 func TestEveryStoreLogsItsDamage(t *testing.T) {
 	cluster := devnettest.Start(t, devnet.Options{KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond})
 	keyper, registry := cluster.GetNodes(network.RoleKeyper)[0], cluster.GetNodes(network.RoleRegistry)[0]
-	devnettest.WaitUntil(t, func() error {
+	wait.Until(t, func() error {
 		for _, pattern := range []string{"rounds/*", "key-shares/*", "secret-shares/*", "schedule/entry-*", "schedule/state"} {
 			if paths, _ := filepath.Glob(filepath.Join(keyper.Config.DataDirectory, pattern)); len(paths) == 0 {
 				return fmt.Errorf("%s has no file %s", keyper.Name, pattern)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/require"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -22,8 +22,15 @@ func TryOpen(fileSystem vfs.FS) (*datadir.Directory, error) {
 	return datadir.Open(fileSystem, Path, network.Hash{1}, network.RoleKeyper, network.Identity{2})
 }
 
+// T is the part of testing.TB that rapid.T also has.
+type T interface {
+	require.TestingT
+	Helper()
+	Fatal(arguments ...any)
+}
+
 // Open is TryOpen, but stops the test on an error.
-func Open(t require.Failer, fileSystem vfs.FS) *datadir.Directory {
+func Open(t T, fileSystem vfs.FS) *datadir.Directory {
 	t.Helper()
 	directory, err := TryOpen(fileSystem)
 	require.NoError(t, err)
@@ -31,7 +38,7 @@ func Open(t require.Failer, fileSystem vfs.FS) *datadir.Directory {
 }
 
 // RequireNoDamage stops the test if verify reports damage or fails.
-func RequireNoDamage(t require.Failer, directory *datadir.Directory, verify func(*datadir.Directory) ([]datadir.Damage, error)) {
+func RequireNoDamage(t T, directory *datadir.Directory, verify func(*datadir.Directory) ([]datadir.Damage, error)) {
 	t.Helper()
 	if damage, err := verify(directory); err != nil || len(damage) > 0 {
 		t.Fatal("Verify returned", damage, err, "- expected no damage")
