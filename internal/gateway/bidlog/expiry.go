@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -118,4 +119,16 @@ func (m *Machine) purgeBids(batch *pebble.Batch) error {
 		progress.PurgeRound, progress.PurgeIndex = end, 0
 	}
 	return err
+}
+
+type expireItem struct {
+	Through network.Round
+	Root    network.Hash
+}
+
+// ExpireRounds ends the retention of the rounds up to through, which PlanExpiry
+// returned, and keeps root as that round's Merkle root. Each call also deletes a
+// bounded number of expired bids, and does only that if through has expired.
+func (l *Log) ExpireRounds(ctx context.Context, through network.Round, root network.Hash) error {
+	return proposeItems(ctx, l, commandExpire, expireItem{through, root})
 }

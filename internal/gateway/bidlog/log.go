@@ -40,30 +40,12 @@ func (l *Log) GetProgress() Progress { return *l.machine.visibleProgress.Load() 
 // WatchProgress returns a channel that is closed when the watermarks next change.
 func (l *Log) WatchProgress() <-chan struct{} { return l.machine.progressChanged.GetChannel() }
 
-// WatchAttestations returns a channel that is closed when attestations are next archived.
-func (l *Log) WatchAttestations() <-chan struct{} { return l.machine.attestationsChanged.GetChannel() }
-
 // WaitCurrent returns once this replica holds everything that was committed before the call.
 func (l *Log) WaitCurrent(ctx context.Context) error {
 	if err := l.group.WaitReadIndex(ctx); err != nil {
 		return fmt.Errorf("catch up with the bid log's leader: %w", err)
 	}
 	return nil
-}
-
-// WaitClosed returns once this replica has applied the close of round.
-func (l *Log) WaitClosed(ctx context.Context, round network.Round) error {
-	for {
-		changed := l.WatchProgress()
-		if l.GetProgress().ClosedThrough >= round {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return fmt.Errorf("wait for the close of round %d: %w", round, ctx.Err())
-		}
-	}
 }
 
 // viewWithProgress passes read a snapshot and the watermarks of that snapshot.
@@ -87,23 +69,6 @@ func (l *Log) viewRetained(round network.Round, read func(pebble.Reader) error) 
 	})
 }
 
-// ReadStandings returns the verdict that each submission would get from this replica's state.
-// It notes in each submission what it found, which makes a later Submit cheaper to apply.
-func (l *Log) ReadStandings(submissions []*Submission) ([]Standing, error) {
-	standings := make([]Standing, len(submissions))
-	return standings, l.viewWithProgress(func(state pebble.Reader, progress *Progress) (err error) {
-		for i, submission := range submissions {
-			if standings[i], err = l.machine.readStanding(state, progress, submission.Sealed, submission.Hash); err != nil {
-				return err
-			}
-			if standings[i].Verdict == VerdictStored {
-				submission.absentAt = progress.ClosedThrough
-			}
-		}
-		return nil
-	})
-}
-
 // Lookup is the outcome of LookupBid.
 type Lookup struct {
 	Record Record
@@ -123,20 +88,6 @@ func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID)
 		return err
 	})
 	return lookup, err
-}
-
-// ListTraders returns at most limit traders whose identity sorts above after. It is linearizable.
-func (l *Log) ListTraders(ctx context.Context, after []byte, limit int) (traders []Trader, err error) {
-	if err := l.WaitCurrent(ctx); err != nil {
-		return nil, err
-	}
-	err = l.group.View(func(state pebble.Reader) error {
-		return scanTraders(state, after, func(trader Trader) bool {
-			traders = append(traders, trader)
-			return len(traders) < limit
-		})
-	})
-	return traders, err
 }
 
 // ScanHeaders visits the headers of round from firstIndex on, until visit returns
@@ -247,25 +198,4 @@ func (l *Log) ReadExpiredRoot(round network.Round) (bidCount uint64, root networ
 		})
 	})
 	return bidCount, root, err
-}
-
-// ReadAttestations returns the attestations of count rounds from first on, each round's in commit order.
-func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Attestation, error) {
-	rounds := make([][]network.Attestation, count)
-	return rounds, l.group.View(func(state pebble.Reader) error {
-		return scanRange(state, makeRoundKey(prefixAttestations, first), makeRoundKey(prefixAttestations, first+network.Round(count)), func(key, value []byte) (bool, error) {
-			rounds[decodeRound(key[1:])-first] = decodeAttestations(value)
-			return true, nil
-		})
-	})
-}
-
-// ReadCursor returns the round through which the archive lacks no attestation of keyper.
-func (l *Log) ReadCursor(keyper network.Identity) (through network.Round, err error) {
-	err = l.group.View(func(state pebble.Reader) error {
-		number, err := readUint64(state, makeIdentityKey(prefixKeyper, keyper))
-		through = network.Round(number)
-		return err
-	})
-	return through, err
 }

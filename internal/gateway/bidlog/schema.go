@@ -27,7 +27,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,17 +35,6 @@ import (
 )
 
 const formatVersion = 1
-
-// MaxRoundBids is the number of bids that one round holds. It decides verdicts,
-// so it is the same on every replica and not configurable.
-const MaxRoundBids = 500_000
-
-// Beyond firstReservedIndex a round takes at most maxReservedBids further bids of
-// each trader, so that one trader cannot shut the others out of an auction.
-const (
-	firstReservedIndex = 400_000
-	maxReservedBids    = 4
-)
 
 const (
 	prefixProgress     = 'm'
@@ -117,12 +105,6 @@ type Header struct {
 	Size uint32
 }
 
-// Trader is an enrolled trader. A BidsPerSecond of 0 selects the gateway's default.
-type Trader struct {
-	Identity      network.Identity
-	BidsPerSecond uint32
-}
-
 func appendUint64[T ~uint64](buffer []byte, value T) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(value))
 }
@@ -143,10 +125,6 @@ func makeIdentityKey(prefix byte, identity network.Identity) []byte {
 
 func makeIDKey(trader network.Identity, id bid.ID) []byte {
 	return append(makeIdentityKey(prefixID, trader), id[:]...)
-}
-
-func makeReservedKey(round network.Round, trader network.Identity) []byte {
-	return append(makeRoundKey(prefixReserved, round), trader[:]...)
 }
 
 func encodeRecord(record Record) []byte {
@@ -230,32 +208,8 @@ func readRecord(state pebble.Reader, trader network.Identity, id bid.ID) (record
 	return record, found, err
 }
 
-// scanTraders visits the traders whose identity sorts above after, until visit returns false.
-func scanTraders(state pebble.Reader, after []byte, visit func(Trader) bool) error {
-	return scanRange(state, slices.Concat([]byte{prefixTrader}, after, []byte{0}), []byte{prefixTrader + 1}, func(key, value []byte) (bool, error) {
-		return visit(Trader{network.Identity(key[1:]), binary.BigEndian.Uint32(value)}), nil
-	})
-}
-
 // readUint64 returns the integer that starts the value of key, or 0 if the key is absent.
 func readUint64(state pebble.Reader, key []byte) (number uint64, err error) {
 	err = readValue(state, key, 8, func(value []byte) { number = binary.BigEndian.Uint64(value) })
 	return number, err
-}
-
-func appendAttestation(buffer []byte, attestation *network.Attestation) []byte {
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(attestation.Keyper))
-	return append(appendUint64(buffer, attestation.HeldAtMillis), attestation.Signature[:]...)
-}
-
-func decodeAttestations(value []byte) []network.Attestation {
-	attestations := make([]network.Attestation, 0, len(value)/attestationSize)
-	for ; len(value) >= attestationSize; value = value[attestationSize:] {
-		attestations = append(attestations, network.Attestation{
-			Keyper:       network.KeyperIndex(binary.BigEndian.Uint16(value)),
-			HeldAtMillis: binary.BigEndian.Uint64(value[2:]),
-			Signature:    network.Signature(value[10:]),
-		})
-	}
-	return attestations
 }

@@ -1,0 +1,44 @@
+package bidlog
+
+import (
+	"github.com/tuvalo-exchange/tuvalo/bid"
+)
+
+// Verdict is the outcome of one bid.
+type Verdict byte
+
+// The verdicts, after VerdictStored in the order in which they are tested.
+const (
+	// VerdictStored is that of a new bid. A Standing uses it for a bid that nothing refuses.
+	VerdictStored Verdict = iota + 1
+	// VerdictDuplicate means that the same bytes were stored before.
+	VerdictDuplicate
+	VerdictIDConflict
+	VerdictExpired
+	VerdictTooLate
+	VerdictNotEnrolled
+	VerdictRoundFull
+)
+
+// Standing is what a replica's state says about a bid.
+type Standing struct {
+	// Verdict is never VerdictRoundFull, which only applying a bid decides.
+	Verdict Verdict
+	// BidsPerSecond is the trader's rate limit, if Verdict is VerdictStored.
+	BidsPerSecond uint32
+}
+
+// getNewBidStanding returns the standing of a bid whose ID is not stored.
+func (m *Machine) getNewBidStanding(progress *Progress, sealed *bid.Sealed) Standing {
+	switch {
+	case sealed.Round <= progress.ExpiredThrough:
+		return Standing{Verdict: VerdictExpired}
+	case sealed.Round <= progress.ClosedThrough:
+		return Standing{Verdict: VerdictTooLate}
+	}
+	bidsPerSecond, enrolled := m.traders.getRateLimit(sealed.Trader)
+	if !enrolled {
+		return Standing{Verdict: VerdictNotEnrolled}
+	}
+	return Standing{VerdictStored, bidsPerSecond}
+}
