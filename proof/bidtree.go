@@ -51,6 +51,7 @@ func (r *BidRoot) Verify(chain *network.Chain) error {
 type BidTree struct {
 	bidHashes []network.Hash
 	nodes     storedHashes
+	orderHash network.Hash
 }
 
 // storedHashes holds a tree's nodes in tlog's order. No tlog function fails on it
@@ -114,13 +115,15 @@ type BidTreeBuilder struct {
 	// leafHashes[i] is the leaf of bidHashes[i], which ascend.
 	bidHashes  []network.Hash
 	leafHashes []tlog.Hash
+	order      OrderHasher
 }
 
 // GetCount returns the number of added hashes.
 func (b *BidTreeBuilder) GetCount() int { return len(b.bidHashes) }
 
-// AddHashes adds bidHashes, which may be in any order. It does not modify them. Each call moves most earlier leaves.
+// AddHashes appends bidHashes to the commit order. It does not modify them. Each call moves most earlier leaves.
 func (b *BidTreeBuilder) AddHashes(bidHashes []network.Hash) {
+	b.order.AddHashes(bidHashes...)
 	added, addedLeaves := sortHashes(bidHashes), make([]tlog.Hash, len(bidHashes))
 	forEachRange(len(added), treeChunkSize, func(first, end int) {
 		for index := first; index < end; index++ {
@@ -150,6 +153,7 @@ func (b *BidTreeBuilder) AddHashes(bidHashes []network.Hash) {
 func (b *BidTreeBuilder) BuildTree() *BidTree {
 	count, leafHashes := b.GetCount(), b.leafHashes
 	tree := &BidTree{bidHashes: b.bidHashes, nodes: make(storedHashes, tlog.StoredHashCount(int64(count)))}
+	tree.orderHash = b.order.Sum()
 	*b = BidTreeBuilder{}
 	getNode := func(level, index int) *tlog.Hash { return &tree.nodes[tlog.StoredHashIndex(level, int64(index))] }
 	for level := 0; count>>level > 0; level++ {
@@ -166,7 +170,7 @@ func (b *BidTreeBuilder) BuildTree() *BidTree {
 	return tree
 }
 
-// NewBidTree returns the tree of bidHashes, which may be in any order. It does not modify them.
+// NewBidTree returns the tree of bidHashes. Only ComputeBidSet depends on their order. It does not modify them.
 func NewBidTree(bidHashes []network.Hash) *BidTree {
 	var builder BidTreeBuilder
 	builder.AddHashes(bidHashes)
@@ -177,6 +181,12 @@ func NewBidTree(bidHashes []network.Hash) *BidTree {
 func (t *BidTree) ComputeRoot(round network.Round) BidRoot {
 	count := len(t.bidHashes)
 	return BidRoot{Round: round, BidCount: uint64(count), Root: network.Hash(requireValue(tlog.TreeHash(int64(count), &t.nodes)))}
+}
+
+// ComputeBidSet returns the bid set for round. The hashes must have been added in commit order.
+func (t *BidTree) ComputeBidSet(round network.Round) BidSet {
+	root := t.ComputeRoot(round)
+	return BidSet{Round: round, BidCount: root.BidCount, Root: root.Root, OrderHash: t.orderHash}
 }
 
 // Leaf is a bid hash with its RFC 6962 audit path.

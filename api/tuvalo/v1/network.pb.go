@@ -610,6 +610,200 @@ func (x *Attestation) GetSignature() []byte {
 	return nil
 }
 
+// Commits to the bids of a closed round and to their order.
+type BidSet struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Round    uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	BidCount uint64                 `protobuf:"varint,2,opt,name=bid_count,json=bidCount,proto3" json:"bid_count,omitempty"`
+	// The RFC 6962 Merkle root of the bid hashes in ascending order.
+	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
+	// The SHA-256 of the concatenated bid hashes in commit order.
+	OrderHash     []byte `protobuf:"bytes,4,opt,name=order_hash,json=orderHash,proto3" json:"order_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BidSet) Reset() {
+	*x = BidSet{}
+	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BidSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BidSet) ProtoMessage() {}
+
+func (x *BidSet) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BidSet.ProtoReflect.Descriptor instead.
+func (*BidSet) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BidSet) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *BidSet) GetBidCount() uint64 {
+	if x != nil {
+		return x.BidCount
+	}
+	return 0
+}
+
+func (x *BidSet) GetRoot() []byte {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *BidSet) GetOrderHash() []byte {
+	if x != nil {
+		return x.OrderHash
+	}
+	return nil
+}
+
+// A gateway's statement of a bid set.
+type SignedBidSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BidSet        *BidSet                `protobuf:"bytes,1,opt,name=bid_set,json=bidSet,proto3" json:"bid_set,omitempty"`
+	Gateway       []byte                 `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	RosterVersion uint64                 `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedBidSet) Reset() {
+	*x = SignedBidSet{}
+	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedBidSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedBidSet) ProtoMessage() {}
+
+func (x *SignedBidSet) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedBidSet.ProtoReflect.Descriptor instead.
+func (*SignedBidSet) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SignedBidSet) GetBidSet() *BidSet {
+	if x != nil {
+		return x.BidSet
+	}
+	return nil
+}
+
+func (x *SignedBidSet) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *SignedBidSet) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *SignedBidSet) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Shows that a bid set was fixed before its round's trigger time.
+type Anchor struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	BidSet *BidSet                `protobuf:"bytes,1,opt,name=bid_set,json=bidSet,proto3" json:"bid_set,omitempty"`
+	// Indexed by the registry nodes of the roster in the round's epoch record.
+	Signatures    []*Vote `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Anchor) Reset() {
+	*x = Anchor{}
+	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Anchor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Anchor) ProtoMessage() {}
+
+func (x *Anchor) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
+func (*Anchor) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Anchor) GetBidSet() *BidSet {
+	if x != nil {
+		return x.BidSet
+	}
+	return nil
+}
+
+func (x *Anchor) GetSignatures() []*Vote {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 var File_tuvalo_v1_network_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_network_proto_rawDesc = "" +
@@ -670,7 +864,23 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\x06keyper\x18\x01 \x01(\rR\x06keyper\x12\x1c\n" +
 	"\n" +
 	"held_at_ms\x18\x02 \x01(\x04R\bheldAtMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignatureB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"n\n" +
+	"\x06BidSet\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
+	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1d\n" +
+	"\n" +
+	"order_hash\x18\x04 \x01(\fR\torderHash\"\x99\x01\n" +
+	"\fSignedBidSet\x12*\n" +
+	"\abid_set\x18\x01 \x01(\v2\x11.tuvalo.v1.BidSetR\x06bidSet\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\fR\agateway\x12%\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"e\n" +
+	"\x06Anchor\x12*\n" +
+	"\abid_set\x18\x01 \x01(\v2\x11.tuvalo.v1.BidSetR\x06bidSet\x12/\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2\x0f.tuvalo.v1.VoteR\n" +
+	"signaturesB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
 	file_tuvalo_v1_network_proto_rawDescOnce sync.Once
@@ -684,7 +894,7 @@ func file_tuvalo_v1_network_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_network_proto_rawDescData
 }
 
-var file_tuvalo_v1_network_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tuvalo_v1_network_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tuvalo_v1_network_proto_goTypes = []any{
 	(*Member)(nil),           // 0: tuvalo.v1.Member
 	(*Roster)(nil),           // 1: tuvalo.v1.Roster
@@ -694,20 +904,26 @@ var file_tuvalo_v1_network_proto_goTypes = []any{
 	(*SignedAssignment)(nil), // 5: tuvalo.v1.SignedAssignment
 	(*Release)(nil),          // 6: tuvalo.v1.Release
 	(*Attestation)(nil),      // 7: tuvalo.v1.Attestation
+	(*BidSet)(nil),           // 8: tuvalo.v1.BidSet
+	(*SignedBidSet)(nil),     // 9: tuvalo.v1.SignedBidSet
+	(*Anchor)(nil),           // 10: tuvalo.v1.Anchor
 }
 var file_tuvalo_v1_network_proto_depIdxs = []int32{
-	0, // 0: tuvalo.v1.Roster.keypers:type_name -> tuvalo.v1.Member
-	0, // 1: tuvalo.v1.Roster.registries:type_name -> tuvalo.v1.Member
-	0, // 2: tuvalo.v1.Roster.gateways:type_name -> tuvalo.v1.Member
-	1, // 3: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
-	2, // 4: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
-	2, // 5: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
-	2, // 6: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: tuvalo.v1.Roster.keypers:type_name -> tuvalo.v1.Member
+	0,  // 1: tuvalo.v1.Roster.registries:type_name -> tuvalo.v1.Member
+	0,  // 2: tuvalo.v1.Roster.gateways:type_name -> tuvalo.v1.Member
+	1,  // 3: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
+	2,  // 4: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
+	2,  // 5: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
+	2,  // 6: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
+	8,  // 7: tuvalo.v1.SignedBidSet.bid_set:type_name -> tuvalo.v1.BidSet
+	8,  // 8: tuvalo.v1.Anchor.bid_set:type_name -> tuvalo.v1.BidSet
+	2,  // 9: tuvalo.v1.Anchor.signatures:type_name -> tuvalo.v1.Vote
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_network_proto_init() }
@@ -721,7 +937,7 @@ func file_tuvalo_v1_network_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_network_proto_rawDesc), len(file_tuvalo_v1_network_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/network.proto.
  */
 export const file_tuvalo_v1_network: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCKuAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlciIoCgRWb3RlEg0KBWluZGV4GAEgASgNEhEKCXNpZ25hdHVyZRgCIAEoDCJwCgxSb3N0ZXJDaGFuZ2USIQoGcm9zdGVyGAEgASgLMhEudHV2YWxvLnYxLlJvc3RlchIiCglhcHByb3ZhbHMYAiADKAsyDy50dXZhbG8udjEuVm90ZRIZChFleGNoYW5nZV9hcHByb3ZhbBgDIAEoDCKhAQoNRW5kb3JzZWRFcG9jaBINCgVlcG9jaBgBIAEoBBIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBITCgtyb3N0ZXJfaGFzaBgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEhkKEXZlcmlmaWNhdGlvbl9rZXlzGAUgAygMEiUKDGVuZG9yc2VtZW50cxgGIAMoCzIPLnR1dmFsby52MS5Wb3RlIqoBChBTaWduZWRBc3NpZ25tZW50Eg0KBWluZGV4GAEgASgEEhMKC2ZpcnN0X3JvdW5kGAIgASgEEhIKCmxhc3Rfcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSEgoKZXBvY2hfaGFzaBgFIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgGIAEoBBIjCgpzaWduYXR1cmVzGAcgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoHUmVsZWFzZRINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoBBILCgNrZXkYAyABKAwSEQoJc2lnbmF0dXJlGAQgASgMIkQKC0F0dGVzdGF0aW9uEg4KBmtleXBlchgBIAEoDRISCgpoZWxkX2F0X21zGAIgASgEEhEKCXNpZ25hdHVyZRgDIAEoDEI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z");
+  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCKuAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlciIoCgRWb3RlEg0KBWluZGV4GAEgASgNEhEKCXNpZ25hdHVyZRgCIAEoDCJwCgxSb3N0ZXJDaGFuZ2USIQoGcm9zdGVyGAEgASgLMhEudHV2YWxvLnYxLlJvc3RlchIiCglhcHByb3ZhbHMYAiADKAsyDy50dXZhbG8udjEuVm90ZRIZChFleGNoYW5nZV9hcHByb3ZhbBgDIAEoDCKhAQoNRW5kb3JzZWRFcG9jaBINCgVlcG9jaBgBIAEoBBIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBITCgtyb3N0ZXJfaGFzaBgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEhkKEXZlcmlmaWNhdGlvbl9rZXlzGAUgAygMEiUKDGVuZG9yc2VtZW50cxgGIAMoCzIPLnR1dmFsby52MS5Wb3RlIqoBChBTaWduZWRBc3NpZ25tZW50Eg0KBWluZGV4GAEgASgEEhMKC2ZpcnN0X3JvdW5kGAIgASgEEhIKCmxhc3Rfcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSEgoKZXBvY2hfaGFzaBgFIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgGIAEoBBIjCgpzaWduYXR1cmVzGAcgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoHUmVsZWFzZRINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoBBILCgNrZXkYAyABKAwSEQoJc2lnbmF0dXJlGAQgASgMIkQKC0F0dGVzdGF0aW9uEg4KBmtleXBlchgBIAEoDRISCgpoZWxkX2F0X21zGAIgASgEEhEKCXNpZ25hdHVyZRgDIAEoDCJMCgZCaWRTZXQSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSEgoKb3JkZXJfaGFzaBgEIAEoDCJuCgxTaWduZWRCaWRTZXQSIgoHYmlkX3NldBgBIAEoCzIRLnR1dmFsby52MS5CaWRTZXQSDwoHZ2F0ZXdheRgCIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgDIAEoBBIRCglzaWduYXR1cmUYBCABKAwiUQoGQW5jaG9yEiIKB2JpZF9zZXQYASABKAsyES50dXZhbG8udjEuQmlkU2V0EiMKCnNpZ25hdHVyZXMYAiADKAsyDy50dXZhbG8udjEuVm90ZUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z");
 
 /**
  * @generated from message tuvalo.v1.Member
@@ -300,4 +300,102 @@ export type Attestation = Message<"tuvalo.v1.Attestation"> & {
  */
 export const AttestationSchema: GenMessage<Attestation> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_network, 7);
+
+/**
+ * Commits to the bids of a closed round and to their order.
+ *
+ * @generated from message tuvalo.v1.BidSet
+ */
+export type BidSet = Message<"tuvalo.v1.BidSet"> & {
+  /**
+   * @generated from field: uint64 round = 1;
+   */
+  round: bigint;
+
+  /**
+   * @generated from field: uint64 bid_count = 2;
+   */
+  bidCount: bigint;
+
+  /**
+   * The RFC 6962 Merkle root of the bid hashes in ascending order.
+   *
+   * @generated from field: bytes root = 3;
+   */
+  root: Uint8Array;
+
+  /**
+   * The SHA-256 of the concatenated bid hashes in commit order.
+   *
+   * @generated from field: bytes order_hash = 4;
+   */
+  orderHash: Uint8Array;
+};
+
+/**
+ * Describes the message tuvalo.v1.BidSet.
+ * Use `create(BidSetSchema)` to create a new message.
+ */
+export const BidSetSchema: GenMessage<BidSet> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_network, 8);
+
+/**
+ * A gateway's statement of a bid set.
+ *
+ * @generated from message tuvalo.v1.SignedBidSet
+ */
+export type SignedBidSet = Message<"tuvalo.v1.SignedBidSet"> & {
+  /**
+   * @generated from field: tuvalo.v1.BidSet bid_set = 1;
+   */
+  bidSet?: BidSet | undefined;
+
+  /**
+   * @generated from field: bytes gateway = 2;
+   */
+  gateway: Uint8Array;
+
+  /**
+   * @generated from field: uint64 roster_version = 3;
+   */
+  rosterVersion: bigint;
+
+  /**
+   * @generated from field: bytes signature = 4;
+   */
+  signature: Uint8Array;
+};
+
+/**
+ * Describes the message tuvalo.v1.SignedBidSet.
+ * Use `create(SignedBidSetSchema)` to create a new message.
+ */
+export const SignedBidSetSchema: GenMessage<SignedBidSet> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_network, 9);
+
+/**
+ * Shows that a bid set was fixed before its round's trigger time.
+ *
+ * @generated from message tuvalo.v1.Anchor
+ */
+export type Anchor = Message<"tuvalo.v1.Anchor"> & {
+  /**
+   * @generated from field: tuvalo.v1.BidSet bid_set = 1;
+   */
+  bidSet?: BidSet | undefined;
+
+  /**
+   * Indexed by the registry nodes of the roster in the round's epoch record.
+   *
+   * @generated from field: repeated tuvalo.v1.Vote signatures = 2;
+   */
+  signatures: Vote[];
+};
+
+/**
+ * Describes the message tuvalo.v1.Anchor.
+ * Use `create(AnchorSchema)` to create a new message.
+ */
+export const AnchorSchema: GenMessage<Anchor> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_network, 10);
 
