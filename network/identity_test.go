@@ -1,27 +1,34 @@
 package network
 
 import (
-	"crypto/ed25519"
+	"encoding/json"
+	"os"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
-// TestSmallOrderIdentitiesSignNothing forges a signature for each listed encoding,
-// which shows that the encoding has small order and that the standard library accepts it.
-func TestSmallOrderIdentitiesSignNothing(t *testing.T) {
-	forged := Signature{1} // R is the neutral element and S is 0.
-	for identity := range smallOrderIdentities {
-		for _, signBit := range []byte{0, 0x80} {
-			identity[31] |= signBit
-			var message Hash
-			for !ed25519.Verify(identity[:], message[:], forged[:]) {
-				if message[0]++; message[0] == 0 {
-					t.Fatalf("identity %s does not have small order", identity)
-				}
-			}
-			member := Member{Name: "a", Identity: identity, PeerAddress: "a:1", URL: "https://a"}
-			if identity.Verify(message, forged) || member.Validate(RoleGateway) == nil {
-				t.Errorf("identity %s was accepted", identity)
-			}
+func TestIdentityFollowsTheSharedSignatureVectors(t *testing.T) {
+	data, err := os.ReadFile("../testdata/vectors/ed25519.json")
+	require.NoError(t, err)
+	var vectors []struct {
+		Name      string
+		Identity  Identity
+		Digest    Hash
+		Signature Signature
+		Valid     bool
+	}
+	require.NoError(t, json.Unmarshal(data, &vectors))
+	require.NotEmpty(t, vectors)
+	for _, vector := range vectors {
+		require.Equal(t, vector.Valid, vector.Identity.Verify(vector.Digest, vector.Signature), vector.Name)
+		if vector.Identity.VerifyCofactorless(vector.Digest, vector.Signature) {
+			require.True(t, vector.Valid, "%s: a signature that nodes admit must verify", vector.Name)
+		}
+		if strings.HasPrefix(vector.Name, "A of small order") {
+			member := Member{Name: "a", Identity: vector.Identity, PeerAddress: "a:1", URL: "https://a"}
+			require.Error(t, member.Validate(RoleGateway), vector.Name)
 		}
 	}
 }

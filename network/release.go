@@ -50,3 +50,9 @@ func (a *Attestation) Verify(networkID Hash, committee *Roster, release *Release
 	return int(a.Keyper) < len(committee.Keypers) &&
 		committee.Keypers[a.Keyper].Identity.Verify(computeAttestationDigest(networkID, release, a.HeldAtMillis), a.Signature)
 }
+
+// VerifyCofactorless is Verify under the rule of Identity.VerifyCofactorless, for a gateway that archives the attestation.
+func (a *Attestation) VerifyCofactorless(networkID Hash, committee *Roster, release *Release) bool {
+	message := computeAttestationDigest(networkID, release, a.HeldAtMillis)
+	return int(a.Keyper) < len(committee.Keypers) && committee.Keypers[a.Keyper].Identity.VerifyCofactorless(message, a.Signature)
+}

@@ -169,14 +169,14 @@ func (s *Session) Verify(data []byte) (*Entry, error) {
 func (s *Session) verifySigned(entry *Entry) error {
 	identity := s.roster.Keypers[entry.Author].Identity
 	offset := len(entry.data) - ed25519.SignatureSize
-	if !identity.Verify(s.computeEntryDigest(entry.Author, entry.data[:offset]), network.Signature(entry.data[offset:])) {
+	if !identity.VerifyCofactorless(s.computeEntryDigest(entry.Author, entry.data[:offset]), network.Signature(entry.data[offset:])) {
 		return errors.New("invalid signature")
 	}
 	switch entry.Kind {
 	case KindDealing:
 		return s.verifyDealing(entry.Author, entry.dealing)
 	case KindEndorsement:
-		if !identity.Verify(entry.epochHash, entry.endorsement) {
+		if !identity.VerifyCofactorless(entry.epochHash, entry.endorsement) {
 			return errors.New("invalid signature on the epoch hash")
 		}
 	}

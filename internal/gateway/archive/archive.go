@@ -197,7 +197,7 @@ func (a *Archive) verifyRound(ctx context.Context, round network.Round, queued m
 		index, member := committee.FindMember(network.RoleKeyper, keyper)
 		switch {
 		case member && containsKeyper(archived[0], index):
-		case member && index == int(attestation.Keyper) && attestation.Verify(networkID, committee, &release):
+		case member && index == int(attestation.Keyper) && attestation.VerifyCofactorless(networkID, committee, &release):
 			verified = append(verified, bidlog.RoundAttestation{Round: round, Attestation: attestation})
 		default:
 			rejected[keyper] = true

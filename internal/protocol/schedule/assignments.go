@@ -52,7 +52,11 @@ func checkVote(members []network.Member, votes []*tuvalov1.Vote, message *tuvalo
 	}
 	var reader convert.Reader
 	vote := reader.ReadVote(message)
-	return convert.EncodeVote(vote), cmp.Or(reader.Err, network.VerifyVotes(members, []network.Vote{vote}, signed, 1))
+	err := cmp.Or(reader.Err, network.VerifyVotes(members, []network.Vote{vote}, signed, 1))
+	if err == nil && !members[vote.Index].Identity.VerifyCofactorless(signed, vote.Signature) {
+		err = fmt.Errorf("signature of %s has a component of small order", members[vote.Index].Name)
+	}
+	return convert.EncodeVote(vote), err
 }
 
 func (s *State) computePendingDigest() network.Hash {

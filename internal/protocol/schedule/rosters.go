@@ -129,7 +129,7 @@ func (s *State) prepareSignature(proposal *Proposal, approval *tuvalov1.RosterAp
 	switch {
 	case !isKeyper && !isExchange:
 		return nil, fmt.Errorf("%w: %s is neither the exchange nor a keyper of roster version %d", ErrUnauthorized, signer, current.Version)
-	case !signer.Verify(network.ComputeApprovalDigest(s.chain.ID, &change.Roster), signature):
+	case !signer.VerifyCofactorless(network.ComputeApprovalDigest(s.chain.ID, &change.Roster), signature):
 		return nil, fmt.Errorf("%w: the signature of %s is not on roster %s of network %s", ErrUnauthorized, signer, proposal.Hash, s.chain.ID)
 	case change.Roster.Version <= s.header.GetRosterVersion():
 		return nil, ErrRedundant

@@ -1,6 +1,7 @@
 // The network file, which is the only root of trust, and the mapping between rounds and times.
 import { create } from "@bufbuild/protobuf";
 import { type Bytes, decodeHex, Digest, G1_SIZE, IDENTITY_SIZE } from "./digest.js";
+import { hasSmallOrder } from "./ed25519.js";
 import { getMessage } from "./errors.js";
 import { type Member, MemberSchema, type Roster, RosterSchema } from "./generated/tuvalo/v1/network_pb.js";
 import { computeRosterHash, type Role, validateRoster } from "./roster.js";
@@ -85,6 +86,7 @@ export class Genesis {
       this.#maxRound = Math.floor((MAX_UNIX_MS - this.#timeMs) / this.periodMs) + 1;
       const epochRounds = readInteger("epoch_rounds", fields.epoch_rounds, 1, this.#maxRound);
       this.exchange = decodeHex("exchange", fields.exchange, IDENTITY_SIZE);
+      if (hasSmallOrder(this.exchange)) throw new RangeError("exchange is a point of small order, for which anyone can sign");
       this.roster = readRoster(fields.roster);
       const digest = new Digest("tuvalo/genesis/v1").addUint64(this.#timeMs).addUint64(this.periodMs).addUint64(epochRounds);
       this.networkId = digest.addFixed(this.exchange).addFixed(computeRosterHash(this.roster)).sum();

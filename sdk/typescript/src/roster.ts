@@ -1,6 +1,7 @@
 // Rosters: their hash and the rules of a valid one, as in the Go package network.
 import { equalBytes } from "@noble/curves/utils.js";
 import { type Bytes, Digest, encodeHex, G1_SIZE, HASH_SIZE, IDENTITY_SIZE } from "./digest.js";
+import { hasSmallOrder } from "./ed25519.js";
 import { VerificationError } from "./errors.js";
 import type { Member, Roster } from "./generated/tuvalo/v1/network_pb.js";
 
@@ -51,6 +52,7 @@ export function countNewVoters(before: Member[], after: Member[]): number {
 function findMemberProblem(member: Member, role: Role): string | undefined {
   if (!NAME_PATTERN.test(member.name)) return `name must match ${NAME_PATTERN.source}`;
   if (isZero(member.identity)) return "identity is missing";
+  if (hasSmallOrder(member.identity)) return "identity is a point of small order, for which anyone can sign";
   if (isZero(member.encryptionKey) === (role === "keypers")) return "encryption_key is required for keypers and not allowed for other roles";
   if (member.nonVoting && role !== "gateways") return "non_voting is allowed only for gateways";
   if (!member.peerAddress.includes(":")) return "peer_address has no port";
