@@ -1,4 +1,4 @@
-//go:build goexperiment.simd && amd64
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package pairing
 
@@ -27,6 +27,24 @@ func TestKernelLeavesOnlyTheIdentityToTheReference(t *testing.T) {
 			t.Errorf("%s: failed indexes are %v, expected only 10; BatchSize is %d for %d lanes", k.Name, failedIndexes, BatchSize, k.LaneCount)
 		}
 	}
+}
+
+// For the identity, the kernel's result after its division by zero happens to be right. This test
+// therefore makes a lane fail with a wrong result, which only the fallback can correct.
+func TestPairRecomputesTheLanesThatTheKernelFailed(t *testing.T) {
+	if !IsAccelerated() {
+		t.Skip("this CPU has no kernel")
+	}
+	random := rand.NewChaCha8([32]byte{9})
+	q := drawKey(random)
+	fixed := NewFixed(q)
+	pair := fixed.pairAccelerated
+	fixed.pairAccelerated = func(points []bls12381.G1Affine, results []bls12381.GT) []int {
+		failedIndexes := pair(points, results)
+		results[5] = bls12381.GT{}
+		return append(failedIndexes, 5)
+	}
+	checkPair(t, fixed, q, drawPoints(random, BatchSize))
 }
 
 func TestImplementationFollowsCPUFeatures(t *testing.T) {

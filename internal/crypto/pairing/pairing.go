@@ -42,6 +42,9 @@ func GetImplementation() string {
 	return accelerated.Name
 }
 
+// IsAccelerated reports whether this process has a kernel.
+func IsAccelerated() bool { return accelerated != nil }
+
 // DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
 // encoded[i] is the identity, off the curve, outside the subgroup or not canonical. It panics if
 // the three lengths differ.

@@ -1,5 +1,5 @@
 // Package kernel computes BLS12-381 pairings and G1 decompression on the 64-bit lanes of AVX-512 or
-// AVX2, one point per lane. It needs GOEXPERIMENT=simd on amd64, and has no kernels otherwise.
+// AVX2, one point per lane. It needs GOEXPERIMENT=simd, amd64 and Go 1.26 or 1.27, and has no kernels otherwise.
 //
 // The algorithms are written once, on generated field arithmetic that differs by instruction set. With
 // AVX-512 an element has seven signed 55-bit limbs. A sum of limb products is computed modulo 2^64 by

@@ -18,12 +18,15 @@ func TestGeneratedCodeIsCurrent(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		actual, err := os.ReadFile(filepath.Join("..", target.getFileName()))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if !bytes.Equal(actual, expected) {
-			t.Errorf("%s differs from the output of the generator: run go generate ./internal/crypto/pairing/kernel", target.getFileName())
+		for _, dialect := range dialects {
+			name := dialect.getFileName(target)
+			actual, err := os.ReadFile(filepath.Join("..", name))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !bytes.Equal(actual, dialect.translate(expected)) {
+				t.Errorf("%s differs from the generator's output: run go generate ./internal/crypto/pairing/kernel", name)
+			}
 		}
 	}
 }
@@ -37,7 +40,7 @@ func TestAVX2CodeNeedsNoAVX512(t *testing.T) {
 	}
 	allowed := regexp.MustCompile(`\.(LoadFloat64x4\(&f\[\d+\]\)\.Mul|(Load|As|Broadcast)(Float|Uint)64x4|Store|Add|Sub|MulAdd|And|Or|ShiftRight)\(`)
 	if call := regexp.MustCompile(`\.[A-Z]\w*\(`).Find(allowed.ReplaceAll(source, nil)); call != nil {
-		t.Errorf("%s calls %s), which is not known to need only AVX2 and FMA", avx2Target.getFileName(), call)
+		t.Errorf("%s calls %s), which is not known to need only AVX2 and FMA", avx2Target.name, call)
 	}
 }
 

@@ -122,11 +122,13 @@ func generateSource(t *target, definitions []definition) ([]byte, error) {
 func main() {
 	for _, t := range targets {
 		source, err := generateSource(t, definitions)
-		if err == nil {
-			err = os.WriteFile(t.getFileName(), source, 0o644)
-		}
 		if err != nil {
 			log.Fatal(err)
+		}
+		for _, d := range dialects {
+			if err := os.WriteFile(d.getFileName(t), d.translate(source), 0o644); err != nil {
+				log.Fatal(err)
+			}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"math/big"
 	"slices"
-	"strings"
 )
 
 // radixLimbCount sets Montgomery's R, which is 2^(radixLimbCount·limbBits).
@@ -53,10 +52,6 @@ func newTarget(t target, modulusFraction float64) *target {
 
 func (t *target) hasFloatElements() bool {
 	return t.elementType == "float64"
-}
-
-func (t *target) getFileName() string {
-	return strings.ToLower(t.name) + "_gen.go"
 }
 
 func (t *target) getLimbCount(k kind) int {
