@@ -103,3 +103,14 @@ fuzz:
 .PHONY: scenario-plants
 scenario-plants:
 	go test ./cmd/tuvalo-bench -timeout 0 -parallel 4 -run TestPlantedBugsAreFound -v -plants
+
+# Builds a sample of the planted bugs, and requires that the simulation and tuvalo-bench find them.
+.PHONY: test-mutants
+test-mutants:
+	go test ./internal/testing/simulation ./cmd/tuvalo-bench -run TestPlantedBugsAreFound -v -plants -plant-sample
+
+# The pairing kernel uses an experimental package, whose API differs between Go releases.
+.PHONY: test-next-go
+test-next-go:
+	GOTOOLCHAIN=go1.27.3 go build ./...
+	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid

@@ -26,3 +26,10 @@ all of it, and several minutes of requests that time out with 503.
 drand answers 425 from its own clock. Here a gateway with a slow clock would then deny a round that another client has already
 seen. So the clock only chooses between holding the request and probing the registry, and 425 needs the probe's answer. A request
 up to 250 ms early is held, because these clients ask at the trigger time by their own clock and barely retry.
+
+## Off by default
+
+A stock tlock client takes one chain and any round. Under our chains a round outside the epoch never opens, and `tle` defaults
+to 120 days ahead, so the default use lost the data. The gateway cannot prevent it: encryption needs only the chain's info.
+One chain for all epochs would need one key for good, which the hourly DKG exists to avoid. The routes are therefore served only
+with `serve_drand`, and otherwise answer 404 with that key's name.

@@ -33,6 +33,8 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 }
 
+func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "../..") }
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	planttest.Run(t, "../..", []string{"build"}, func(t *testing.T, binary, check string) {
 		if output, err := runFaultScenario(t, binary); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
 
@@ -114,8 +115,9 @@ func newVersionCommand() *cobra.Command {
 		Use: "version", Short: "Print the version", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			version, platform := node.GetVersion(), runtime.GOOS+"/"+runtime.GOARCH
-			return printResult(command, map[string]string{"version": version, "go": runtime.Version(), "platform": platform},
-				"tuvalo %s (%s, %s)", version, runtime.Version(), platform)
+			kernel := pairing.GetImplementation()
+			output := map[string]string{"version": version, "go": runtime.Version(), "platform": platform, "pairing_kernel": kernel}
+			return printResult(command, output, "tuvalo %s (%s, %s, pairing kernel %s)", version, runtime.Version(), platform, kernel)
 		},
 	}
 }

@@ -26,13 +26,14 @@ type nodeOutput struct {
 	URL   string       `json:"url"`
 	State string       `json:"state"`
 	// Lag is the number of rounds by which the node is behind the network's trigger.
-	Lag          *uint64  `json:"lag,omitempty"`
-	Round        uint64   `json:"round"`
-	Epoch        uint64   `json:"epoch"`
-	MissingCount uint64   `json:"missing_round_count,omitempty"`
-	RaftState    string   `json:"raft_state,omitempty"`
-	Version      string   `json:"version,omitempty"`
-	Problems     []string `json:"problems,omitempty"`
+	Lag           *uint64  `json:"lag,omitempty"`
+	Round         uint64   `json:"round"`
+	Epoch         uint64   `json:"epoch"`
+	MissingCount  uint64   `json:"missing_round_count,omitempty"`
+	RaftState     string   `json:"raft_state,omitempty"`
+	Version       string   `json:"version,omitempty"`
+	PairingKernel string   `json:"pairing_kernel,omitempty"`
+	Problems      []string `json:"problems,omitempty"`
 }
 
 type statusOutput struct {
@@ -95,6 +96,7 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 		entry := nodeOutput{
 			Name: report.Member.Name, Role: report.Role, URL: report.Member.URL, State: stateReady, Round: status.GetReleasedRound(), Epoch: status.GetEpoch(),
 			MissingCount: status.GetMissingRoundCount(), RaftState: status.GetRaftState(), Version: status.GetVersion(), Problems: status.GetProblems(),
+			PairingKernel: status.GetPairingKernel(),
 		}
 		if report.Role == network.RoleRegistry {
 			entry.Round = status.GetTriggeredRound()
@@ -137,6 +139,9 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 		notes := slices.DeleteFunc(append([]string{entry.RaftState}, entry.Problems...), func(note string) bool { return note == "" })
 		if entry.MissingCount > 0 {
 			notes = append(notes, fmt.Sprintf("%d rounds to backfill", entry.MissingCount))
+		}
+		if entry.PairingKernel != "" {
+			notes = append(notes, "kernel "+entry.PairingKernel)
 		}
 		position := "-\t-\t-"
 		if entry.Lag != nil {

@@ -91,7 +91,14 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions)))
-	drandapi.Register(nodeRuntime.Public, drandapi.Config{Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now})
+	if config.ServeDrand {
+		drandapi.Register(nodeRuntime.Public, drandapi.Config{
+			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,
+		})
+	} else {
+		drandapi.RegisterRefusal(nodeRuntime.Public)
+	}
+	reportPairingKernel(nodeRuntime)
 	livepage.Register(nodeRuntime.Public, livepage.Config{GetStatus: nodeRuntime.GetStatus, Schedule: g.follower, Releases: g.releaser})
 	return nil
 }

@@ -70,6 +70,10 @@ type GatewayConfig struct {
 	BidRetention Duration `toml:"bid_retention,omitempty"`
 	// TraderBidsPerSecond limits a trader that was enrolled without a rate of its own.
 	TraderBidsPerSecond uint32 `toml:"trader_bids_per_second,omitempty"`
+	// ServeDrand serves the round keys to tlock and drand clients. It is off because those clients also encrypt to
+	// rounds outside a chain's epoch, which never open. Turn it on if your users ask for the chain of each round.
+	// See journal/drand-chain-index.md.
+	ServeDrand bool `toml:"serve_drand,omitempty"`
 }
 
 // LoadConfig reads and validates a configuration file.

@@ -129,8 +129,10 @@ type NodeStatus struct {
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
+	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -273,6 +275,13 @@ func (x *NodeStatus) GetMissingRoundCount() uint64 {
 		return x.MissingRoundCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetPairingKernel() string {
+	if x != nil {
+		return x.PairingKernel
+	}
+	return ""
 }
 
 type DkgStatus struct {
@@ -759,7 +768,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xd9\x04\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x80\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -780,7 +789,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
-	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCountB\x15\n" +
+	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12%\n" +
+	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernelB\x15\n" +
 	"\x13_spare_keyper_count\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -116,6 +116,7 @@ func (c *Cluster) writeNode(role network.Role, name string, nonVoting bool) (des
 	if described, err = descriptor.New(role, member, keys); err != nil {
 		return described, err
 	}
+	config.Gateway.ServeDrand = role == network.RoleGateway
 	if c.options.Configure != nil {
 		c.options.Configure(name, role, &config)
 	}

@@ -32,7 +32,7 @@ func TestKernelLeavesOnlyTheIdentityToTheReference(t *testing.T) {
 // For the identity, the kernel's result after its division by zero happens to be right. This test
 // therefore makes a lane fail with a wrong result, which only the fallback can correct.
 func TestPairRecomputesTheLanesThatTheKernelFailed(t *testing.T) {
-	if !IsAccelerated() {
+	if accelerated == nil {
 		t.Skip("this CPU has no kernel")
 	}
 	random := rand.NewChaCha8([32]byte{9})

@@ -9,6 +9,7 @@ package pairing
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
@@ -18,6 +19,9 @@ import (
 // BatchSize is a multiple of the lane count of every kernel. DecodePoints and Pair are fastest on
 // multiples of it.
 const BatchSize = 8
+
+// Reference is the result of GetImplementation in a process that has no kernel.
+const Reference = "gnark-crypto"
 
 // accelerated is the fastest kernel that this build and CPU can run, or nil if there is none.
 var accelerated = cmp.Or(kernel.Supported...)
@@ -37,13 +41,21 @@ func countAccelerated(count int) int {
 // GetImplementation names the code path that DecodePoints and Pair use in this process.
 func GetImplementation() string {
 	if accelerated == nil {
-		return "gnark-crypto"
+		return Reference
 	}
 	return accelerated.Name
 }
 
-// IsAccelerated reports whether this process has a kernel.
-func IsAccelerated() bool { return accelerated != nil }
+// LogImplementation logs the code path, as a warning if there is no kernel. A plain "go install" builds
+// none, and nothing else would tell the operator why rounds open late.
+func LogImplementation(log *slog.Logger) {
+	if accelerated != nil {
+		log.Info("pairing kernel selected", "pairing_kernel", accelerated.Name)
+		return
+	}
+	log.Warn("no vector pairing kernel, so bids open up to 6 times slower; it needs an amd64 CPU with AVX2 "+
+		"and a build by Go 1.26 or 1.27 with GOEXPERIMENT=simd, as in make build", "pairing_kernel", Reference)
+}
 
 // DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
 // encoded[i] is the identity, off the curve, outside the subgroup or not canonical. It panics if

@@ -2,15 +2,18 @@ package pairing
 
 import (
 	"fmt"
+	"log/slog"
 	"math/big"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
 )
@@ -76,6 +79,15 @@ func TestPairHandlesEdgePoints(t *testing.T) {
 		for _, q := range []*bls12381.G2Affine{drawKey(random), &generator, new(bls12381.G2Affine).Neg(&generator), {}} {
 			checkPair(t, NewFixed(q), q, points)
 		}
+	})
+}
+
+func TestOnlyAMissingKernelIsLoggedAsAWarning(t *testing.T) {
+	forEachImplementation(t, func(t *testing.T) {
+		var output strings.Builder
+		LogImplementation(slog.New(slog.NewTextHandler(&output, nil)))
+		require.Contains(t, output.String(), "pairing_kernel="+GetImplementation())
+		require.Equal(t, accelerated == nil, strings.Contains(output.String(), "level=WARN"))
 	})
 }
 

@@ -93,6 +93,14 @@ func Register(mux *http.ServeMux, config Config) {
 	}))
 }
 
+// RegisterRefusal answers every route with the reason why the API is not served.
+func RegisterRefusal(mux *http.ServeMux) {
+	mux.HandleFunc("GET /drand/", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Access-Control-Allow-Origin", "*")
+		http.Error(writer, "this gateway does not serve drand's API: serve_drand is not set under [gateway]", http.StatusNotFound)
+	})
+}
+
 func (s *server) newHandler(cacheControl string, answer func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()

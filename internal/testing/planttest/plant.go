@@ -16,7 +16,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
 
-var runsPlants = flag.Bool("plants", false, "build and run each planted bug, rather than only checking that it applies")
+var (
+	runsPlants = flag.Bool("plants", false, "build and run the planted bugs")
+	runsSample = flag.Bool("plant-sample", false, "with -plants, run only an evenly spaced sample of the bugs")
+)
+
+const sampleStride = 6
 
 // edit replaces the one occurrence of Old in File.
 type edit struct{ File, Old, New string }
@@ -28,19 +33,34 @@ type plant struct {
 	Also []edit
 }
 
-// Run calls findViolation for each bug of testdata/plants.toml with the path of
-// a binary that `go goCommand...` has built with that bug. File names are
-// relative to root. Without -plants it only checks that every edit applies.
-func Run(t *testing.T, root string, goCommand []string, findViolation func(t *testing.T, binary, check string)) {
+func loadPlants(t *testing.T) []plant {
 	var list struct{ Plant []plant }
 	require.NoError(t, node.LoadTOML("testdata/plants.toml", &list))
-	for _, bug := range list.Plant {
+	require.NotEmpty(t, list.Plant)
+	return list.Plant
+}
+
+// RequireEditsApply fails if the source text that a bug of testdata/plants.toml replaces has changed.
+// It builds nothing. File names are relative to root.
+func RequireEditsApply(t *testing.T, root string) {
+	for _, bug := range loadPlants(t) {
+		writeOverlay(t, root, append(bug.Also, bug.edit))
+	}
+}
+
+// Run calls findViolation for each bug of testdata/plants.toml with the path of
+// a binary that `go goCommand...` has built with that bug. Without -plants it skips the test.
+func Run(t *testing.T, root string, goCommand []string, findViolation func(t *testing.T, binary, check string)) {
+	if !*runsPlants {
+		t.Skip("pass -plants to build and run a binary for each planted bug")
+	}
+	for index, bug := range loadPlants(t) {
+		if *runsSample && index%sampleStride != 0 {
+			continue
+		}
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, root, append(bug.Also, bug.edit))
-			if !*runsPlants {
-				return
-			}
 			binary := filepath.Join(t.TempDir(), "planted")
 			command := exec.CommandContext(t.Context(), "go", goCommand...)
 			command.Args = append(command.Args, "-overlay", overlay, "-o", binary)

@@ -12,6 +12,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
 )
 
+func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "../..") }
+
 func TestPlantedBugsAreFound(t *testing.T) {
 	planttest.Run(t, "../..", []string{"test", "-c", "-vet=off"}, findViolation)
 }
