@@ -61,8 +61,10 @@ type Config struct {
 	// initial member reports that it is empty.
 	Bootstrap bool
 	Machine   StateMachine
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// History is nil if Machine keeps everything in the state database.
+	History History
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // Status is a replica's view of itself and of the group.
