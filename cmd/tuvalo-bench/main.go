@@ -13,7 +13,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "tuvalo-bench", Short: "Run load and faults against a Tuvalo network"}
-	root.AddCommand(newRunCommand())
+	root.AddCommand(newRunCommand(), newGenerateCommand())
 	for _, command := range cli.NewNodeCommands(faultnode.Run) {
 		command.Hidden = true
 		root.AddCommand(command)

@@ -1,29 +1,26 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // generatorGCPercent keeps the generator's garbage collector out of the latencies that it measures.
 const generatorGCPercent = 400
 
 type runFlags struct {
-	options                           scenario.Options
-	networkFile, keyFile, historyFile string
-	asJSON, promisesOnly              bool
+	options scenario.Options
+	networkFlags
+	listenAddress, historyFile string
+	asJSON, promisesOnly       bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -38,8 +35,9 @@ func newRunCommand() *cobra.Command {
 	set.BoolVar(&flags.asJSON, "json", false, "print one JSON object per line; the last is the report")
 	set.BoolVar(&flags.promisesOnly, "promises-only", false, "report missed expectations without failing")
 	set.StringVar(&flags.options.Directory, "dir", "", "keep the devnet and its logs in this directory (default: a temporary one, kept only after a violation)")
-	set.StringVar(&flags.networkFile, "network", "", "network file of a running network")
-	set.StringVar(&flags.keyFile, "key", "", "the exchange's key for --network (default: exchange.key beside the network file)")
+	flags.addFlags(command)
+	set.IntVar(&flags.options.GeneratorCount, "generators", 0, `leave the bids to this many "generate" processes; needs --network`)
+	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7500", "the address to which the generators connect")
 	set.DurationVar(&flags.options.ClockTolerance, "clock-tolerance", 0, "largest difference between this machine's clock and the registry's")
 	set.DurationVar(&flags.options.BidRetention, "bid-retention", 0, "the gateways' bid_retention for --network, if it is shorter than the run")
 	set.StringVar(&flags.options.OutageFile, "outages", "", "TOML file with the outages of --network, read after the run")
@@ -53,8 +51,14 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 	if err != nil {
 		return err
 	}
-	if f.networkFile == "" && (f.options.OutageFile != "" || f.options.BidRetention != 0) {
-		return errors.New("--outages and --bid-retention need --network")
+	if f.networkFile == "" && (f.options.OutageFile != "" || f.options.BidRetention != 0 || f.options.GeneratorCount > 0) {
+		return errors.New("--outages, --bid-retention and --generators need --network")
+	}
+	if f.options.GeneratorCount > 0 {
+		if f.options.GeneratorListener, err = net.Listen("tcp", f.listenAddress); err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		defer f.options.GeneratorListener.Close()
 	}
 	isTemporary := f.networkFile == "" && f.options.Directory == ""
 	if err := f.selectNetwork(isTemporary); err != nil {
@@ -85,10 +89,7 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 
 func (f *runFlags) selectNetwork(isTemporary bool) (err error) {
 	if f.networkFile != "" {
-		if f.options.Genesis, err = network.LoadGenesis(f.networkFile); err != nil {
-			return err
-		}
-		f.options.ExchangeKey, err = client.LoadKey(cmp.Or(f.keyFile, filepath.Join(filepath.Dir(f.networkFile), devnet.ExchangeKeyFileName)))
+		f.options.Genesis, f.options.ExchangeKey, err = f.loadNetwork()
 		return err
 	}
 	if isTemporary {

@@ -16,7 +16,7 @@ import (
 )
 
 // maxBidCount bounds the history, which is kept in memory.
-const maxBidCount = 50_000_000
+const maxBidCount = 100_000_000
 
 // Scenario is a scenario file. Times are offsets from the start of the load.
 type Scenario struct {
@@ -52,6 +52,10 @@ type Clients struct {
 	// FollowUpsPerSecond bids of each outcome are resubmitted and looked up at single
 	// gateways. If it is positive, opened rounds are also opened again during the load.
 	FollowUpsPerSecond float64 `toml:"follow_ups_per_second"`
+	// OwnConnections gives each trader a connection, and each bid a request, of its own.
+	OwnConnections bool `toml:"own_connections"`
+	// LeadTime is the least time from a bid's send time to the trigger of its round.
+	LeadTime node.Duration `toml:"lead_time"`
 	// ReuseEncapsulation makes a trader use one encapsulation per round.
 	ReuseEncapsulation bool `toml:"reuse_encapsulation"`
 }

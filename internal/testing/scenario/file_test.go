@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"math"
 	"os"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestCommittedScenariosLoad(t *testing.T) {
@@ -49,7 +52,7 @@ func TestPeakPlanIsUnevenAndAimsAtFutureRounds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := createPlan(scenario, time.Second)
+	plan := createPlan(scenario, time.Second, 0, 1)
 	roundCounts, traderCounts := make([]int, 100), make([]int, scenario.Clients.Traders)
 	for _, planned := range plan {
 		if time.Duration(planned.roundOffset)*time.Second <= planned.sendOffset {
@@ -103,4 +106,26 @@ func FuzzLoadFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSharesPartitionThePlan(t *testing.T) {
+	scenario, err := LoadFile("../../../scenarios/smoke.toml")
+	require.NoError(t, err)
+	for _, scenario.Clients.OwnConnections = range []bool{false, true} {
+		var union []plannedBid
+		shareOfTrader := map[int32]int{}
+		for shareIndex := range 3 {
+			share := createPlan(scenario, time.Second, shareIndex, 3)
+			require.NotEmpty(t, share)
+			for _, planned := range share {
+				if earlier, found := shareOfTrader[planned.trader]; found && scenario.Clients.OwnConnections {
+					require.Equal(t, earlier, shareIndex)
+				}
+				shareOfTrader[planned.trader] = shareIndex
+			}
+			union = append(union, share...)
+		}
+		slices.SortFunc(union, func(first, second plannedBid) int { return cmp.Compare(first.sendOffset, second.sendOffset) })
+		require.Equal(t, createPlan(scenario, time.Second, 0, 1), union)
+	}
 }

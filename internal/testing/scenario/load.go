@@ -36,13 +36,16 @@ type sealBatch struct {
 	ready   chan struct{}
 }
 
-// generator seals and submits the planned bids.
+// generator is the loadSource that seals and submits bids in this process.
 type generator struct {
-	client  *client.Client
-	options Clients
-	traders []ed25519.PrivateKey
-	plan    []plannedBid
-	// onOutcome is called after each submission.
+	client      *client.Client
+	exchangeKey ed25519.PrivateKey
+	options     Clients
+	traders     []ed25519.PrivateKey
+	plan        []plannedBid
+	// connections is nil if the traders share client.
+	connections map[int32]*traderConnection
+	// onOutcome, if it is set, is called after each submission.
 	onOutcome func(trader ed25519.PrivateKey, sealed *bid.Sealed, record checker.Bid)
 	// records has one element per planned bid. Each is written by one goroutine at a time.
 	records        []checker.Bid
@@ -54,7 +57,24 @@ type encapsulationKey struct {
 	round  network.Round
 }
 
-func (g *generator) run(ctx context.Context, start checker.Instant, startRound network.Round) {
+func (g *generator) prepareLoad(ctx context.Context, job generatorJob) (loadSize, error) {
+	g.options = job.Scenario.Clients
+	g.traders = deriveTraderKeys(g.exchangeKey, job.RunID, g.options.Traders)
+	g.plan = createPlan(job.Scenario, g.client.GetChain().Genesis.GetPeriod(), job.ShareIndex, job.ShareCount)
+	size := loadSize{BidCount: len(g.plan)}
+	for _, planned := range g.plan {
+		size.LastRoundOffset = max(size.LastRoundOffset, planned.roundOffset)
+	}
+	if g.options.OwnConnections {
+		return size, g.dialTraderConnections(ctx)
+	}
+	return size, nil
+}
+
+func (g *generator) collectRecords() ([]checker.Bid, error) { return g.records, nil }
+
+func (g *generator) runLoad(ctx context.Context, startRound network.Round) error {
+	start := (&checker.History{Genesis: *g.client.GetChain().Genesis}).GetTriggerTime(startRound)
 	g.records = make([]checker.Bid, len(g.plan))
 	for index, planned := range g.plan {
 		g.records[index] = checker.Bid{
@@ -76,14 +96,21 @@ func (g *generator) run(ctx context.Context, start checker.Instant, startRound n
 			if record := &batch.records[index]; sealed != nil && ctx.Err() == nil {
 				sleepPrecisely(ctx, record.ScheduledAt)
 				submissions.Go(func() error {
-					g.submit(ctx, sealed, record)
-					g.onOutcome(g.traders[batch.plan[index].trader], sealed, *record)
+					trader := batch.plan[index].trader
+					g.submit(ctx, trader, sealed, record)
+					if g.onOutcome != nil {
+						g.onOutcome(g.traders[trader], sealed, *record)
+					}
 					return nil
 				})
 			}
 		}
 	}
 	_ = submissions.Wait() // Outcomes go to the records.
+	for _, connection := range g.connections {
+		connection.http.CloseIdleConnections()
+	}
+	return ctx.Err()
 }
 
 func (g *generator) sealAll(ctx context.Context, batches chan<- *sealBatch) {
@@ -133,10 +160,14 @@ func sealRandomPayload(encapsulation *bid.Encapsulation, size int, record *check
 	return encapsulation.Seal(record.ID, payload)
 }
 
-func (g *generator) submit(ctx context.Context, sealed *bid.Sealed, record *checker.Bid) {
+func (g *generator) submit(ctx context.Context, trader int32, sealed *bid.Sealed, record *checker.Bid) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
 	record.SentAt = checker.Now()
+	if connection := g.connections[trader]; connection != nil {
+		connection.submitBid(ctx, sealed, record)
+		return
+	}
 	_, err := g.client.Submit(ctx, sealed)
 	recordOutcome(record, err)
 }

@@ -19,12 +19,13 @@ type plannedBid struct {
 	payloadSize int32
 }
 
-// createPlan returns the bids of all loads in order of their send times. It
-// depends only on the scenario and the period.
-func createPlan(scenario *Scenario, period time.Duration) []plannedBid {
+// createPlan returns one of shareCount shares of the bids of all loads, in order of their send times.
+// The union of the shares depends only on the scenario and the period.
+func createPlan(scenario *Scenario, period time.Duration, shareIndex, shareCount int) []plannedBid {
 	random := rand.New(rand.NewPCG(scenario.Seed, 0))
 	traders := rand.NewZipf(random, traderSkew, 1, uint64(scenario.Clients.Traders-1))
 	var plan []plannedBid
+	bidCount := 0
 	for _, load := range scenario.Loads {
 		interval := max(load.RoundInterval.Duration, period)
 		for offset := load.From.Duration; ; {
@@ -33,14 +34,21 @@ func createPlan(scenario *Scenario, period time.Duration) []plannedBid {
 				break
 			}
 			delay := time.Duration(random.Float64() * random.Float64() * float64(load.Spread.Duration))
-			triggerOffset := (offset + delay).Truncate(interval) + interval
+			triggerOffset := (offset + scenario.Clients.LeadTime.Duration + delay).Truncate(interval) + interval
 			maxSize := pickPayload(random, load.Payloads).MaxSize
-			plan = append(plan, plannedBid{
+			planned := plannedBid{
 				sendOffset:  offset,
 				roundOffset: int32((triggerOffset + period - 1) / period),
 				trader:      int32(traders.Uint64()),
 				payloadSize: int32(maxSize - random.IntN(maxSize/2+1)),
-			})
+			}
+			owner := bidCount
+			if scenario.Clients.OwnConnections {
+				owner = int(planned.trader) // This is less even, but a trader's connection is in one process.
+			}
+			if bidCount++; owner%shareCount == shareIndex {
+				plan = append(plan, planned)
+			}
 		}
 	}
 	slices.SortFunc(plan, func(first, second plannedBid) int { return cmp.Compare(first.sendOffset, second.sendOffset) })

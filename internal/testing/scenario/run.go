@@ -3,8 +3,10 @@ package scenario
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -41,13 +43,18 @@ type Options struct {
 	BidRetention time.Duration
 	// OutageFile lists the outages of a running network. It is read after the run.
 	OutageFile string
-	OnEvent    func(Event)
+	// GeneratorCount processes, which call Generate and connect to GeneratorListener, send the bids instead of this one.
+	GeneratorCount    int
+	GeneratorListener net.Listener
+	OnEvent           func(Event)
 }
 
 type runner struct {
-	scenario  *Scenario
-	options   Options
-	recorder  *recorder
+	scenario *Scenario
+	options  Options
+	recorder *recorder
+	load     loadSource
+	// generator is load, unless other processes send the bids.
 	generator *generator
 	timeline  *timeline
 	endpoints []adminEndpoint
@@ -78,6 +85,16 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		return nil, err
 	}
 	defer r.recorder.client.Close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r.generator = &generator{client: r.recorder.client, exchangeKey: r.options.ExchangeKey}
+	r.load = r.generator
+	if options.GeneratorCount > 0 {
+		if scenario.Clients.FollowUpsPerSecond > 0 {
+			return nil, errors.New("follow_ups_per_second needs the sealed bids, so it does not work with generator processes")
+		}
+		r.load = &coordinator{lifetime: ctx, listener: options.GeneratorListener}
+	}
 	if err := r.prepareClients(setupContext); err != nil {
 		return nil, err
 	}
@@ -120,12 +137,10 @@ func (r *runner) prepareClients(ctx context.Context) (err error) {
 	if recorder.exchange, err = recorder.client.NewExchange(r.options.ExchangeKey); err != nil {
 		return err
 	}
-	keys := make([]ed25519.PrivateKey, r.scenario.Clients.Traders+1)
+	job := generatorJob{Scenario: r.scenario, NetworkID: genesis.ComputeID(), RunID: rand.Text(), ShareCount: max(r.options.GeneratorCount, 1)}
+	keys := deriveTraderKeys(r.options.ExchangeKey, job.RunID, r.scenario.Clients.Traders+1)
 	traders := make([]client.Trader, len(keys))
 	for index := range keys {
-		if _, keys[index], err = ed25519.GenerateKey(nil); err != nil {
-			return err
-		}
 		// The load is the scenario's to choose, so no rate limit may shape it.
 		traders[index] = client.Trader{Identity: network.GetIdentity(keys[index]), BidsPerSecond: 1_000_000}
 	}
@@ -134,9 +149,12 @@ func (r *runner) prepareClients(ctx context.Context) (err error) {
 			return fmt.Errorf("enrol traders: %w", err)
 		}
 	}
-	recorder.genesis, recorder.lateTrader = genesis, keys[0]
+	recorder.genesis, recorder.lateTrader = genesis, keys[len(keys)-1]
 	period := genesis.GetPeriod()
-	r.generator = &generator{client: recorder.client, options: r.scenario.Clients, traders: keys[1:], plan: createPlan(r.scenario, period)}
+	size, err := r.load.prepareLoad(ctx, job)
+	if err != nil {
+		return err
+	}
 
 	// A new network needs a moment until its schedule reaches one epoch ahead.
 	var progress client.Progress
@@ -147,10 +165,7 @@ func (r *runner) prepareClients(ctx context.Context) (err error) {
 		return fmt.Errorf("wait for a schedule that reaches one epoch ahead: %w", errors.Join(ctx.Err(), err))
 	}
 	startRound := max(progress.FirstScheduledRound, genesis.GetDueRound(time.Now().Add(r.scenario.Clients.SealAhead.Duration+time.Second))+1)
-	lastOffset := int32((r.scenario.Duration.Duration + period - 1) / period)
-	for _, planned := range r.generator.plan {
-		lastOffset = max(lastOffset, planned.roundOffset)
-	}
+	lastOffset := max(size.LastRoundOffset, int32((r.scenario.Duration.Duration+period-1)/period))
 	recorder.history = checker.History{
 		Genesis: *genesis, NetworkID: genesis.ComputeID(), ClockTolerance: r.options.ClockTolerance, BidRetention: r.options.BidRetention,
 		FirstRound: startRound + 1, LastRound: startRound + network.Round(lastOffset),
@@ -206,7 +221,7 @@ func (r *runner) runLoad(ctx context.Context) (incomplete []error, err error) {
 		return nil
 	})
 	group.Go(func() error { incomplete[1] = recorder.openRounds(streamContext); return nil })
-	group.Go(func() error { r.generator.run(groupContext, r.start, history.FirstRound-1); return nil })
+	group.Go(func() error { return r.load.runLoad(groupContext, history.FirstRound-1) })
 	group.Go(func() error { r.scrapeWindows(groupContext); return nil })
 	group.Go(func() error { return r.timeline.run(groupContext) })
 	err = group.Wait()

@@ -70,7 +70,11 @@ func (r *runner) settle(ctx context.Context) (incomplete []error) {
 
 func (r *runner) createReport(ctx context.Context, incomplete []error) (*Report, error) {
 	history := &r.recorder.history
-	history.Bids = append(r.generator.records, history.Bids...)
+	records, err := r.load.collectRecords()
+	if err != nil {
+		return nil, err
+	}
+	history.Bids = append(records, history.Bids...)
 	for _, metrics := range scrapeNodes(ctx, r.endpoints) {
 		if metrics != nil {
 			history.InvalidShareCount += int(metrics.counters[invalidSharesMetric])
