@@ -76,7 +76,7 @@ func newNodeInitCommand() *cobra.Command {
 		if described, err = describe(keys); err != nil {
 			return err
 		}
-		if err := errors.Join(writeOutput(command, descriptorFile, writeIndented(described)), os.WriteFile(configFile, config, 0o644)); err != nil {
+		if err := errors.Join(writeOutput(command, descriptorFile, writeIndented(described)), writeOutput(command, configFile, writeBytes(config))); err != nil {
 			return err
 		}
 		return printResult(command, described, "created %s %s with identity %s\n  %s: private; back it up\n  %s: public; send it to whoever assembles the genesis\n  %s: review it",

@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -77,7 +80,8 @@ func newProgressReporter(command *cobra.Command, verb string) func(done, total u
 	}
 }
 
-// writeOutput gives write the standard output or, if path is set, a file that appears only when complete.
+// writeOutput gives write the standard output or, if path is set, a file
+// that appears only when complete and is durable on return.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "" {
 		return write(command.OutOrStdout())
@@ -93,7 +97,11 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 	if err := write(file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	// renameio syncs the contents but not the rename, which a power loss could undo.
+	return datadir.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 // writeIndented returns a function for writeOutput that writes value as indented JSON.
@@ -102,6 +110,14 @@ func writeIndented(value any) func(io.Writer) error {
 		encoder := json.NewEncoder(output)
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
+	}
+}
+
+// writeBytes returns a function for writeOutput that writes data.
+func writeBytes(data []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
 	}
 }
 

@@ -2,11 +2,7 @@ package cli
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -145,110 +141,4 @@ func newRoundOpenCommand() *cobra.Command {
 		}
 		return buffer.Flush()
 	})
-}
-
-// cursorFile is the position of "round stream".
-type cursorFile struct {
-	FormatVersion int           `json:"format_version"`
-	NetworkID     network.Hash  `json:"network_id"`
-	NextRound     network.Round `json:"next_round"`
-}
-
-const cursorFormatVersion = 1
-
-// loadCursor returns 0 if there is no file at path.
-func (s *session) loadCursor(path string) (network.Round, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	var cursor cursorFile
-	if err == nil {
-		err = network.DecodeJSON(data, &cursor)
-	}
-	switch {
-	case err != nil:
-	case cursor.FormatVersion != cursorFormatVersion:
-		err = fmt.Errorf("format_version is %d, expected %d", cursor.FormatVersion, cursorFormatVersion)
-	case cursor.NetworkID != s.client.GetChain().ID:
-		err = fmt.Errorf("belongs to network %s, not %s", cursor.NetworkID, s.client.GetChain().ID)
-	default:
-		err = s.genesis.CheckRound(cursor.NextRound)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("cursor file %s: %w", path, err)
-	}
-	return cursor.NextRound, nil
-}
-
-func (s *session) saveCursor(path string, next network.Round) error {
-	if path == "" {
-		return nil
-	}
-	return writeOutput(s.command, path, writeIndented(cursorFile{cursorFormatVersion, s.client.GetChain().ID, next}))
-}
-
-func newRoundStreamCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
-		Long: "Prints each round with its bids, also empty rounds. The cursor is saved after a round is printed,\nso a crash repeats at most one round and skips none.",
-	}
-	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
-	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
-	isLast := addCountFlag(command)
-	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout}, func(s *session, _ []string) error {
-		exchange, err := s.client.NewExchange(s.key)
-		if err != nil {
-			return err
-		}
-		first, err := s.loadCursor(*cursorPath)
-		if err == nil && first == 0 {
-			first, err = s.resolveRound(*from)
-		}
-		if err != nil {
-			return err
-		}
-		// Saving at once keeps a restart before the first round from resolving "latest" again.
-		// A round that does not exist must not be saved, though.
-		if _, err := s.client.GetScheduleEntry(s.ctx, first); isBeforeSchedule(err) {
-			return err
-		}
-		if err := s.saveCursor(*cursorPath, first); err != nil {
-			return err
-		}
-		s.announceWait(first)
-		for opened, err := range exchange.OpenRounds(s.ctx, first) {
-			if err != nil {
-				return ignoreInterrupt(command, err)
-			}
-			if err := printOpenedRound(s, opened); err != nil {
-				return err
-			}
-			if err := s.saveCursor(*cursorPath, opened.Release.Round+1); err != nil || isLast() {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func isBeforeSchedule(err error) bool {
-	refusal, refused := errors.AsType[*client.RefusalError](err)
-	return refused && refusal.LastScheduledRound == 0
-}
-
-func printOpenedRound(s *session, opened *client.OpenedRound) error {
-	output := struct {
-		releaseOutput
-		BidRoot network.Hash `json:"bid_root"`
-		Bids    []bidOutput  `json:"bids"`
-	}{s.describeRelease(opened.Release), opened.Root.Root, make([]bidOutput, len(opened.Bids))}
-	output.ReceivedAt = time.Now().UTC()
-	var lines strings.Builder
-	for index, opened := range opened.Bids {
-		if output.Bids[index] = describeBid(opened); !isJSON(s.command) {
-			fmt.Fprintf(&lines, "\n  %s", output.Bids[index])
-		}
-	}
-	return printResult(s.command, output, "round %d  due %s  %d bids%s", output.Round, formatTime(output.TriggerTime), len(output.Bids), &lines)
 }

@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// cursorFile is the position of "round stream".
+type cursorFile struct {
+	FormatVersion int           `json:"format_version"`
+	NetworkID     network.Hash  `json:"network_id"`
+	NextRound     network.Round `json:"next_round"`
+}
+
+const cursorFormatVersion = 1
+
+// loadCursor returns 0 if there is no file at path.
+func (s *session) loadCursor(path string) (network.Round, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	var cursor cursorFile
+	if err == nil {
+		err = network.DecodeJSON(data, &cursor)
+	}
+	switch {
+	case err != nil:
+	case cursor.FormatVersion != cursorFormatVersion:
+		err = fmt.Errorf("format_version is %d, expected %d", cursor.FormatVersion, cursorFormatVersion)
+	case cursor.NetworkID != s.client.GetChain().ID:
+		err = fmt.Errorf("belongs to network %s, not %s", cursor.NetworkID, s.client.GetChain().ID)
+	default:
+		err = s.genesis.CheckRound(cursor.NextRound)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("cursor file %s: %w", path, err)
+	}
+	return cursor.NextRound, nil
+}
+
+func (s *session) saveCursor(path string, next network.Round) error {
+	if path == "" {
+		return nil
+	}
+	return writeOutput(s.command, path, writeIndented(cursorFile{cursorFormatVersion, s.client.GetChain().ID, next}))
+}
+
+// advanceCursor syncs the output first: a cursor that outlives the rounds before it would skip them.
+func (s *session) advanceCursor(path string, next network.Round) error {
+	if file, isFile := s.command.OutOrStdout().(interface{ Sync() error }); isFile && path != "" {
+		// A pipe, socket or terminal has nothing to sync, and says so with one of these errors.
+		err := file.Sync()
+		if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.ENOTTY) && !errors.Is(err, errors.ErrUnsupported) {
+			return fmt.Errorf("round %d: %w", next-1, err)
+		}
+	}
+	return s.saveCursor(path, next)
+}
+
+// endTornLine ends the last line of an output file if a crash cut it short. The
+// repeated round would otherwise continue that line, and no reader could parse it.
+func endTornLine(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
+		return err
+	}
+	// A shell opens the output write-only. If it cannot be read, the newline at worst adds an empty line.
+	var lastByte [1]byte
+	if reader, err := os.Open(file.Name()); err == nil {
+		_, _ = reader.ReadAt(lastByte[:], info.Size()-1)
+		reader.Close()
+	}
+	if lastByte[0] != '\n' {
+		_, err = fmt.Fprintln(file)
+	}
+	return err
+}
+
+func newRoundStreamCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
+		Long: "Prints each round with its bids, also empty rounds. The cursor is saved after a round is printed and,\n" +
+			"if the output is a file, synced. A crash or power loss repeats at most one round and skips none.",
+	}
+	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
+	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
+	isLast := addCountFlag(command)
+	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout}, func(s *session, _ []string) error {
+		exchange, err := s.client.NewExchange(s.key)
+		if err != nil {
+			return err
+		}
+		first, err := s.loadCursor(*cursorPath)
+		if err == nil && first == 0 {
+			first, err = s.resolveRound(*from)
+		}
+		if err != nil {
+			return err
+		}
+		// Saving at once keeps a restart before the first round from resolving "latest" again.
+		// A round that does not exist must not be saved, though.
+		if _, err := s.client.GetScheduleEntry(s.ctx, first); isBeforeSchedule(err) {
+			return err
+		}
+		if err := s.saveCursor(*cursorPath, first); err != nil {
+			return err
+		}
+		if err := endTornLine(command.OutOrStdout()); err != nil {
+			return err
+		}
+		s.announceWait(first)
+		for opened, err := range exchange.OpenRounds(s.ctx, first) {
+			if err != nil {
+				return ignoreInterrupt(command, err)
+			}
+			if err := printOpenedRound(s, opened); err != nil {
+				return err
+			}
+			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1); err != nil || isLast() {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func isBeforeSchedule(err error) bool {
+	refusal, refused := errors.AsType[*client.RefusalError](err)
+	return refused && refusal.LastScheduledRound == 0
+}
+
+func printOpenedRound(s *session, opened *client.OpenedRound) error {
+	output := struct {
+		releaseOutput
+		BidRoot network.Hash `json:"bid_root"`
+		Bids    []bidOutput  `json:"bids"`
+	}{s.describeRelease(opened.Release), opened.Root.Root, make([]bidOutput, len(opened.Bids))}
+	output.ReceivedAt = time.Now().UTC()
+	var lines strings.Builder
+	for index, opened := range opened.Bids {
+		if output.Bids[index] = describeBid(opened); !isJSON(s.command) {
+			fmt.Fprintf(&lines, "\n  %s", output.Bids[index])
+		}
+	}
+	return printResult(s.command, output, "round %d  due %s  %d bids%s", output.Round, formatTime(output.TriggerTime), len(output.Bids), &lines)
+}

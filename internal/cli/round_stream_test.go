@@ -1,0 +1,89 @@
+package cli_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+)
+
+// hookedFile is an output whose Sync calls a function.
+type hookedFile struct {
+	bytes.Buffer
+	onSync func() error
+}
+
+func (f *hookedFile) Sync() error { return f.onSync() }
+
+func readNumber(t *testing.T, object []byte, field string) int {
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(object, &fields))
+	return int(fields[field].(float64))
+}
+
+func readCursor(t *testing.T, path string) int {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return readNumber(t, data, "next_round")
+}
+
+func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 200 * time.Millisecond,
+	})
+	streamRounds := func(t *testing.T, output io.Writer, cursorPath string) error {
+		command := cli.NewCommand()
+		command.SilenceErrors, command.SilenceUsage = true, true
+		command.SetOut(output)
+		command.SetArgs([]string{"round", "stream", "--json", "--count", "3", "--cursor", cursorPath,
+			"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.ExchangeKeyFileName)})
+		return command.ExecuteContext(devnettest.NewContext(t))
+	}
+
+	t.Run("each round is synced before the cursor passes it", func(t *testing.T) {
+		cursorPath, output, syncCount := filepath.Join(t.TempDir(), "cursor.json"), &hookedFile{}, 0
+		output.onSync = func() error {
+			syncCount++
+			require.Equal(t, readNumber(t, output.Next(output.Len()), "round"), readCursor(t, cursorPath))
+			return nil
+		}
+		require.NoError(t, streamRounds(t, output, cursorPath))
+		require.Equal(t, 3, syncCount)
+	})
+
+	t.Run("a failed sync keeps the cursor", func(t *testing.T) {
+		cursorPath, errDisk := filepath.Join(t.TempDir(), "cursor.json"), errors.New("input/output error")
+		output := &hookedFile{onSync: func() error { return errDisk }}
+		require.ErrorIs(t, streamRounds(t, output, cursorPath), errDisk)
+		require.Equal(t, readNumber(t, output.Bytes(), "round"), readCursor(t, cursorPath))
+	})
+
+	t.Run("a torn line does not absorb the repeated round", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "rounds.jsonl")
+		require.NoError(t, os.WriteFile(path, []byte(`{"round":`), 0o600))
+		output, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		require.NoError(t, err)
+		defer output.Close()
+		require.NoError(t, streamRounds(t, output, path+".cursor"))
+		require.NoError(t, streamRounds(t, output, path+".cursor"))
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		lines := strings.Split(strings.TrimSuffix(string(data), "\n"), "\n")[1:]
+		require.Len(t, lines, 6)
+		for index, line := range lines {
+			require.Equal(t, readCursor(t, path+".cursor")-6+index, readNumber(t, []byte(line), "round"))
+		}
+	})
+}
