@@ -69,7 +69,7 @@ type KeyRequest struct {
 }
 
 // DeriveKeys returns the key for each request, with one pairing per distinct point.
-// If Decrypt fails with such a key, OpenOne gives the final result.
+// If Decrypt fails with such a key, DeriveFinalKeys decides.
 func (o *Opener) DeriveKeys(requests []KeyRequest) []Key {
 	// Requests with equal points form a linked list that starts at the last of them.
 	last := make(map[Point]int, len(requests))
@@ -125,19 +125,29 @@ func (o *Opener) Open(bids []*Sealed, points []Point) ([]Result, error) {
 		requests[i] = KeyRequest{Trader: sealed.Trader, Point: points[i]}
 	}
 	results := make([]Result, len(bids))
+	var failedIndexes []int
+	var failedBids []*Sealed
 	for i, key := range o.DeriveKeys(requests) {
-		var err error
-		if results[i].Payload, err = bids[i].Decrypt(key); err != nil {
-			if results[i], err = o.OpenOne(bids[i]); err != nil {
-				return nil, err
-			}
+		if results[i] = bids[i].openWith(key); results[i].Invalid {
+			failedIndexes, failedBids = append(failedIndexes, i), append(failedBids, bids[i])
 		}
+	}
+	finalKeys, err := o.DeriveFinalKeys(failedBids)
+	if err != nil {
+		return nil, err
+	}
+	for i, index := range failedIndexes {
+		results[index] = bids[index].openWith(finalKeys[i])
 	}
 	return results, nil
 }
 
-// OpenOne is Open for one bid, from its bytes alone and with gnark-crypto's
-// arithmetic on every CPU. Only this method declares a bid invalid.
+func (s *Sealed) openWith(key Key) Result {
+	payload, err := s.Decrypt(key)
+	return Result{Invalid: err != nil, Payload: payload}
+}
+
+// OpenOne is Open for one bid, from its bytes alone and with gnark-crypto's arithmetic on every CPU.
 func (o *Opener) OpenOne(sealed *Sealed) (Result, error) {
 	if err := o.checkTarget(sealed); err != nil {
 		return Result{}, err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -198,26 +197,25 @@ func (r *stripeReader) addMessage(message *tuvalov1.StreamBidKeysResponse, round
 // openRemaining opens the bids that their keys did not decrypt with the verified
 // round key, so no gateway can make a bid invalid.
 func (o *opening) openRemaining(ctx context.Context, reader *stripeReader) error {
-	getOpener := sync.OnceValues(func() (*bid.Opener, error) {
-		return bid.NewOpener(bid.NewTarget(o.exchange.client.GetChain().ID, o.entry.Epoch, o.round), reader.release.Key)
-	})
-	workers, ctx := errgroup.WithContext(ctx)
-	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for position, sealed := range reader.sealed {
-		if sealed == nil {
-			continue
-		}
-		workers.Go(func() error {
-			opener, err := getOpener()
-			if err := errors.Join(err, ctx.Err()); err != nil {
-				return err
-			}
-			result, err := opener.OpenOne(sealed)
-			reader.bids[position].Invalid, reader.bids[position].Payload = result.Invalid, result.Payload
-			return markInvalid(err)
-		})
+	remaining := slices.DeleteFunc(slices.Clone(reader.sealed), func(sealed *bid.Sealed) bool { return sealed == nil })
+	if len(remaining) == 0 {
+		return ctx.Err()
 	}
-	return workers.Wait()
+	opener, err := bid.NewOpener(bid.NewTarget(o.exchange.client.GetChain().ID, o.entry.Epoch, o.round), reader.release.Key)
+	if err != nil {
+		return err
+	}
+	keys, err := opener.DeriveFinalKeys(remaining)
+	if err != nil {
+		return markInvalid(err)
+	}
+	for position, sealed := range reader.sealed {
+		if sealed != nil {
+			payload, err := sealed.Decrypt(keys[0])
+			reader.bids[position].Invalid, reader.bids[position].Payload, keys = err != nil, payload, keys[1:]
+		}
+	}
+	return nil
 }
 
 // verifyRelease does the pairings once per round, not once per stripe.

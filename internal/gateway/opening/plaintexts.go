@@ -45,7 +45,9 @@ func (o *plaintextOutput) handleKeyed(ctx context.Context, opener *bid.Opener, b
 	if err != nil {
 		return err
 	}
-	opened, rechecks, recheckCount := make([]Bid, len(bids)), make(chan error, len(bids)), 0
+	opened := make([]Bid, len(bids))
+	var failed []*Bid
+	var failedSealed []*bid.Sealed
 	for i, index := range indexes {
 		sealed, err := bid.Parse(bodies[i])
 		if err != nil {
@@ -53,24 +55,16 @@ func (o *plaintextOutput) handleKeyed(ctx context.Context, opener *bid.Opener, b
 		}
 		opened[i] = Bid{Index: index, Trader: sealed.Trader, ID: sealed.ID, Hash: sealed.ComputeHash()}
 		if opened[i].Payload, err = sealed.Decrypt(bids[i].getKey()); err != nil {
-			// Only the reference pairing declares a bid invalid. It runs in the pool, because a trader can cause many.
-			recheckCount++
-			o.service.pool.submitTask(func() {
-				var err error
-				opened[i].Result, err = opener.OpenOne(sealed)
-				rechecks <- err
-			})
+			failed, failedSealed = append(failed, &opened[i]), append(failedSealed, sealed)
 		}
 	}
-	for range recheckCount {
-		select {
-		case err = <-rechecks:
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-		if err != nil {
-			return fmt.Errorf("open round %d: %w", o.round, err)
-		}
+	keys, err := opener.DeriveFinalKeys(failedSealed)
+	if err != nil {
+		return fmt.Errorf("open round %d: %w", o.round, err)
+	}
+	for i, key := range keys {
+		failed[i].Payload, err = failedSealed[i].Decrypt(key)
+		failed[i].Invalid = err != nil
 	}
 	return o.deliver(opened)
 }
