@@ -15,6 +15,9 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
+	"net"
+	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 
@@ -30,6 +33,10 @@ import (
 type Options struct {
 	// TLS replaces the default TLS configuration, for example to trust a private CA.
 	TLS *tls.Config
+	// Dial replaces the function that opens a TCP connection to a node or a proxy.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Proxy selects the forward proxy of a request. The default follows HTTPS_PROXY and NO_PROXY.
+	Proxy func(*http.Request) (*url.URL, error)
 	// ReleaseURL makes the client read releases only from the keyper or gateway
 	// that has this base URL.
 	ReleaseURL string
@@ -65,7 +72,7 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.chain.Store(network.NewChain(genesis))
-	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options.TLS), newEndpointPool(c.GetChain, options.TLS)
+	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
 	if options.ReleaseURL != "" {
 		if err := network.CheckURL(options.ReleaseURL); err != nil {
 			return nil, err

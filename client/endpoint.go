@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -78,7 +77,13 @@ type endpointPool struct {
 	endpoints map[network.Member]*endpoint
 }
 
-func newEndpointPool(getChain func() *network.Chain, tlsConfig *tls.Config) *endpointPool {
+func newEndpointPool(getChain func() *network.Chain, options Options) *endpointPool {
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	if options.Proxy == nil {
+		options.Proxy = http.ProxyFromEnvironment
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
@@ -87,8 +92,9 @@ func newEndpointPool(getChain func() *network.Chain, tlsConfig *tls.Config) *end
 	pool.httpClient = &http.Client{
 		Transport: &http.Transport{
 			Protocols:           &protocols,
-			TLSClientConfig:     tlsConfig.Clone(),
-			DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+			TLSClientConfig:     options.TLS.Clone(),
+			DialContext:         options.Dial,
+			Proxy:               options.Proxy,
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     time.Minute,
 			DisableCompression:  true,

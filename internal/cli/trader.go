@@ -71,7 +71,7 @@ func parseTrader(fields []string, defaultRate uint32) (client.Trader, error) {
 }
 
 // attachTraderList makes command pass the traders of its arguments and of --file to apply.
-func attachTraderList(command *cobra.Command, defaultRate *uint32, verb string, apply func(*session, *client.Exchange, []client.Trader) error) *cobra.Command {
+func attachTraderList(command *cobra.Command, defaultRate *uint32, apply func(*session, *client.Exchange, []client.Trader) error) *cobra.Command {
 	path := command.Flags().String("file", "", "read one trader per line from `FILE`, or from standard input for -")
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: traderTimeout}, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchange(s.key)
@@ -98,23 +98,75 @@ func attachTraderList(command *cobra.Command, defaultRate *uint32, verb string, 
 		if len(traders) == 0 {
 			return errors.New("no traders: give identities or a --file that lists some")
 		}
-		if err := apply(s, exchange, traders); err != nil {
+		if traders, err = removeRepeatedTraders(traders); err != nil {
 			return err
 		}
-		return printResult(command, map[string]int{verb + "_count": len(traders)}, "%s %d traders", verb, len(traders))
+		return apply(s, exchange, traders)
 	})
+}
+
+func removeRepeatedTraders(traders []client.Trader) (distinct []client.Trader, err error) {
+	rates := make(map[network.Identity]uint32, len(traders))
+	for _, trader := range traders {
+		switch rate, isRepeated := rates[trader.Identity]; {
+		case !isRepeated:
+			distinct, rates[trader.Identity] = append(distinct, trader), trader.BidsPerSecond
+		case rate != trader.BidsPerSecond:
+			return nil, fmt.Errorf("trader %s is given with the rates %d and %d", trader.Identity, rate, trader.BidsPerSecond)
+		}
+	}
+	return distinct, nil
+}
+
+// listNotEnrolled returns the identities of the traders that were not enrolled before a change.
+func listNotEnrolled(traders []client.Trader, wasEnrolled []bool) []network.Identity {
+	identities := []network.Identity{}
+	for index, isEnrolled := range wasEnrolled {
+		if !isEnrolled {
+			identities = append(identities, traders[index].Identity)
+		}
+	}
+	return identities
+}
+
+func enrollTraders(s *session, exchange *client.Exchange, traders []client.Trader) error {
+	wasEnrolled, err := exchange.EnrollTradersAndReport(s.ctx, traders...)
+	if err != nil {
+		return err
+	}
+	output := map[string]int{"enrolled_count": len(traders)}
+	if wasEnrolled == nil {
+		return printResult(s.command, output, "%d traders are enrolled; the gateway is too old to say how many are new", len(traders))
+	}
+	newCount := len(listNotEnrolled(traders, wasEnrolled))
+	output["new_count"] = newCount
+	return printResult(s.command, output, "enrolled %d traders (%d new, %d already enrolled)", len(traders), newCount, len(traders)-newCount)
+}
+
+func revokeTraders(s *session, exchange *client.Exchange, traders []client.Trader) error {
+	identities := convert.Map(traders, func(trader client.Trader) network.Identity { return trader.Identity })
+	wasEnrolled, err := exchange.RevokeTradersAndReport(s.ctx, identities...)
+	if err != nil {
+		return err
+	}
+	if wasEnrolled == nil {
+		return printResult(s.command, map[string]any{"revoked_count": nil},
+			"none of the %d traders is enrolled; the gateway is too old to say how many were", len(traders))
+	}
+	// A mistyped identity leaves the intended trader enrolled, so each one is named.
+	notEnrolled := listNotEnrolled(traders, wasEnrolled)
+	for _, identity := range notEnrolled {
+		printNote(s.command, "trader %s was not enrolled", identity)
+	}
+	revokedCount := len(traders) - len(notEnrolled)
+	return printResult(s.command, map[string]any{"revoked_count": revokedCount, "not_enrolled": notEnrolled}, "revoked %d traders", revokedCount)
 }
 
 func newTraderCommand() *cobra.Command {
 	enroll := &cobra.Command{Use: "enroll [IDENTITY...]", Aliases: []string{"enrol"}, Short: "Let traders submit bids, or change their rate limits"}
 	rate := enroll.Flags().Uint32("rate", 0, "bids per second of traders without a rate of their own (default: the gateway's)")
-	attachTraderList(enroll, rate, "enrolled", func(s *session, exchange *client.Exchange, traders []client.Trader) error {
-		return exchange.EnrollTraders(s.ctx, traders...)
-	})
-	revoke := attachTraderList(&cobra.Command{Use: "revoke [IDENTITY...]", Short: "Refuse traders' further bids"}, new(uint32), "revoked",
-		func(s *session, exchange *client.Exchange, traders []client.Trader) error {
-			return exchange.RevokeTraders(s.ctx, convert.Map(traders, func(trader client.Trader) network.Identity { return trader.Identity })...)
-		})
+	attachTraderList(enroll, rate, enrollTraders)
+	revoke := attachTraderList(&cobra.Command{Use: "revoke [IDENTITY...]", Short: "Refuse traders' further bids"}, new(uint32), revokeTraders)
 	list := attachSession(&cobra.Command{Use: "list", Short: "Print the enrolled traders and their rates, as \"enroll --file\" reads them", Args: cobra.NoArgs},
 		sessionFlags{key: exchangeKey, timeout: traderTimeout}, listTraders)
 	return newGroup("trader", "Enrol and revoke traders", enroll, revoke, list)

@@ -7,14 +7,9 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// maxRequestTraders bounds the traders of one request or response.
-const maxRequestTraders = 10_000
 
 // maxRequestKeys bounds the indexes of one GetBidKeys request.
 const maxRequestKeys = 4096
@@ -116,59 +111,4 @@ func encodeOpenedBids(bids []opening.Bid) []*tuvalov1.OpenedBid {
 		}
 	}
 	return messages
-}
-
-// checkTraderList refuses a request whose identities could not be read or are too many.
-func checkTraderList(reader *convert.Reader, traderCount int) error {
-	if traderCount > maxRequestTraders {
-		return newArgumentError("request has %d traders, expected at most %d", traderCount, maxRequestTraders)
-	}
-	if reader.Err != nil {
-		return newArgumentError("%w", reader.Err)
-	}
-	return nil
-}
-
-func (s exchangeService) EnrollTraders(ctx context.Context, request *connect.Request[tuvalov1.EnrollTradersRequest]) (*connect.Response[tuvalov1.EnrollTradersResponse], error) {
-	var reader convert.Reader
-	traders := convert.Map(request.Msg.GetTraders(), func(trader *tuvalov1.Trader) bidlog.Trader {
-		return bidlog.Trader{Identity: convert.ReadFixed[network.Identity](&reader, "identity", trader.GetIdentity()), BidsPerSecond: trader.GetBidsPerSecond()}
-	})
-	if err := checkTraderList(&reader, len(traders)); err != nil {
-		return nil, err
-	}
-	for _, trader := range traders {
-		if err := trader.Identity.Validate(); err != nil {
-			return nil, newArgumentError("%w", err)
-		}
-	}
-	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.EnrollTradersResponse, error) {
-		return &tuvalov1.EnrollTradersResponse{}, s.log.EnrollTraders(ctx, traders)
-	})
-}
-
-func (s exchangeService) RevokeTraders(ctx context.Context, request *connect.Request[tuvalov1.RevokeTradersRequest]) (*connect.Response[tuvalov1.RevokeTradersResponse], error) {
-	var reader convert.Reader
-	identities := convert.Map(request.Msg.GetIdentities(), func(identity []byte) network.Identity {
-		return convert.ReadFixed[network.Identity](&reader, "identity", identity)
-	})
-	if err := checkTraderList(&reader, len(identities)); err != nil {
-		return nil, err
-	}
-	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.RevokeTradersResponse, error) {
-		return &tuvalov1.RevokeTradersResponse{}, s.log.RevokeTraders(ctx, identities)
-	})
-}
-
-func (s exchangeService) ListTraders(ctx context.Context, request *connect.Request[tuvalov1.ListTradersRequest]) (*connect.Response[tuvalov1.ListTradersResponse], error) {
-	after := request.Msg.GetAfter()
-	if size := len(network.Identity{}); len(after) != 0 && len(after) != size {
-		return nil, newArgumentError("after has %d bytes, expected 0 or %d", len(after), size)
-	}
-	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.ListTradersResponse, error) {
-		traders, err := s.log.ListTraders(ctx, after, maxRequestTraders)
-		return &tuvalov1.ListTradersResponse{Traders: convert.Map(traders, func(trader bidlog.Trader) *tuvalov1.Trader {
-			return &tuvalov1.Trader{Identity: trader.Identity[:], BidsPerSecond: trader.BidsPerSecond}
-		})}, err
-	})
 }

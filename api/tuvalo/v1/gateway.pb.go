@@ -1617,7 +1617,8 @@ func (x *Trader) GetBidsPerSecond() uint32 {
 type EnrollTradersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
-	Traders       []*Trader `protobuf:"bytes,1,rep,name=traders,proto3" json:"traders,omitempty"`
+	Traders       []*Trader    `protobuf:"bytes,1,rep,name=traders,proto3" json:"traders,omitempty"`
+	Guard         *ChangeGuard `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,8 +1660,16 @@ func (x *EnrollTradersRequest) GetTraders() []*Trader {
 	return nil
 }
 
+func (x *EnrollTradersRequest) GetGuard() *ChangeGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 type EnrollTradersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *ChangeResult          `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,17 +1704,144 @@ func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
 	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
+func (x *EnrollTradersResponse) GetResult() *ChangeResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// Makes an enrolment or revocation safe to send more than once. Without it, a
+// request that is delayed on its way can undo a later change.
+type ChangeGuard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 random bytes, the same in every copy of one change.
+	ChangeId []byte `protobuf:"bytes,1,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
+	// The highest `revision` that the caller has seen, or 0.
+	KnownRevision uint64 `protobuf:"varint,2,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeGuard) Reset() {
+	*x = ChangeGuard{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeGuard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeGuard) ProtoMessage() {}
+
+func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
+func (*ChangeGuard) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ChangeGuard) GetChangeId() []byte {
+	if x != nil {
+		return x.ChangeId
+	}
+	return nil
+}
+
+func (x *ChangeGuard) GetKnownRevision() uint64 {
+	if x != nil {
+		return x.KnownRevision
+	}
+	return 0
+}
+
+type ChangeResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of changes that the trader list has had.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Nothing was changed, because one of the traders was changed after `known_revision`. Send the change again with `revision`.
+	Conflict bool `protobuf:"varint,2,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	// For each trader of the request, whether it was enrolled before this change.
+	WasEnrolled   []bool `protobuf:"varint,3,rep,packed,name=was_enrolled,json=wasEnrolled,proto3" json:"was_enrolled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeResult) Reset() {
+	*x = ChangeResult{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeResult) ProtoMessage() {}
+
+func (x *ChangeResult) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
+func (*ChangeResult) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ChangeResult) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *ChangeResult) GetConflict() bool {
+	if x != nil {
+		return x.Conflict
+	}
+	return false
+}
+
+func (x *ChangeResult) GetWasEnrolled() []bool {
+	if x != nil {
+		return x.WasEnrolled
+	}
+	return nil
+}
+
 type RevokeTradersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 10,000.
-	Identities    [][]byte `protobuf:"bytes,1,rep,name=identities,proto3" json:"identities,omitempty"`
+	Identities    [][]byte     `protobuf:"bytes,1,rep,name=identities,proto3" json:"identities,omitempty"`
+	Guard         *ChangeGuard `protobuf:"bytes,2,opt,name=guard,proto3" json:"guard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1853,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1866,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -1740,15 +1876,23 @@ func (x *RevokeTradersRequest) GetIdentities() [][]byte {
 	return nil
 }
 
+func (x *RevokeTradersRequest) GetGuard() *ChangeGuard {
+	if x != nil {
+		return x.Guard
+	}
+	return nil
+}
+
 type RevokeTradersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *ChangeResult          `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1904,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1917,14 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RevokeTradersResponse) GetResult() *ChangeResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
 }
 
 type ListTradersRequest struct {
@@ -1786,7 +1937,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1949,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1962,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -1831,7 +1982,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1994,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2007,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -1968,15 +2119,26 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\"L\n" +
 	"\x06Trader\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12&\n" +
-	"\x0fbids_per_second\x18\x02 \x01(\rR\rbidsPerSecond\"C\n" +
+	"\x0fbids_per_second\x18\x02 \x01(\rR\rbidsPerSecond\"q\n" +
 	"\x14EnrollTradersRequest\x12+\n" +
-	"\atraders\x18\x01 \x03(\v2\x11.tuvalo.v1.TraderR\atraders\"\x17\n" +
-	"\x15EnrollTradersResponse\"6\n" +
+	"\atraders\x18\x01 \x03(\v2\x11.tuvalo.v1.TraderR\atraders\x12,\n" +
+	"\x05guard\x18\x02 \x01(\v2\x16.tuvalo.v1.ChangeGuardR\x05guard\"H\n" +
+	"\x15EnrollTradersResponse\x12/\n" +
+	"\x06result\x18\x01 \x01(\v2\x17.tuvalo.v1.ChangeResultR\x06result\"Q\n" +
+	"\vChangeGuard\x12\x1b\n" +
+	"\tchange_id\x18\x01 \x01(\fR\bchangeId\x12%\n" +
+	"\x0eknown_revision\x18\x02 \x01(\x04R\rknownRevision\"i\n" +
+	"\fChangeResult\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bconflict\x18\x02 \x01(\bR\bconflict\x12!\n" +
+	"\fwas_enrolled\x18\x03 \x03(\bR\vwasEnrolled\"d\n" +
 	"\x14RevokeTradersRequest\x12\x1e\n" +
 	"\n" +
 	"identities\x18\x01 \x03(\fR\n" +
-	"identities\"\x17\n" +
-	"\x15RevokeTradersResponse\"*\n" +
+	"identities\x12,\n" +
+	"\x05guard\x18\x02 \x01(\v2\x16.tuvalo.v1.ChangeGuardR\x05guard\"H\n" +
+	"\x15RevokeTradersResponse\x12/\n" +
+	"\x06result\x18\x01 \x01(\v2\x17.tuvalo.v1.ChangeResultR\x06result\"*\n" +
 	"\x12ListTradersRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\"B\n" +
 	"\x13ListTradersResponse\x12+\n" +
@@ -2027,7 +2189,7 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(RefusalReason)(0),            // 0: tuvalo.v1.RefusalReason
 	(*SubmitBidsRequest)(nil),     // 1: tuvalo.v1.SubmitBidsRequest
@@ -2057,12 +2219,14 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*Trader)(nil),                // 25: tuvalo.v1.Trader
 	(*EnrollTradersRequest)(nil),  // 26: tuvalo.v1.EnrollTradersRequest
 	(*EnrollTradersResponse)(nil), // 27: tuvalo.v1.EnrollTradersResponse
-	(*RevokeTradersRequest)(nil),  // 28: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil), // 29: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),    // 30: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),   // 31: tuvalo.v1.ListTradersResponse
-	(*Release)(nil),               // 32: tuvalo.v1.Release
-	(*Attestation)(nil),           // 33: tuvalo.v1.Attestation
+	(*ChangeGuard)(nil),           // 28: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),          // 29: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),  // 30: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil), // 31: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),    // 32: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),   // 33: tuvalo.v1.ListTradersResponse
+	(*Release)(nil),               // 34: tuvalo.v1.Release
+	(*Attestation)(nil),           // 35: tuvalo.v1.Attestation
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2074,43 +2238,47 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	8,  // 6: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
 	11, // 7: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
 	16, // 8: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	32, // 9: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	33, // 10: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	33, // 11: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	34, // 9: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	35, // 10: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	35, // 11: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
 	19, // 12: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
 	20, // 13: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	32, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	34, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
 	8,  // 15: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
 	20, // 16: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
 	25, // 17: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	25, // 18: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	1,  // 19: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	6,  // 20: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	12, // 21: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	9,  // 22: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	14, // 23: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	17, // 24: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	21, // 25: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	23, // 26: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	26, // 27: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	28, // 28: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	30, // 29: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	2,  // 30: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	7,  // 31: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	13, // 32: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	10, // 33: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	15, // 34: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	18, // 35: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	22, // 36: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	24, // 37: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	27, // 38: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	29, // 39: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	31, // 40: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	30, // [30:41] is the sub-list for method output_type
-	19, // [19:30] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 18: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 19: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	28, // 20: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 21: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	25, // 22: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	1,  // 23: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	6,  // 24: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	12, // 25: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	9,  // 26: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	14, // 27: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	17, // 28: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	21, // 29: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	23, // 30: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	26, // 31: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	30, // 32: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	32, // 33: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	2,  // 34: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	7,  // 35: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	13, // 36: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	10, // 37: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	15, // 38: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	18, // 39: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	22, // 40: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	24, // 41: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	27, // 42: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	31, // 43: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	33, // 44: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	34, // [34:45] is the sub-list for method output_type
+	23, // [23:34] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2129,7 +2297,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -26,14 +26,15 @@ const (
 type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result []byte, err error)
 
 var commandHandlers = map[byte]commandHandler{
-	commandSubmit:       (*Machine).applySubmitUnchecked,
-	commandClose:        handleItems((*Machine).applyClose),
-	commandEnroll:       handleItems((*Machine).applyEnroll),
-	commandRevoke:       handleItems((*Machine).applyRevoke),
-	commandAttest:       (*Machine).applyAttest,
-	commandAdvance:      handleItems((*Machine).applyAdvance),
-	commandExpire:       handleItems((*Machine).applyExpire),
-	commandSubmitAbsent: (*Machine).applySubmitAbsent,
+	commandSubmit:        (*Machine).applySubmitUnchecked,
+	commandClose:         handleItems((*Machine).applyClose),
+	commandEnroll:        handleItems((*Machine).applyEnroll),
+	commandRevoke:        handleItems((*Machine).applyRevoke),
+	commandChangeTraders: (*Machine).applyTraderChange,
+	commandAttest:        (*Machine).applyAttest,
+	commandAdvance:       handleItems((*Machine).applyAdvance),
+	commandExpire:        handleItems((*Machine).applyExpire),
+	commandSubmitAbsent:  (*Machine).applySubmitAbsent,
 }
 
 func proposeItems[T any](ctx context.Context, log *Log, kind byte, items ...T) error {

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/gateway.proto.
  */
 export const file_tuvalo_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIiEKEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwiOgoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIpUBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwiYgoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEIkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEInUKB0JpZFJvb3QSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSDwoHZ2F0ZXdheRgEIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgFIAEoBBIRCglzaWduYXR1cmUYBiABKAwiIgoRR2V0QmlkUm9vdFJlcXVlc3QSDQoFcm91bmQYASABKAQiNgoSR2V0QmlkUm9vdFJlc3BvbnNlEiAKBHJvb3QYASABKAsyEi50dXZhbG8udjEuQmlkUm9vdCI7CgpNZXJrbGVMZWFmEg0KBWluZGV4GAEgASgEEhAKCGJpZF9oYXNoGAIgASgMEgwKBHBhdGgYAyADKAwiNgoTR2V0SW5jbHVzaW9uUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIQCghiaWRfaGFzaBgCIAEoDCJfChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYiWgoQR2V0UHJvb2ZzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBBINCgVjb3VudBgCIAEoDRIiChppbmNsdWRlX2xhdGVyX2F0dGVzdGF0aW9ucxgDIAEoCCI1ChFHZXRQcm9vZnNSZXNwb25zZRIgCgZwcm9vZnMYASADKAsyEC50dXZhbG8udjEuUHJvb2YijgEKBVByb29mEiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIsCgxhdHRlc3RhdGlvbnMYAiADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SMgoSbGF0ZXJfYXR0ZXN0YXRpb25zGAMgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uIkcKEE9wZW5Sb3VuZFJlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJhChFPcGVuUm91bmRSZXNwb25zZRIiCgRiaWRzGAEgAygLMhQudHV2YWxvLnYxLk9wZW5lZEJpZBIoCgdzdW1tYXJ5GAIgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJuCglPcGVuZWRCaWQSDQoFaW5kZXgYASABKAQSDgoGdHJhZGVyGAIgASgMEg4KBmJpZF9pZBgDIAEoDBIQCghiaWRfaGFzaBgEIAEoDBIPCgdpbnZhbGlkGAUgASgIEg8KB3BheWxvYWQYBiABKAwibwoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBCJLChRTdHJlYW1CaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNInUKFVN0cmVhbUJpZEtleXNSZXNwb25zZRITCgtzZWFsZWRfYmlkcxgBIAMoDBIPCgdpbmRleGVzGAIgAygEEgwKBGtleXMYAyABKAwSKAoHc3VtbWFyeRgEIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkiMwoRR2V0QmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDwoHaW5kZXhlcxgCIAMoBCIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNIjoKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyIhcKFUVucm9sbFRyYWRlcnNSZXNwb25zZSIqChRSZXZva2VUcmFkZXJzUmVxdWVzdBISCgppZGVudGl0aWVzGAEgAygMIhcKFVJldm9rZVRyYWRlcnNSZXNwb25zZSIjChJMaXN0VHJhZGVyc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAwiOQoTTGlzdFRyYWRlcnNSZXNwb25zZRIiCgd0cmFkZXJzGAEgAygLMhEudHV2YWxvLnYxLlRyYWRlciqHAwoNUmVmdXNhbFJlYXNvbhIeChpSRUZVU0FMX1JFQVNPTl9VTlNQRUNJRklFRBAAEhwKGFJFRlVTQUxfUkVBU09OX01BTEZPUk1FRBABEhwKGFJFRlVTQUxfUkVBU09OX09WRVJTSVpFRBACEiAKHFJFRlVTQUxfUkVBU09OX0JBRF9TSUdOQVRVUkUQAxIfChtSRUZVU0FMX1JFQVNPTl9OT1RfRU5ST0xMRUQQBBIeChpSRUZVU0FMX1JFQVNPTl9VTlNDSEVEVUxFRBAFEh4KGlJFRlVTQUxfUkVBU09OX1dST05HX0VQT0NIEAYSGwoXUkVGVVNBTF9SRUFTT05fVE9PX0xBVEUQBxIeChpSRUZVU0FMX1JFQVNPTl9JRF9DT05GTElDVBAIEh8KG1JFRlVTQUxfUkVBU09OX1JBVEVfTElNSVRFRBAJEh0KGVJFRlVTQUxfUkVBU09OX1JPVU5EX0ZVTEwQChIaChZSRUZVU0FMX1JFQVNPTl9FWFBJUkVEEAsywAIKCkJpZFNlcnZpY2USSQoKU3VibWl0QmlkcxIcLnR1dmFsby52MS5TdWJtaXRCaWRzUmVxdWVzdBodLnR1dmFsby52MS5TdWJtaXRCaWRzUmVzcG9uc2USRgoJTG9va3VwQmlkEhsudHV2YWxvLnYxLkxvb2t1cEJpZFJlcXVlc3QaHC50dXZhbG8udjEuTG9va3VwQmlkUmVzcG9uc2USTwoMR2V0SW5jbHVzaW9uEh4udHV2YWxvLnYxLkdldEluY2x1c2lvblJlcXVlc3QaHy50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVzcG9uc2USTgoKR2V0QmlkUm9vdBIcLnR1dmFsby52MS5HZXRCaWRSb290UmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRSb290UmVzcG9uc2UiA5ACATJbCgxQcm9vZlNlcnZpY2USSwoJR2V0UHJvb2ZzEhsudHV2YWxvLnYxLkdldFByb29mc1JlcXVlc3QaHC50dXZhbG8udjEuR2V0UHJvb2ZzUmVzcG9uc2UiA5ACATLyAwoPRXhjaGFuZ2VTZXJ2aWNlEkgKCU9wZW5Sb3VuZBIbLnR1dmFsby52MS5PcGVuUm91bmRSZXF1ZXN0GhwudHV2YWxvLnYxLk9wZW5Sb3VuZFJlc3BvbnNlMAESVAoNU3RyZWFtQmlkS2V5cxIfLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVxdWVzdBogLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVzcG9uc2UwARJJCgpHZXRCaWRLZXlzEhwudHV2YWxvLnYxLkdldEJpZEtleXNSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZEtleXNSZXNwb25zZRJSCg1FbnJvbGxUcmFkZXJzEh8udHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXNwb25zZRJSCg1SZXZva2VUcmFkZXJzEh8udHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXNwb25zZRJMCgtMaXN0VHJhZGVycxIdLnR1dmFsby52MS5MaXN0VHJhZGVyc1JlcXVlc3QaHi50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXNwb25zZUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network]);
+  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIiEKEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwiOgoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIpUBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwiYgoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEIkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEInUKB0JpZFJvb3QSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSDwoHZ2F0ZXdheRgEIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgFIAEoBBIRCglzaWduYXR1cmUYBiABKAwiIgoRR2V0QmlkUm9vdFJlcXVlc3QSDQoFcm91bmQYASABKAQiNgoSR2V0QmlkUm9vdFJlc3BvbnNlEiAKBHJvb3QYASABKAsyEi50dXZhbG8udjEuQmlkUm9vdCI7CgpNZXJrbGVMZWFmEg0KBWluZGV4GAEgASgEEhAKCGJpZF9oYXNoGAIgASgMEgwKBHBhdGgYAyADKAwiNgoTR2V0SW5jbHVzaW9uUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIQCghiaWRfaGFzaBgCIAEoDCJfChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYiWgoQR2V0UHJvb2ZzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBBINCgVjb3VudBgCIAEoDRIiChppbmNsdWRlX2xhdGVyX2F0dGVzdGF0aW9ucxgDIAEoCCI1ChFHZXRQcm9vZnNSZXNwb25zZRIgCgZwcm9vZnMYASADKAsyEC50dXZhbG8udjEuUHJvb2YijgEKBVByb29mEiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIsCgxhdHRlc3RhdGlvbnMYAiADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SMgoSbGF0ZXJfYXR0ZXN0YXRpb25zGAMgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uIkcKEE9wZW5Sb3VuZFJlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJhChFPcGVuUm91bmRSZXNwb25zZRIiCgRiaWRzGAEgAygLMhQudHV2YWxvLnYxLk9wZW5lZEJpZBIoCgdzdW1tYXJ5GAIgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJuCglPcGVuZWRCaWQSDQoFaW5kZXgYASABKAQSDgoGdHJhZGVyGAIgASgMEg4KBmJpZF9pZBgDIAEoDBIQCghiaWRfaGFzaBgEIAEoDBIPCgdpbnZhbGlkGAUgASgIEg8KB3BheWxvYWQYBiABKAwibwoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBCJLChRTdHJlYW1CaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNInUKFVN0cmVhbUJpZEtleXNSZXNwb25zZRITCgtzZWFsZWRfYmlkcxgBIAMoDBIPCgdpbmRleGVzGAIgAygEEgwKBGtleXMYAyABKAwSKAoHc3VtbWFyeRgEIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkiMwoRR2V0QmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDwoHaW5kZXhlcxgCIAMoBCIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNImEKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFUVucm9sbFRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IjgKC0NoYW5nZUd1YXJkEhEKCWNoYW5nZV9pZBgBIAEoDBIWCg5rbm93bl9yZXZpc2lvbhgCIAEoBCJICgxDaGFuZ2VSZXN1bHQSEAoIcmV2aXNpb24YASABKAQSEAoIY29uZmxpY3QYAiABKAgSFAoMd2FzX2Vucm9sbGVkGAMgAygIIlEKFFJldm9rZVRyYWRlcnNSZXF1ZXN0EhIKCmlkZW50aXRpZXMYASADKAwSJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiIwoSTGlzdFRyYWRlcnNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgMIjkKE0xpc3RUcmFkZXJzUmVzcG9uc2USIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXIqhwMKDVJlZnVzYWxSZWFzb24SHgoaUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIcChhSRUZVU0FMX1JFQVNPTl9NQUxGT1JNRUQQARIcChhSRUZVU0FMX1JFQVNPTl9PVkVSU0laRUQQAhIgChxSRUZVU0FMX1JFQVNPTl9CQURfU0lHTkFUVVJFEAMSHwobUkVGVVNBTF9SRUFTT05fTk9UX0VOUk9MTEVEEAQSHgoaUkVGVVNBTF9SRUFTT05fVU5TQ0hFRFVMRUQQBRIeChpSRUZVU0FMX1JFQVNPTl9XUk9OR19FUE9DSBAGEhsKF1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAcSHgoaUkVGVVNBTF9SRUFTT05fSURfQ09ORkxJQ1QQCBIfChtSRUZVU0FMX1JFQVNPTl9SQVRFX0xJTUlURUQQCRIdChlSRUZVU0FMX1JFQVNPTl9ST1VORF9GVUxMEAoSGgoWUkVGVVNBTF9SRUFTT05fRVhQSVJFRBALMsACCgpCaWRTZXJ2aWNlEkkKClN1Ym1pdEJpZHMSHC50dXZhbG8udjEuU3VibWl0Qmlkc1JlcXVlc3QaHS50dXZhbG8udjEuU3VibWl0Qmlkc1Jlc3BvbnNlEkYKCUxvb2t1cEJpZBIbLnR1dmFsby52MS5Mb29rdXBCaWRSZXF1ZXN0GhwudHV2YWxvLnYxLkxvb2t1cEJpZFJlc3BvbnNlEk8KDEdldEluY2x1c2lvbhIeLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEluY2x1c2lvblJlc3BvbnNlEk4KCkdldEJpZFJvb3QSHC50dXZhbG8udjEuR2V0QmlkUm9vdFJlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkUm9vdFJlc3BvbnNlIgOQAgEyWwoMUHJvb2ZTZXJ2aWNlEksKCUdldFByb29mcxIbLnR1dmFsby52MS5HZXRQcm9vZnNSZXF1ZXN0GhwudHV2YWxvLnYxLkdldFByb29mc1Jlc3BvbnNlIgOQAgEy8gMKD0V4Y2hhbmdlU2VydmljZRJICglPcGVuUm91bmQSGy50dXZhbG8udjEuT3BlblJvdW5kUmVxdWVzdBocLnR1dmFsby52MS5PcGVuUm91bmRSZXNwb25zZTABElQKDVN0cmVhbUJpZEtleXMSHy50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1JlcXVlc3QaIC50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1Jlc3BvbnNlMAESSQoKR2V0QmlkS2V5cxIcLnR1dmFsby52MS5HZXRCaWRLZXlzUmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRLZXlzUmVzcG9uc2USUgoNRW5yb2xsVHJhZGVycxIfLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVzcG9uc2USUgoNUmV2b2tlVHJhZGVycxIfLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVzcG9uc2USTAoLTGlzdFRyYWRlcnMSHS50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXF1ZXN0Gh4udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_network]);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsRequest
@@ -736,6 +736,11 @@ export type EnrollTradersRequest = Message<"tuvalo.v1.EnrollTradersRequest"> & {
    * @generated from field: repeated tuvalo.v1.Trader traders = 1;
    */
   traders: Trader[];
+
+  /**
+   * @generated from field: tuvalo.v1.ChangeGuard guard = 2;
+   */
+  guard?: ChangeGuard | undefined;
 };
 
 /**
@@ -749,6 +754,10 @@ export const EnrollTradersRequestSchema: GenMessage<EnrollTradersRequest> = /*@_
  * @generated from message tuvalo.v1.EnrollTradersResponse
  */
 export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> & {
+  /**
+   * @generated from field: tuvalo.v1.ChangeResult result = 1;
+   */
+  result?: ChangeResult | undefined;
 };
 
 /**
@@ -757,6 +766,68 @@ export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> &
  */
 export const EnrollTradersResponseSchema: GenMessage<EnrollTradersResponse> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_gateway, 26);
+
+/**
+ * Makes an enrolment or revocation safe to send more than once. Without it, a
+ * request that is delayed on its way can undo a later change.
+ *
+ * @generated from message tuvalo.v1.ChangeGuard
+ */
+export type ChangeGuard = Message<"tuvalo.v1.ChangeGuard"> & {
+  /**
+   * 16 random bytes, the same in every copy of one change.
+   *
+   * @generated from field: bytes change_id = 1;
+   */
+  changeId: Uint8Array;
+
+  /**
+   * The highest `revision` that the caller has seen, or 0.
+   *
+   * @generated from field: uint64 known_revision = 2;
+   */
+  knownRevision: bigint;
+};
+
+/**
+ * Describes the message tuvalo.v1.ChangeGuard.
+ * Use `create(ChangeGuardSchema)` to create a new message.
+ */
+export const ChangeGuardSchema: GenMessage<ChangeGuard> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 27);
+
+/**
+ * @generated from message tuvalo.v1.ChangeResult
+ */
+export type ChangeResult = Message<"tuvalo.v1.ChangeResult"> & {
+  /**
+   * The number of changes that the trader list has had.
+   *
+   * @generated from field: uint64 revision = 1;
+   */
+  revision: bigint;
+
+  /**
+   * Nothing was changed, because one of the traders was changed after `known_revision`. Send the change again with `revision`.
+   *
+   * @generated from field: bool conflict = 2;
+   */
+  conflict: boolean;
+
+  /**
+   * For each trader of the request, whether it was enrolled before this change.
+   *
+   * @generated from field: repeated bool was_enrolled = 3;
+   */
+  wasEnrolled: boolean[];
+};
+
+/**
+ * Describes the message tuvalo.v1.ChangeResult.
+ * Use `create(ChangeResultSchema)` to create a new message.
+ */
+export const ChangeResultSchema: GenMessage<ChangeResult> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 28);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersRequest
@@ -768,6 +839,11 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
    * @generated from field: repeated bytes identities = 1;
    */
   identities: Uint8Array[];
+
+  /**
+   * @generated from field: tuvalo.v1.ChangeGuard guard = 2;
+   */
+  guard?: ChangeGuard | undefined;
 };
 
 /**
@@ -775,12 +851,16 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
  * Use `create(RevokeTradersRequestSchema)` to create a new message.
  */
 export const RevokeTradersRequestSchema: GenMessage<RevokeTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 27);
+  messageDesc(file_tuvalo_v1_gateway, 29);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersResponse
  */
 export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> & {
+  /**
+   * @generated from field: tuvalo.v1.ChangeResult result = 1;
+   */
+  result?: ChangeResult | undefined;
 };
 
 /**
@@ -788,7 +868,7 @@ export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> &
  * Use `create(RevokeTradersResponseSchema)` to create a new message.
  */
 export const RevokeTradersResponseSchema: GenMessage<RevokeTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 28);
+  messageDesc(file_tuvalo_v1_gateway, 30);
 
 /**
  * @generated from message tuvalo.v1.ListTradersRequest
@@ -807,7 +887,7 @@ export type ListTradersRequest = Message<"tuvalo.v1.ListTradersRequest"> & {
  * Use `create(ListTradersRequestSchema)` to create a new message.
  */
 export const ListTradersRequestSchema: GenMessage<ListTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 29);
+  messageDesc(file_tuvalo_v1_gateway, 31);
 
 /**
  * @generated from message tuvalo.v1.ListTradersResponse
@@ -826,7 +906,7 @@ export type ListTradersResponse = Message<"tuvalo.v1.ListTradersResponse"> & {
  * Use `create(ListTradersResponseSchema)` to create a new message.
  */
 export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 30);
+  messageDesc(file_tuvalo_v1_gateway, 32);
 
 /**
  * @generated from enum tuvalo.v1.RefusalReason

@@ -1,0 +1,122 @@
+package bidlog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Clients retry and hedge, and a copy of a request can be delayed for any time. Two records keep such a copy
+// from undoing a later change:
+//
+//	'v'         the revision: the number of changes so far
+//	'v' trader  the revision of the trader's last change; it outlives a revocation
+//	'x' slot    the ID of the change whose revision, modulo rememberedChangeCount, is slot (8)
+//	'x' id      the result of that change
+const (
+	prefixRevision     = 'v'
+	prefixChangeResult = 'x'
+	// commandChangeTraders is a changeHeader followed by Trader items.
+	commandChangeTraders byte = 25
+	// rememberedChangeCount changes return their first result when they are repeated. An older one is a conflict.
+	rememberedChangeCount = 1024
+)
+
+// TraderChange enrols or revokes traders, all of them or none.
+type TraderChange struct {
+	// ID is the same in every copy of the change.
+	ID [16]byte
+	// KnownRevision makes the change a conflict if one of its traders has a later change.
+	KnownRevision uint64
+	IsRevocation  bool
+	Traders       []Trader
+}
+
+type changeHeader struct {
+	ID            [16]byte
+	KnownRevision uint64
+	IsRevocation  bool
+}
+
+// ChangeResult is the outcome of a TraderChange.
+type ChangeResult struct {
+	Revision   uint64
+	IsConflict bool
+	// WasEnrolled is each trader's state before the change. It is empty after a conflict.
+	WasEnrolled []bool
+}
+
+// ChangeTraders commits change. Revoked traders' stored bids stay.
+func (l *Log) ChangeTraders(ctx context.Context, change TraderChange) (ChangeResult, error) {
+	header := changeHeader{change.ID, change.KnownRevision, change.IsRevocation}
+	command, headerErr := binary.Append([]byte{commandChangeTraders}, binary.BigEndian, header)
+	command, itemErr := binary.Append(command, binary.BigEndian, change.Traders)
+	if err := errors.Join(headerErr, itemErr); err != nil {
+		return ChangeResult{}, err
+	}
+	encoded, err := l.group.Propose(ctx, command)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	if len(encoded) < 9 {
+		return ChangeResult{}, fmt.Errorf("result of a trader change has %d bytes, expected at least 9", len(encoded))
+	}
+	return ChangeResult{binary.BigEndian.Uint64(encoded), encoded[8] != 0, decodeItems[bool](encoded[9:])}, nil
+}
+
+// applyTraderChange returns the fields of a ChangeResult, with one byte for each bool.
+func (m *Machine) applyTraderChange(batch *pebble.Batch, body []byte) (result []byte, err error) {
+	var header changeHeader
+	headerSize, err := binary.Decode(body, binary.BigEndian, &header)
+	if err != nil {
+		return nil, nil // A malformed command has no effect.
+	}
+	traders, resultKey := decodeItems[Trader](body[headerSize:]), append([]byte{prefixChangeResult}, header.ID[:]...)
+	if err := readValue(batch, resultKey, 0, func(value []byte) { result = slices.Clone(value) }); err != nil || result != nil {
+		return result, err
+	}
+	revision, err := readUint64(batch, []byte{prefixRevision})
+	if err != nil {
+		return nil, err
+	}
+	for _, trader := range traders {
+		changedAt, err := readUint64(batch, makeIdentityKey(prefixRevision, trader.Identity))
+		if err != nil || changedAt > header.KnownRevision {
+			return append(appendUint64(nil, revision), 1), err
+		}
+	}
+
+	revision++
+	encodedRevision := appendUint64(nil, revision)
+	result = slices.Concat(encodedRevision, make([]byte, 1+len(traders)))
+	for index, trader := range traders {
+		if _, isEnrolled := m.traders.getRateLimit(trader.Identity); isEnrolled {
+			result[9+index] = 1
+		}
+		if header.IsRevocation {
+			err = m.applyRevoke(batch, trader.Identity)
+		} else {
+			err = m.applyEnroll(batch, trader)
+		}
+		if err := errors.Join(err, batch.Set(makeIdentityKey(prefixRevision, trader.Identity), encodedRevision, nil)); err != nil {
+			return nil, err
+		}
+	}
+	return result, errors.Join(
+		batch.Set([]byte{prefixRevision}, encodedRevision, nil), rememberResult(batch, revision, resultKey, result))
+}
+
+// rememberResult stores result under resultKey, in place of the oldest remembered one.
+func rememberResult(batch *pebble.Batch, revision uint64, resultKey, result []byte) error {
+	slotKey := appendUint64([]byte{prefixChangeResult}, revision%rememberedChangeCount)
+	var oldestKey []byte
+	err := readValue(batch, slotKey, 0, func(id []byte) { oldestKey = append([]byte{prefixChangeResult}, id...) })
+	if err == nil && oldestKey != nil {
+		err = batch.Delete(oldestKey, nil)
+	}
+	return errors.Join(err, batch.Set(slotKey, resultKey[1:], nil), batch.Set(resultKey, result, nil))
+}
