@@ -129,7 +129,7 @@ func (r *replica) checkDiskStall() {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.isVerified && isVoter(r.membership, r.id) && r.shutdownAt.IsZero() && !r.isDiskStalled()
+	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.shutdownAt.IsZero() && !r.isDiskStalled()
 }
 
 // recordElectionMessage notes an outgoing message that supports a campaign, this

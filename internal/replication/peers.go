@@ -159,7 +159,7 @@ func (r *replica) sendStatuses() {
 	if r.isReplaying() {
 		return
 	}
-	summary := statusSummary{r.term, r.durableTerm, r.leaderID, r.requestedFenceTerm, r.membership.GetVersion(), r.isAdmitted, r.isVerified, r.isLeaderReady(), r.isCaughtUp}
+	summary := statusSummary{r.term, r.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
 	if !r.isBroadcastDue && summary == r.lastSummary {
 		for _, p := range r.peers {
 			if p.isReplyDue {
@@ -212,12 +212,12 @@ func (r *replica) sendStatus(to network.Identity) {
 		LastTerm:          r.last.Term,
 		LastIndex:         r.last.Index,
 		LeaderId:          r.leaderID,
-		IsAdmitted:        r.isAdmitted,
-		IsVerified:        r.isVerified,
+		IsAdmitted:        r.recovery.IsAdmitted(),
+		IsVerified:        r.recovery.IsVerified(),
 		CanCampaign:       r.canCampaign(),
 		IsCaughtUp:        r.isCaughtUp,
 		IsLowOnSpace:      r.isLowOnSpace.Load(),
-		FenceTerm:         r.requestedFenceTerm,
+		FenceTerm:         r.recovery.GetRequestedFenceTerm(),
 		IsEmpty:           r.isEmpty(),
 		MayBootstrap:      r.group.config.Bootstrap,
 		Membership:        r.membership,

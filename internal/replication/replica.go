@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -96,7 +97,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.abandonReads()
 	r.workers.Wait()
 	r.receiver.close()
-	g.isTrusted = r.isVerified
+	g.isTrusted = r.recovery.IsVerified()
 
 	err = context.Cause(r.ctx)
 	if failure := r.workerFailure.Load(); failure != nil {
@@ -138,7 +139,7 @@ func (g *Group) newReplica() (*replica, error) {
 	_, r.last = r.raftLog.GetBounds()
 	r.metadata, r.durableTerm = metadata, metadata.Term
 	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
-	r.isAdmitted, r.isVerified = g.isTrusted, g.isTrusted
+	r.recovery = recovery.NewMachine(g.isTrusted)
 	r.hasDamaged = g.store.hasDamaged
 	r.leaderLostAt, r.timerStartedAt, r.lastTickAt = r.startedAt, r.startedAt, r.startedAt
 	r.receiver = &snapshotReceiver{replica: r, lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1}
@@ -249,7 +250,6 @@ func (r *replica) reviewPeers() {
 	}
 	r.tryBootstrap()
 	r.advanceRecovery()
-	r.obeyFence()
 	r.handleReady()
 	r.tryCampaign()
 }
@@ -379,7 +379,7 @@ func (r *replica) publishStatus() {
 		IsLeader:     r.isLeaderReady(),
 		Term:         r.term,
 		CaughtUp:     r.isCaughtUp,
-		Voting:       r.isVerified && isVoter(r.getNewestMembership(), r.id),
+		Voting:       r.recovery.IsVerified() && isVoter(r.getNewestMembership(), r.id),
 		IsLowOnSpace: r.isGroupLowOnSpace,
 		AppliedIndex: r.applied.GetIndex(),
 		Waiting:      r.describeWaiting(),

@@ -30,7 +30,7 @@ func (r *replica) describeWaiting() string {
 		return "replaying the log"
 	case r.getNewestMembership() == nil:
 		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
-	case !r.isAdmitted:
+	case !r.recovery.IsAdmitted():
 		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"
 	case r.leaderID == raft.None:
 		return waitingForLeader

@@ -1,0 +1,34 @@
+// Package recovery decides when a restarted Raft replica may take part again. It performs no I/O and
+// reads no clock: the replica passes a View to Machine.Step and carries out the Decision.
+//
+// Raft assumes that a disk never forgets. An old copy of a disk has valid checksums, so every restarted
+// replica must assume that it has forgotten entries that it acknowledged, votes that it cast and terms
+// that it saw, and that messages about them are still in flight. It passes through three states:
+//
+//	waiting    drops every Raft message
+//	admitted   follows a leader, and votes only for a log that reaches its floor
+//	verified   its own log reaches the floor, so it may campaign and be a leader's witness
+//
+// Invariants:
+//   - The replica never votes or acknowledges in a term below one in which it may have acted, because
+//     it would help a deposed leader. Admission therefore names a term to advance to.
+//   - It never votes in a term in which it may have voted, because two leaders could win that term.
+//   - It never votes for a log that may lack an entry that it acknowledged, because that entry may be
+//     committed. The floor is at least the position of every such entry.
+//   - A Raft ID that a leader knows to have lost entries is never used again, because that leader
+//     still counts its acknowledgements.
+//
+// A witness is another voter, with its Raft ID intact, whose status was built after this replica
+// started. Enough witnesses (3 of the other 4; 2 of 2) share a node with every majority that included
+// this replica. A vote in term t follows a majority's pre-votes for t, or a leader's MsgTimeoutNow,
+// and both first raise the sender's durable horizon to t. There are two ways to admission.
+//
+// With a leader: enough verified witnesses, the leader among them, are in its term T with no higher
+// horizon. So this replica never acted after T, and in T it acknowledged only entries of the leader's
+// log, whose end is the floor. It does not vote in T.
+//
+// Without one: let H be the highest horizon of enough witnesses. This replica never acted after H+1,
+// because only the MsgTimeoutNow of an absent leader can be unseen. It asks all to advance to the
+// fence H+2. Once enough witnesses have done so durably, no forgotten vote or acknowledgement can
+// complete a majority, and every committed entry is in the best of their logs, whose end is the floor.
+package recovery

@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+)
+
+// View is what a replica knows at one instant.
+type View struct {
+	RaftID, Term uint64
+	// Horizon is the highest term whose election the replica remembers having joined or enabled.
+	Horizon uint64
+	Last    raftlog.Position
+	// HasLeader is true while the replica follows a leader or is one.
+	HasLeader, IsLeader bool
+	Uptime              time.Duration
+	// Memberships holds the voters of the newest applied membership, and of every newer one that may
+	// be committed. A quorum has to be met in each.
+	Memberships [][]Voter
+	// Peers holds the reachable replicas whose status was built after this one started.
+	Peers []Peer
+}
+
+// Voter is one voter of a membership.
+type Voter struct {
+	RaftID uint64
+	// IsGone is true if the voter's log will never answer: its node reports another Raft ID, or an
+	// operator has declared it lost.
+	IsGone bool
+}
+
+// Peer is another replica's status.
+type Peer struct {
+	RaftID, Term, DurableTerm, Horizon uint64
+	Last                               raftlog.Position
+	IsVerified                         bool
+	// KnowsPromotion is true if the peer's own membership lists it as a voter.
+	KnowsPromotion   bool
+	ClaimsLeadership bool
+	// FenceTerm is the term to which the peer has been asking everyone to advance for FenceAge, or 0.
+	FenceTerm uint64
+	FenceAge  time.Duration
+	// Leader is nil unless the peer leads and has applied an entry of its own term.
+	Leader *LeaderReport
+}
+
+// LeaderReport is what a leader's status says about this replica.
+type LeaderReport struct {
+	CommitIndex uint64
+	// IsRemoved is true if the leader has the newest membership, and this Raft ID is not in it.
+	IsRemoved bool
+	// IsMatchMissing is true if the log lacks the last entry that this Raft ID acknowledged to the leader.
+	IsMatchMissing bool
+}
+
+func hasVoter(voters []Voter, raftID uint64) bool {
+	return slices.ContainsFunc(voters, func(voter Voter) bool { return voter.RaftID == raftID })
+}
+
+func filterPeers(peers []Peer, keep func(Peer) bool) []Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return !keep(peer) })
+}
+
+func (v *View) listWitnesses() []Peer {
+	return filterPeers(v.Peers, func(peer Peer) bool {
+		return slices.ContainsFunc(v.Memberships, func(voters []Voter) bool { return hasVoter(voters, peer.RaftID) })
+	})
+}
+
+// intersectsEveryMajority reports whether, in each membership, the voters outside witnesses (this
+// replica among them) are too few to form a majority.
+func (v *View) intersectsEveryMajority(witnesses []Peer) bool {
+	for _, voters := range v.Memberships {
+		inside := filterPeers(witnesses, func(peer Peer) bool { return hasVoter(voters, peer.RaftID) })
+		if len(voters)-len(inside) > len(voters)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+// hasAllAnswers reports whether every voter has answered or is gone, and a majority is not gone.
+// Waiting longer can then reveal nothing.
+func (v *View) hasAllAnswers() bool {
+	for _, voters := range v.Memberships {
+		intactCount := 0
+		for _, voter := range voters {
+			isPeer := slices.ContainsFunc(v.Peers, func(peer Peer) bool { return peer.RaftID == voter.RaftID })
+			if isPeer || voter.RaftID == v.RaftID {
+				intactCount++
+			} else if !voter.IsGone {
+				return false
+			}
+		}
+		if intactCount <= len(voters)/2 {
+			return false
+		}
+	}
+	return true
+}
