@@ -1,0 +1,168 @@
+package bidstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// BidName identifies a bid among the retained ones.
+type BidName struct {
+	Trader network.Identity
+	ID     bid.ID
+}
+
+// Record describes the bid that has a name. Round is 0 if there is none.
+type Record struct {
+	Round network.Round
+	Epoch network.Epoch
+	Hash  network.Hash
+}
+
+// FindBids returns the record of each name. A bid that it does not find has expired or was not
+// appended up to sequence. It fails with ErrIncomplete while the ID index lacks a round.
+func (s *Store) FindBids(ctx context.Context, names []BidName) (records []Record, sequence uint64, err error) {
+	s.mutex.Lock()
+	sequence, generation, unindexed := s.view.Sequence, s.generation, s.indexed.Missing.Bids
+	s.mutex.Unlock()
+	if len(unindexed) > 0 {
+		return nil, 0, fmt.Errorf("%w: the ID index lacks %d rounds", ErrIncomplete, unindexed.Count())
+	}
+	records = make([]Record, len(names))
+	for i, name := range names {
+		locations, err := s.ids.Find(idindex.ComputeKey(name.Trader, name.ID))
+		if datadir.IsLost(err) {
+			wakeup.Signal(s.flushDue)
+			err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
+		}
+		for ; err == nil && len(locations) > 0 && records[i].Round == 0; locations = locations[1:] {
+			records[i], err = s.readRecord(ctx, name, locations[0])
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+	}
+	if s.getSegmentView(SegmentID{}).generation != generation {
+		return nil, 0, fmt.Errorf("%w: the ID index changed during the lookup", ErrIncomplete)
+	}
+	return records, sequence, nil
+}
+
+// readRecord returns the zero record unless the retained bid at location has name.
+func (s *Store) readRecord(ctx context.Context, name BidName, location idindex.Location) (record Record, err error) {
+	id := GetBidsID(location.Round)
+	readBid := func(reader *segmentReader, extent Extent) error {
+		// The index can be ahead of the state after a restart, and the range is then empty.
+		end := min(location.Offset+uint64(recordHeaderSize+coordinateSize+bid.MaxSealedSize), extent.Size)
+		return reader.scan(location.Offset, end, func(_ uint64, payload []byte) bool {
+			var stored Bid
+			if stored.parse(payload) == nil && name == (BidName{stored.Trader, stored.ID}) {
+				record = Record{stored.Round, stored.Epoch, stored.ComputeHash()}
+			}
+			return false
+		})
+	}
+	extent, err := s.findExtent(ctx, id)
+	if err == nil {
+		// The round was verified when it was indexed, so the record's checksum suffices.
+		reader := s.newReader(id)
+		err = readBid(reader, extent)
+		reader.close()
+	}
+	if datadir.IsLost(err) {
+		err = s.readSegment(ctx, id, func(reader *segmentReader, loaded *table) error {
+			// An entry from before the group was rebuilt can point between two records.
+			if _, isBoundary := slices.BinarySearch(loaded.ends, location.Offset); !isBoundary && location.Offset > 0 {
+				return nil
+			}
+			return readBid(reader, loaded.extent)
+		})
+	}
+	if errors.Is(err, ErrExpired) {
+		return Record{}, nil
+	}
+	return record, err
+}
+
+// IndexRounds adds the rounds that this disk holds and the ID index lacks. Run calls it.
+func (s *Store) IndexRounds(ctx context.Context) error {
+	// A round that cannot be read is damaged, or its archive segment is. Its repair starts the next pass.
+	var unreadable roundset.Set
+	for ctx.Err() == nil {
+		s.mutex.Lock()
+		pending, generation := s.indexed.Missing.Bids.Subtract(s.held.Missing.Bids).Subtract(unreadable), s.generation
+		s.mutex.Unlock()
+		if len(pending) == 0 {
+			return nil
+		}
+		round := pending.GetHighest()
+		indexed, err := s.indexRound(ctx, round)
+		if err != nil {
+			unreadable = unreadable.Union(roundset.New(round, round))
+		}
+		s.mutex.Lock()
+		if err == nil && s.generation == generation {
+			s.indexed.markComplete(KindBids, indexed, s.view)
+		}
+		s.mutex.Unlock()
+		if err := s.flushIDsIfDue(); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// indexRound returns the rounds that it has covered: round, and if that is empty, the empty rounds around it.
+func (s *Store) indexRound(ctx context.Context, round network.Round) (roundset.Set, error) {
+	var offset uint64
+	err := s.ScanBids(ctx, round, 0, func(stored *Bid) bool {
+		s.ids.Add(idindex.ComputeKey(stored.Trader, stored.ID), idindex.Location{Round: round, Offset: offset})
+		offset += uint64(recordHeaderSize + coordinateSize + len(stored.Bytes()))
+		return ctx.Err() == nil
+	})
+	var empty roundset.Set
+	if err == nil && offset == 0 {
+		empty, err = s.findEmptyRounds(ctx, round)
+	}
+	return empty.Union(roundset.New(round, round)), cmp.Or(err, ctx.Err())
+}
+
+func (s *Store) flushIDsIfDue() error {
+	if s.ids.GetPendingCount() < idindex.FlushCount && !s.ids.HasDamage() {
+		return nil
+	}
+	return s.flushIDs()
+}
+
+// flushIDs stores the ID index with what it covers. After a crash, IndexRounds adds what came later.
+func (s *Store) flushIDs() error {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
+	// Freeze would discard the entries of a failed flush.
+	if err := s.directory.GetFailure(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	lost := s.ids.Freeze()
+	if len(lost) > 0 {
+		s.generation++
+		s.indexed.Missing.Bids = s.indexed.Missing.Bids.Union(lost)
+		s.advanceInventories()
+	}
+	checkpoint := s.indexed.Encode()
+	s.mutex.Unlock()
+	if len(lost) > 0 {
+		s.log.Error("the ID index is damaged; indexing its rounds again", "round_count", lost.Count())
+		wakeup.Signal(s.indexingDue)
+	}
+	return s.directory.RecordFailure(s.ids.Flush(checkpoint))
+}

@@ -1,0 +1,92 @@
+package bidstore
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// Beyond this many rounds, listing the directory is cheaper than trying each name.
+	maxBlindRemovals = 1 << 16
+)
+
+// Run syncs, deletes expired segments, maintains the ID index and scrubs, until ctx ends or a write fails.
+// Each task has its own goroutine, because a merge or a pass of indexing can take minutes.
+func (s *Store) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	repeat := func(due <-chan struct{}, task func() error) {
+		tasks.Go(func() error {
+			for wakeup.Wait(ctx, due, maintenanceInterval) {
+				if err := task(); err != nil && ctx.Err() == nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	repeat(s.flushDue, s.flushIDsIfDue)
+	repeat(s.indexingDue, func() error { return s.IndexRounds(ctx) })
+	repeat(nil, func() error { return s.RemoveExpired(ctx) })
+	repeat(nil, func() error { return s.ids.Compact(ctx, s.getSegmentView(SegmentID{}).ExpiredThrough) })
+	tasks.Go(func() error { return s.runSyncs(ctx) })
+	tasks.Go(func() error { return s.runScrub(ctx) })
+	return tasks.Wait()
+}
+
+func (s *Store) runSyncs(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.syncDue:
+			if err := s.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// RemoveExpired deletes the files of the rounds that had expired at the last Sync. Run calls it.
+func (s *Store) RemoveExpired(ctx context.Context) error {
+	s.mutex.Lock()
+	after, through := s.removedThrough, s.removableThrough
+	s.mutex.Unlock()
+	if through <= after {
+		return nil
+	}
+	rounds, err := s.listRemovalCandidates(after, through)
+	for i := 0; i < len(rounds) && err == nil; i++ {
+		if err = ctx.Err(); err == nil {
+			err = s.directory.RemoveFile(GetBidsID(rounds[i]).String())
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err == nil && s.removedThrough == after {
+		s.removedThrough = min(through, s.removableThrough)
+	}
+	return err
+}
+
+func (s *Store) listRemovalCandidates(after, through network.Round) (rounds []network.Round, err error) {
+	if through-after <= maxBlindRemovals {
+		for round := after + 1; round <= through; round++ {
+			rounds = append(rounds, round)
+		}
+		return rounds, nil
+	}
+	names, err := s.directory.ListFiles(bidsDirectory)
+	for _, name := range names {
+		if round, err := strconv.ParseUint(name, 10, 64); err == nil && network.Round(round) <= through {
+			rounds = append(rounds, network.Round(round))
+		}
+	}
+	return rounds, err
+}

@@ -1,0 +1,214 @@
+// Package bidstore keeps a gateway's immutable history in append-only segment files: one for the
+// bids of each round, and one for the bid sets, attestations and anchors of each 1,024 rounds.
+//
+//	segment:         record...
+//	record:          CRC-32C (4) | payload size (4) | payload
+//	bid payload:     y coordinate of U (48) | sealed bid
+//	archive payload: round (8) | record type (1) | data
+//
+// A segment's bytes are a function of the Raft log, so they are equal at every gateway. The replicated
+// state holds only each segment's Extent. An append needs nothing else, and a file may therefore have
+// holes, which Repair fills with the same byte range of any peer.
+//
+// Invariants:
+//   - An append reads no file, so its result is the same whatever this disk lacks.
+//   - A read returns records only after the whole segment has matched its extent's running hash.
+//   - GetInventory claims only what is synced.
+//   - FindBids answers only while the ID index covers every retained bid.
+//   - Only expiry deletes a segment.
+package bidstore
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The inventory file is: the round through which files are removed (8) | Inventory.
+const inventoryName = rootName + "/inventory"
+
+var (
+	// ErrIncomplete marks a read of history that this gateway lacks and could not fetch.
+	ErrIncomplete = errors.New("this gateway's history is incomplete")
+	// ErrExpired marks a round whose bids are past their retention.
+	ErrExpired = errors.New("bids are past their retention")
+)
+
+// Store is safe for concurrent use, except that one goroutine calls Load, the appends, Settle and Expire.
+type Store struct {
+	directory *datadir.Directory
+	log       *slog.Logger
+	ids       *idindex.Index
+	tables    tableCache
+
+	// mutex is never held during I/O, so a full or slow disk blocks no reader.
+	mutex sync.Mutex
+	view  View
+	// generation changes when segments may have gained holes, or the ID index gaps, without an append.
+	generation uint64
+	// held describes the segments, including what is not synced, and indexed the ID index.
+	held, synced, indexed Inventory
+	// tails holds the segments that have changed since the last Sync.
+	tails         map[SegmentID]*tail
+	unsyncedBytes int
+	// The files of the rounds up to removedThrough are gone, and no write can follow up to removableThrough.
+	removedThrough, removableThrough network.Round
+	fetcher                          func(context.Context, SegmentID) error
+
+	syncMutex       sync.Mutex
+	storedInventory []byte
+	flushMutex      sync.Mutex
+
+	missingChanged wakeup.Broadcast
+	// These wake the goroutines of Run.
+	syncDue, flushDue, indexingDue chan struct{}
+}
+
+// Open opens or creates the history of directory. It reads no segment.
+func Open(directory *datadir.Directory, log *slog.Logger) (*Store, error) {
+	s := &Store{
+		directory: directory, log: log, view: View{Extents: map[SegmentID]Extent{}}, tails: map[SegmentID]*tail{},
+		syncDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
+	}
+	if err := s.openFiles(); err != nil {
+		return nil, fmt.Errorf("open history: %w", err)
+	}
+	return s, nil
+}
+
+func (s *Store) openFiles() (err error) {
+	directory := s.directory
+	// MakeDirectory would list the segments, which takes longer the more there are.
+	err = errors.Join(directory.MakeDirectory(rootName), directory.FS.MkdirAll(directory.Join(bidsDirectory), 0o700),
+		directory.FS.MkdirAll(directory.Join(archiveDirectory), 0o700), directory.SyncDirectory(rootName))
+	if err != nil {
+		return err
+	}
+	stored, err := directory.ReadFile(inventoryName)
+	if err != nil && !datadir.IsLost(err) {
+		return err
+	}
+	// A lost inventory or checkpoint claims nothing, so the segments are verified or indexed again.
+	if len(stored) >= 8 {
+		s.removedThrough = network.Round(binary.BigEndian.Uint64(stored))
+		s.held, _ = ParseInventory(stored[8:])
+		s.synced, s.storedInventory = s.held, stored
+	}
+	var checkpoint []byte
+	s.ids, checkpoint, err = idindex.Open(directory)
+	s.indexed, _ = ParseInventory(checkpoint)
+	return err
+}
+
+// Close syncs the segments and the ID index. Run must have returned.
+func (s *Store) Close() error {
+	if s.directory.GetFailure() != nil {
+		return s.ids.Close()
+	}
+	return errors.Join(s.Sync(), s.flushIDs(), s.ids.Close())
+}
+
+// Load replaces the view after a start or a snapshot. The view may be older or newer than the files.
+func (s *Store) Load(view View) error {
+	// A buffer can hold only one contiguous range, and the next append may be elsewhere.
+	for id, buffered := range s.listTails() {
+		if err := s.writeTail(id, buffered); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.view = view
+	s.view.Extents = make(map[SegmentID]Extent, len(view.Extents))
+	maps.Copy(s.view.Extents, view.Extents)
+	s.generation++
+	s.held.skipTo(view)
+	s.indexed.skipTo(view)
+	s.indexed.Missing.Archive = nil
+	s.removedThrough = min(s.removedThrough, view.ExpiredThrough)
+	s.removableThrough = min(s.removableThrough, view.ExpiredThrough)
+	s.tables.clear()
+	s.missingChanged.Notify()
+	wakeup.Signal(s.indexingDue)
+	return nil
+}
+
+// GetSequence returns the sequence of the applied state.
+func (s *Store) GetSequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.view.Sequence
+}
+
+// GetInventory returns what the last Sync made durable, without the damage found since.
+func (s *Store) GetInventory() Inventory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.synced
+}
+
+// GetMissing returns the segments that need Repair.
+func (s *Store) GetMissing() Rounds {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held.Missing
+}
+
+// WatchMissing returns a channel that is closed when GetMissing may have grown.
+func (s *Store) WatchMissing() <-chan struct{} { return s.missingChanged.GetChannel() }
+
+// IsComplete reports whether no segment needs Repair and the ID index covers all of them.
+func (s *Store) IsComplete() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.held.Missing.IsEmpty() && s.indexed.Missing.IsEmpty()
+}
+
+// SetFetcher sets the function with which a read has a segment repaired before it tries again.
+func (s *Store) SetFetcher(fetcher func(context.Context, SegmentID) error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.fetcher = fetcher
+}
+
+// markDamaged takes a segment out of the inventory. It fails with ErrExpired if expiry has removed the file.
+func (s *Store) markDamaged(id SegmentID, cause error) error {
+	s.mutex.Lock()
+	err, isKnown := s.view.checkRetained(id), s.held.Missing.Contains(id)
+	if err == nil {
+		for _, missing := range []*roundset.Set{s.held.Missing.getSet(id.Kind), s.synced.Missing.getSet(id.Kind)} {
+			*missing = missing.Union(roundset.Set{id.GetRounds()})
+		}
+	}
+	s.mutex.Unlock()
+	if err == nil && !isKnown {
+		s.log.Error("a segment is damaged; fetching the damaged range from the other gateways", "error", cause)
+		s.missingChanged.Notify()
+	}
+	return err
+}
+
+func (v *View) checkRetained(id SegmentID) error {
+	if id.Kind == KindBids {
+		return CheckRetained(id.Round, v.ExpiredThrough)
+	}
+	return nil
+}
+
+// CheckRetained fails with ErrExpired unless round is above expiredThrough.
+func CheckRetained(round, expiredThrough network.Round) error {
+	if round <= expiredThrough {
+		return fmt.Errorf("round %d: %w; the oldest retained round is %d", round, ErrExpired, expiredThrough+1)
+	}
+	return nil
+}

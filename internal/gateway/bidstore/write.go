@@ -1,0 +1,201 @@
+package bidstore
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// A segment's appends are written in pieces of this size.
+	tailSize = 256 << 10
+	// Run syncs after this many bytes. A larger burst would delay the Raft log's fsyncs on the same disk.
+	syncSize = 8 << 20
+	// Concurrent fsyncs share the file system's journal commits, which matters if bids span many future rounds.
+	syncConcurrency = 16
+)
+
+// tail buffers the last records of a segment. The Raft log holds them until the next Sync.
+type tail struct {
+	// writeMutex is held while data is written.
+	writeMutex sync.Mutex
+	// The store's mutex guards the other fields.
+	offset uint64
+	data   []byte
+	// isDirty is set by a change and cleared when a Sync starts.
+	isDirty bool
+}
+
+// markDirty requires the store's mutex.
+func (s *Store) markDirty(id SegmentID, byteCount int) *tail {
+	buffered := s.tails[id]
+	if buffered == nil {
+		buffered = &tail{}
+		s.tails[id] = buffered
+	}
+	buffered.isDirty = true
+	if s.unsyncedBytes += byteCount; s.unsyncedBytes >= syncSize {
+		s.unsyncedBytes = 0
+		wakeup.Signal(s.syncDue)
+	}
+	return buffered
+}
+
+func (s *Store) listTails() map[SegmentID]*tail {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.tails)
+}
+
+// GetExtent returns the extent of an archive segment or of an unsettled round, for the replicated state.
+func (s *Store) GetExtent(id SegmentID) Extent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.view.Extents[id]
+}
+
+// AppendBid adds a bid to its round, which must not be settled. coordinate is the second half of its bid.Point.
+// It returns the store's new sequence.
+func (s *Store) AppendBid(sealed *bid.Sealed, coordinate []byte, key idindex.Key) (sequence uint64, err error) {
+	return s.appendPayload(GetBidsID(sealed.Round), coordinate, sealed.Bytes(), sealed.ComputeHash(), key)
+}
+
+func (s *Store) appendPayload(id SegmentID, prefix, body []byte, hash network.Hash, key idindex.Key) (uint64, error) {
+	s.mutex.Lock()
+	extent, buffered := s.view.Extents[id], s.markDirty(id, len(body))
+	if len(buffered.data) == 0 {
+		buffered.offset = extent.Size
+	}
+	buffered.data = appendRecord(buffered.data, id, extent.Size, prefix, body)
+	if id.Kind == KindBids && s.ids.Add(key, idindex.Location{Round: id.Round, Offset: extent.Size}) >= idindex.FlushCount {
+		wakeup.Signal(s.flushDue)
+	}
+	s.view.Sequence++
+	extent.Sequence = s.view.Sequence
+	extent.addRecord(len(prefix)+len(body), hash)
+	s.view.Extents[id] = extent
+	s.advanceInventories()
+	isFull := len(buffered.data) >= tailSize
+	s.mutex.Unlock()
+	if isFull {
+		return extent.Sequence, s.writeTail(id, buffered)
+	}
+	return extent.Sequence, nil
+}
+
+// advanceInventories requires the store's mutex.
+func (s *Store) advanceInventories() {
+	s.held.advanceTo(s.view)
+	s.indexed.advanceTo(s.view)
+}
+
+// Expire ends the retention of the rounds up to through. Run deletes their files.
+func (s *Store) Expire(through network.Round) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.view.ExpiredThrough = max(s.view.ExpiredThrough, through)
+	s.advanceInventories()
+}
+
+// writeTail moves a segment's buffer to its file. Readers use the buffer until the write has returned.
+func (s *Store) writeTail(id SegmentID, buffered *tail) error {
+	buffered.writeMutex.Lock()
+	defer buffered.writeMutex.Unlock()
+	s.mutex.Lock()
+	offset, data := buffered.offset, buffered.data
+	s.mutex.Unlock()
+	if len(data) == 0 {
+		return nil
+	}
+	if err := s.writeRange(id, offset, data); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	buffered.offset += uint64(len(data))
+	buffered.data = buffered.data[:copy(buffered.data, buffered.data[len(data):])]
+	return nil
+}
+
+func (s *Store) writeRange(id SegmentID, offset uint64, data []byte) error {
+	return s.modifyFile(id, func(file vfs.File) error {
+		_, err := file.WriteAt(data, int64(offset))
+		return err
+	})
+}
+
+func (s *Store) modifyFile(id SegmentID, modify func(vfs.File) error) error {
+	file, err := s.directory.FS.OpenReadWrite(s.directory.Join(id.String()), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(modify(file), file.Close())
+	}
+	if err != nil {
+		return s.directory.RecordFailure(fmt.Errorf("write %s: %w", id, err))
+	}
+	return nil
+}
+
+// Sync makes all earlier appends and repairs durable, and then the inventory that claims them.
+// Appends continue meanwhile. It does no I/O if nothing has changed.
+func (s *Store) Sync() error {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	if err := s.directory.GetFailure(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	inventory, removedThrough, expiredThrough, tails := s.held, s.removedThrough, s.view.ExpiredThrough, maps.Clone(s.tails)
+	for _, buffered := range tails {
+		buffered.isDirty = false
+	}
+	s.unsyncedBytes = 0
+	s.mutex.Unlock()
+
+	encoded := append(binary.BigEndian.AppendUint64(nil, uint64(removedThrough)), inventory.Encode()...)
+	if len(tails) > 0 || !slices.Equal(encoded, s.storedInventory) {
+		if err := s.syncSegments(tails); err != nil {
+			return err
+		}
+		if err := s.directory.WriteFile(inventoryName, encoded); err != nil {
+			return err
+		}
+		s.storedInventory = encoded
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.tails, func(_ SegmentID, buffered *tail) bool { return !buffered.isDirty })
+	// Damage that was found meanwhile must not return to the inventory.
+	missing := s.held.Missing
+	inventory.Missing = Rounds{inventory.Missing.Bids.Union(missing.Bids), inventory.Missing.Archive.Union(missing.Archive)}
+	s.synced, s.removableThrough = inventory, min(expiredThrough, s.view.ExpiredThrough)
+	return nil
+}
+
+func (s *Store) syncSegments(tails map[SegmentID]*tail) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(syncConcurrency)
+	for id, buffered := range tails {
+		syncs.Go(func() error {
+			if err := s.writeTail(id, buffered); err != nil {
+				return err
+			}
+			return s.modifyFile(id, vfs.File.SyncData)
+		})
+	}
+	if err := syncs.Wait(); err != nil {
+		return err
+	}
+	return errors.Join(s.directory.SyncDirectory(bidsDirectory), s.directory.SyncDirectory(archiveDirectory))
+}
