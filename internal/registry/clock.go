@@ -59,6 +59,7 @@ func newClock(runtime *node.Runtime, source *registrysync.Follower, getAssignmen
 	})
 	runtime.Mesh.Handle(transport.KindProbe, c.answerProbe)
 	runtime.Mesh.HandleCall(transport.KindClockSample, c.serveSample)
+	runtime.Mesh.HandleCall(transport.KindClockRequest, c.serveClock)
 	runtime.Mesh.HandleConnect(func(peer network.Identity) {
 		if tick := c.lastTick.Load(); tick != nil {
 			runtime.Mesh.Send(peer, transport.KindTicks, *tick)

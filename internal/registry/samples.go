@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// sampleSize covers the wall clock in Unix nanoseconds and the roster version.
-	sampleSize    = 16
 	sampleTimeout = time.Second
 	// settledFileName holds trigger.Ticker.GetSettledVersion. Without the file, an added node only waits again.
 	settledFileName = "registry-joined"
@@ -40,9 +38,14 @@ func (c *clock) serveSample(_ context.Context, from network.Identity, _ []byte) 
 			err = errors.New("the caller is not a registry node of the latest roster")
 			return
 		}
-		response = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(now.Wall.UnixNano())), chain.GetLatestRoster().Version)
+		response = trigger.EncodeSample(now.Wall, chain.GetLatestRoster().Version)
 	})
 	return response, err
+}
+
+// serveClock answers keypers and gateways. It takes no lock, so no number of requests delays a tick.
+func (c *clock) serveClock(context.Context, network.Identity, []byte) ([]byte, error) {
+	return trigger.EncodeSample(c.runtime.Env.Now(), c.follower.GetChain().GetLatestRoster().Version), nil
 }
 
 // runSampler samples each peer on a goroutine of its own, so a paused peer delays no other.
@@ -88,14 +91,14 @@ func (c *clock) takeSample(ctx context.Context, peer network.Identity) time.Dura
 	defer cancel()
 	sent := c.getUptime()
 	response, err := c.runtime.Mesh.Call(ctx, peer, transport.KindClockSample, nil)
-	if err != nil || len(response) != sampleSize {
+	if err != nil {
 		return 0
 	}
-	c.useTicker(func(_ *network.Chain, now trigger.Reading) {
-		c.ticker.AddSample(peer, trigger.Sample{
-			Wall: time.Unix(0, int64(binary.BigEndian.Uint64(response))), RosterVersion: binary.BigEndian.Uint64(response[8:]), Sent: sent, Received: now.Uptime,
-		})
-	})
+	sample, err := trigger.ParseSample(response, sent, c.getUptime())
+	if err != nil {
+		return 0
+	}
+	c.useTicker(func(*network.Chain, trigger.Reading) { c.ticker.AddSample(peer, sample) })
 	wakeup.Signal(c.wakeTicker)
 	return c.getUptime() - sent
 }

@@ -127,14 +127,21 @@ func (r *Releaser) encodeAttestations(first network.Round, count int) ([]byte, e
 	}
 	var batch peerpb.AttestationBatch
 	for _, record := range records {
-		if record.Attestation == (network.Signature{}) {
+		// A round whose entry is being fetched again is left to a later request.
+		round := record.Release.Round
+		index, isMember, _ := r.findOwnIndex(round)
+		if !isMember {
 			continue
 		}
-		// A round whose entry is being fetched again is left to a later request.
-		if index, isMember, _ := r.findOwnIndex(record.Release.Round); isMember {
-			attestation := network.Attestation{Keyper: index, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}
-			batch.Attestations = append(batch.Attestations, &peerpb.RoundAttestation{Round: uint64(record.Release.Round), Attestation: convert.EncodeAttestation(attestation)})
+		attestation := network.Attestation{Keyper: index, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}
+		if record.Attestation == (network.Signature{}) {
+			heldAtMillis := r.store.findTimestamp(round)
+			if heldAtMillis == 0 {
+				continue
+			}
+			attestation = network.Attest(r.runtime.Keys.Identity, index, r.runtime.Chain.ID, &record.Release, heldAtMillis)
 		}
+		batch.Attestations = append(batch.Attestations, &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)})
 	}
 	return proto.Marshal(&batch)
 }

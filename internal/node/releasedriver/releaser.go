@@ -7,7 +7,8 @@
 //     No curve operation or fsync happens under that mutex.
 //   - Readers use an immutable view and never take that mutex on the way to a
 //     release, so no number of clients can delay a round.
-//   - An attestation is sent only as it is read back from the synced round log.
+//   - An attestation is sent only for a release that is read back from the synced round log,
+//     and its time is never before the moment at which the node held that release.
 //   - A release is served as soon as it is verified. It is unique, so losing it
 //     in a power failure delays a later answer but cannot change it.
 package releasedriver
@@ -109,6 +110,7 @@ func New(runtime *node.Runtime, source *registrysync.Follower, secrets release.S
 	runtime.Mesh.HandleDisconnect(r.updateConnection)
 	if runtime.Role == network.RoleKeyper {
 		runtime.Mesh.PaceDials(r.isNetworkReleasing)
+		runtime.Go("release timestamps", r.runTimestamper)
 	}
 	r.registerMetrics()
 	r.registerSync()

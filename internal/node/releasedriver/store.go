@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
@@ -40,16 +41,24 @@ type store struct {
 	wake chan struct{}
 	// isDeferring is true if the last pass left releases unsaved. The writer owns it.
 	isDeferring bool
+	// unattested holds the rounds that were saved without a time and are not pushed yet. The writer owns it.
+	unattested roundset.Set
+	// needsTimestamp signals the timestamper. isClockUnavailable is true if its last query failed.
+	needsTimestamp     chan struct{}
+	isClockUnavailable atomic.Bool
 
 	mutex sync.RWMutex
 	// unsaved holds each release until the round log can return it.
-	unsaved      map[network.Round]release.Record
-	queuedShares []release.LoggedShare
+	unsaved         map[network.Round]roundlog.Record
+	latestTimestamp timestamp
+	queuedShares    []release.LoggedShare
 }
 
 // openStore opens both logs and returns the logged shares.
 func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
-	r.store = &store{wake: make(chan struct{}, 1), unsaved: map[network.Round]release.Record{}}
+	r.store = &store{
+		wake: make(chan struct{}, 1), needsTimestamp: make(chan struct{}, 1), unsaved: map[network.Round]roundlog.Record{},
+	}
 	if r.store.rounds, err = roundlog.Open(r.runtime.Data); err != nil {
 		return nil, err
 	}
@@ -88,7 +97,8 @@ func (s *store) enqueue(records []release.Record, shares []release.LoggedShare) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, record := range records {
-		s.unsaved[record.Release.Round] = record
+		s.unsaved[record.Release.Round] = roundlog.Record{Release: record.Release}
+		wakeup.Signal(s.needsTimestamp)
 	}
 	s.queuedShares = append(s.queuedShares, shares[:min(len(shares), maxQueuedShares-len(s.queuedShares))]...)
 	wakeup.Signal(s.wake)
@@ -154,9 +164,10 @@ func (r *Releaser) runWriter(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		releasedThrough := r.GetReleasedThrough()
-		if err := r.saveRecords(); err != nil {
+		if err := r.saveRecords(ctx.Err() == nil && !r.store.isClockUnavailable.Load()); err != nil {
 			return err
 		}
+		r.queueLateAttestations()
 		if err := r.store.saveShares(releasedThrough); err != nil {
 			return err
 		}
@@ -164,7 +175,8 @@ func (r *Releaser) runWriter(ctx context.Context) error {
 	return nil
 }
 
-func (r *Releaser) saveRecords() error {
+// saveRecords saves the unsaved releases. With waitsForTimestamp, it leaves those that still lack the time to attest.
+func (r *Releaser) saveRecords(waitsForTimestamp bool) error {
 	r.store.mutex.RLock()
 	pending := slices.Collect(maps.Values(r.store.unsaved))
 	r.store.mutex.RUnlock()
@@ -172,18 +184,23 @@ func (r *Releaser) saveRecords() error {
 		return nil
 	}
 	var records []roundlog.Record
-	var attested []network.Round
+	var attested, unattested []network.Round
 	var entryError error
-	for _, unsaved := range pending {
-		keyper, isMember, err := r.findOwnIndex(unsaved.Release.Round)
+	for _, record := range pending {
+		keyper, isMember, err := r.findOwnIndex(record.Release.Round)
 		if err != nil {
-			// The entry has left the cache and is being fetched again. A saved record is
-			// never attested later, so the release stays in memory until the next pass.
+			// The entry has left the cache and is being fetched again. The release
+			// stays in memory until the next pass, so that its attestation is saved with it.
 			entryError = err
 			continue
 		}
-		record := roundlog.Record{Release: unsaved.Release, HeldAtMillis: unsaved.HeldAtMillis}
-		if isMember {
+		switch {
+		case !isMember:
+		case record.HeldAtMillis == 0 && waitsForTimestamp:
+			continue
+		case record.HeldAtMillis == 0:
+			unattested = append(unattested, record.Release.Round)
+		default:
 			record.Attestation = network.Attest(r.runtime.Keys.Identity, keyper, r.runtime.Chain.ID, &record.Release, record.HeldAtMillis).Signature
 			attested = append(attested, record.Release.Round)
 		}
@@ -204,6 +221,7 @@ func (r *Releaser) saveRecords() error {
 		delete(r.store.unsaved, record.Release.Round)
 	}
 	r.store.mutex.Unlock()
+	r.store.unattested = r.store.unattested.Union(roundset.CollectRounds(unattested))
 	r.metrics.savedReleases.Add(float64(len(records)))
 	r.metrics.savedAttestations.Add(float64(len(attested)))
 	r.queueAttestations(roundset.CollectRounds(attested))
@@ -214,6 +232,10 @@ func (s *store) saveShares(finishedThrough network.Round) error {
 	s.mutex.Lock()
 	shares := s.queuedShares
 	s.queuedShares = nil
+	// The shares of a round stay logged until its release is saved.
+	for round := range s.unsaved {
+		finishedThrough = min(finishedThrough, round-1)
+	}
 	s.mutex.Unlock()
 	entries := make([]sharelog.Entry, len(shares))
 	for index, share := range shares {

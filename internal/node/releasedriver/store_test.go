@@ -17,9 +17,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -80,7 +82,9 @@ func TestReleaseWithoutItsScheduleEntryIsLoggedAndSavedLater(t *testing.T) {
 	importEntry(knownRound)
 	importEntry(deferredRound + 100)
 	deferred := fixture.ComputeRelease(deferredRound)
-	r.store.enqueue([]release.Record{{Release: fixture.ComputeRelease(knownRound), HeldAtMillis: 1}, {Release: deferred, HeldAtMillis: 1}}, nil)
+	r.store.enqueue([]release.Record{{Release: fixture.ComputeRelease(knownRound)}, {Release: deferred}}, nil)
+	r.store.setTimestamp(timestamp{roundset.New(knownRound, deferredRound), 1})
+	wakeup.Signal(r.store.wake)
 	waitUntilSaved(knownRound)
 	if len(log) != 1 || !strings.Contains(<-log, "round 150: schedule entry is not available") {
 		t.Error("expected one warning that names round 150")

@@ -73,6 +73,9 @@ const (
 	KindBoardHead
 	KindBoardFetch
 	KindBoardPost
+	KindClockRequest
+	KindBidSet
+	KindCountersignature
 )
 
 // Releases and range sync: 64 to 95.
@@ -106,6 +109,11 @@ var kindSpecs = [256]kindSpec{
 	KindBoardHead:     {"board head", Live, registries, 64 << 10},
 	KindBoardFetch:    {"board fetch", Bulk, keypers, 64},
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20},
+
+	// Opening times, cutoffs and anchors.
+	KindClockRequest:     {"clock request", Live, anyRole, 0},
+	KindBidSet:           {"bid set", Live, gateways, 512},
+	KindCountersignature: {"countersignature", Live, registries, 512},
 
 	// Releases and range sync.
 	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10},

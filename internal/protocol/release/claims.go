@@ -138,7 +138,7 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 			case chosen.Stage == StageKey:
 				m.setKey(now, state, chosen.Key)
 			default:
-				m.finishRound(now, state.newRelease(chosen.Key, chosen.Signature))
+				m.finishRound(state.newRelease(chosen.Key, chosen.Signature))
 			}
 		}
 	})

@@ -113,7 +113,7 @@ func (m *Machine) startCombine(state *roundState, stage Stage, selected selectio
 			m.setKey(now, state, value)
 		default:
 			m.announceValue(state, Value{Round: state.round, Stage: stage, Key: *state.key, Signature: value})
-			m.finishRound(now, state.newRelease(*state.key, value))
+			m.finishRound(state.newRelease(*state.key, value))
 		}
 	})
 }

@@ -70,9 +70,6 @@ type RoundKey struct {
 // Record is a verified release that the driver must save.
 type Record struct {
 	Release network.Release
-	// HeldAtMillis is the time of the highest trigger plus the monotonic time
-	// since its receipt, as a Unix time.
-	HeldAtMillis uint64
 }
 
 // Output is what the driver must do after a Flush.
@@ -276,7 +273,7 @@ func (m *Machine) isDue(now, instant time.Time) bool {
 }
 
 // finishRound records a verified release.
-func (m *Machine) finishRound(now time.Time, release network.Release) {
+func (m *Machine) finishRound(release network.Release) {
 	if m.held.Contains(release.Round) {
 		return
 	}
@@ -289,8 +286,7 @@ func (m *Machine) finishRound(now time.Time, release network.Release) {
 		m.rounds[index].finished = true
 		m.rounds = slices.Delete(m.rounds, index, index+1)
 	}
-	heldAt := m.config.Genesis.GetTriggerTime(m.trigger).Add(max(now.Sub(m.triggerReceivedAt), 0))
-	m.output.Records = append(m.output.Records, Record{Release: release, HeldAtMillis: uint64(heldAt.UnixMilli())})
+	m.output.Records = append(m.output.Records, Record{Release: release})
 	m.requestScan()
 }
 

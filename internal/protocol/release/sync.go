@@ -138,7 +138,7 @@ func (m *Machine) verifyResponse(fetched response, isBackground bool) {
 		for _, batch := range batches {
 			for _, item := range batch {
 				if item.isValid {
-					m.finishRound(now, releases[0])
+					m.finishRound(releases[0])
 				} else {
 					m.counts.InvalidItems++
 				}

@@ -26,14 +26,6 @@ type Reading struct {
 	Uptime time.Duration
 }
 
-// Sample is a peer's raw wall clock, read between two local uptimes.
-type Sample struct {
-	Wall           time.Time
-	Sent, Received time.Duration
-	// RosterVersion is the latest version that the peer knew.
-	RosterVersion uint64
-}
-
 // Ticker decides which round a registry node ticks and how it answers probes.
 // It keeps no tick on disk: after a start it bounds its earlier ticks from the
 // majority's clocks, which also covers a wiped or restored data directory.

@@ -11,6 +11,9 @@ import (
 // ReleaseDeadline is the bound of promise 3.
 const ReleaseDeadline = 3 * time.Second
 
+// MaxOpenedAtDelay bounds how late a proof may date its round, also with one wrong registry clock.
+const MaxOpenedAtDelay = time.Second
+
 // Violation is one broken promise.
 type Violation struct {
 	// Check names the rule, such as "early_release".

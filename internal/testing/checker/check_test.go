@@ -63,6 +63,14 @@ func TestEachCheckFindsItsPlantedBug(t *testing.T) {
 		{"early_release", func(h *History) { h.Queries[0].AnsweredAt = h.GetTriggerTime(1) - 1 }},
 		{"release_below_threshold", outageOverRound3},
 		{"early_opened_at", outageOverRound3},
+		{"early_opened_at", func(h *History) {
+			due := h.GetTriggerTime(3)
+			h.Outages = []Outage{{Start: due - 1, End: due.Add(15 * time.Millisecond), WithoutRegistry: true}}
+		}},
+		{"late_opened_at", func(h *History) {
+			h.Proofs[0].Attestations[1].HeldAtMillis += 1100
+			h.Proofs[0].Attestations[2].HeldAtMillis += 1100
+		}},
 		{"wrong_round", func(h *History) { h.Queries[0].Round = 2 }},
 		{"release_denied", func(h *History) { h.Queries[1].Retryable = false }},
 		{"out_of_order", func(h *History) { h.Streams[0].Deliveries = slices.Delete(h.Streams[0].Deliveries, 1, 2) }},

@@ -59,6 +59,8 @@ type Outage struct {
 	Start, End Instant
 	// BelowThreshold is set if no key can be computed during the interval.
 	BelowThreshold bool
+	// WithoutRegistry is set if no registry majority runs, so that no round is triggered during the interval.
+	WithoutRegistry bool
 }
 
 // Assignment is one node's answer about the epoch of a range of rounds.

@@ -61,7 +61,7 @@ func (c *checker) checkProof(assignment *Assignment, proof *Proof, verified map[
 	c.checkOpenedAt(proof)
 }
 
-// checkOpenedAt checks that a proof does not date a round before it can have opened.
+// checkOpenedAt compares the time of a proof with the true times between which its round opened.
 func (c *checker) checkOpenedAt(proof *Proof) {
 	if len(proof.Attestations) == 0 {
 		return
@@ -71,15 +71,23 @@ func (c *checker) checkOpenedAt(proof *Proof) {
 		times = append(times, Instant(0).Add(time.Duration(attestation.HeldAtMillis)*time.Millisecond))
 	}
 	slices.Sort(times)
-	due := c.GetTriggerTime(proof.Release.Round)
+	round, openedAt := proof.Release.Round, times[len(times)/2]
+	due := c.GetTriggerTime(round)
 	earliest := due
 	for _, outage := range c.Outages {
-		if outage.BelowThreshold && outage.Start < due && due < outage.End {
-			// A keyper dates a release from its latest trigger, which can be a period old on arrival.
-			earliest = max(due, outage.End.Add(-time.Duration(c.Genesis.PeriodMillis)*time.Millisecond-c.ClockTolerance))
+		if (outage.BelowThreshold || outage.WithoutRegistry) && outage.Start <= earliest && earliest < outage.End {
+			earliest = outage.End
 		}
 	}
-	if early := earliest.Sub(times[len(times)/2]); early > 0 {
-		c.report("early_opened_at", "round %d: opened_at is %s before the round can have opened", proof.Release.Round, early)
+	if early := earliest.Sub(openedAt); early > c.ClockTolerance {
+		c.report("early_opened_at", "round %d: opened_at is %s before the round can have opened", round, early)
+	}
+	// A fault soon after the release can keep its signers from the registry's clocks.
+	seenAt := c.sightings[round].seenAt
+	isDelayed := slices.ContainsFunc(c.Outages, func(outage Outage) bool {
+		return outage.End > seenAt && outage.Start < openedAt
+	})
+	if late := openedAt.Sub(seenAt); seenAt != 0 && !isDelayed && late > MaxOpenedAtDelay+c.ClockTolerance {
+		c.report("late_opened_at", "round %d: opened_at is %s after a client saw the release", round, late)
 	}
 }

@@ -193,12 +193,13 @@ func (t *timeline) updateOutage() {
 	roster := &t.cluster.Genesis.Roster
 	isOutage := usable[network.RoleKeyper] < roster.Threshold || usable[network.RoleRegistry] < roster.GetRegistryMajority()
 	belowThreshold, now := running[network.RoleKeyper] < roster.Threshold, checker.Now()
-	if t.outage != nil && (!isOutage || t.outage.BelowThreshold != belowThreshold) {
+	withoutRegistry := running[network.RoleRegistry] < roster.GetRegistryMajority()
+	if t.outage != nil && (!isOutage || t.outage.BelowThreshold != belowThreshold || t.outage.WithoutRegistry != withoutRegistry) {
 		t.outage.End = now
 		t.recorder.record(func(history *checker.History) { history.Outages = append(history.Outages, *t.outage) })
 		t.outage = nil
 	}
 	if t.outage == nil && isOutage {
-		t.outage = &checker.Outage{Start: now, BelowThreshold: belowThreshold}
+		t.outage = &checker.Outage{Start: now, BelowThreshold: belowThreshold, WithoutRegistry: withoutRegistry}
 	}
 }

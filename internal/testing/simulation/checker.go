@@ -28,6 +28,7 @@ const (
 	checkSecrecy     = "secrecy"
 	checkErasure     = "erasure"
 	checkAttestation = "attestation"
+	checkOpeningTime = "opening-time"
 	checkNoError     = "no-error"
 )
 
@@ -177,13 +178,10 @@ func (c *checker) checkKey(n *node, round network.Round, key network.G2) {
 
 func (c *checker) checkRecord(n *node, record release.Record) {
 	round := record.Release.Round
-	c.recordTrace(n, record.HeldAtMillis, record.Release.Signature[:])
+	c.recordTrace(n, uint64(round), record.Release.Signature[:])
 	c.checkKey(n, round, record.Release.Key)
 	if expected := c.getRelease(round); record.Release != expected {
 		c.fail(checkOneRelease, "%s has release %+v, expected %+v", n.Member.Name, record.Release, expected)
-	}
-	if heldAt := time.UnixMilli(int64(record.HeldAtMillis)); heldAt.Before(c.computeTriggerTime(round)) || heldAt.After(c.getNow()) {
-		c.fail(checkAttestation, "%s attests round %d at %v after genesis, expected a time from its trigger time until now", n.Member.Name, round, heldAt.Sub(c.genesis.Time))
 	}
 }
 

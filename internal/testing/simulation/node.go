@@ -120,10 +120,7 @@ func (n *node) attachReleaser(releaser *releasetest.Node) {
 	releaser.Model.HasSecret = func(epoch network.Epoch) bool { return n.keys.hasSecretShare(epoch) }
 	releaser.OnOutput = func(output *release.Output) {
 		n.checker.checkOutput(n, output)
-		for _, record := range output.Records {
-			single := roundset.New(record.Release.Round, record.Release.Round)
-			n.runAfter(n.fsyncDelay, func() { n.markSynced(single) })
-		}
+		n.saveRecords(output.Records)
 	}
 }
 

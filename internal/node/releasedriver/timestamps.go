@@ -1,0 +1,91 @@
+package releasedriver
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// An attestation's time must not precede the moment at which its keyper held the release. The
+// keyper's wall clock may be slow, and a trigger may be old when it arrives. So the keyper
+// queries the registry's clocks once it holds the release.
+//
+// A release normally waits for that query and is saved with its attestation. While the registry
+// does not answer, releases are saved without one, and attested with the time of a later query.
+
+// maxQueryInterval spaces the queries of a backlog. One query covers any number of releases.
+const maxQueryInterval = 100 * time.Millisecond
+
+// timestamp states that the node held the releases of rounds no later than a Unix time.
+type timestamp struct {
+	rounds       roundset.Set
+	heldAtMillis uint64
+}
+
+// runTimestamper queries the clocks after the start and after each new release.
+func (r *Releaser) runTimestamper(ctx context.Context) error {
+	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, r.runtime.Chain.Genesis.GetPeriod()/2)), 2)
+	for limiter.Wait(ctx) == nil {
+		r.mutex.Lock()
+		held := r.machine.GetHeld()
+		r.mutex.Unlock()
+		if len(held) > 0 && !r.timestampRounds(ctx, held) {
+			continue
+		}
+		select {
+		case <-r.store.needsTimestamp:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// timestampRounds reports whether the registry answered. The node must already hold the releases of rounds.
+func (r *Releaser) timestampRounds(ctx context.Context, rounds roundset.Set) bool {
+	defer wakeup.Signal(r.store.wake)
+	bound, ok := r.follower.QueryClocks(ctx).GetUpperBound()
+	if ok {
+		// Rounding down would move the time before the bound.
+		r.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
+	}
+	if wasUnavailable := r.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
+		r.runtime.Log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
+	}
+	return ok
+}
+
+func (s *store) setTimestamp(latest timestamp) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.latestTimestamp = latest
+	for round, record := range s.unsaved {
+		if record.HeldAtMillis == 0 && latest.rounds.Contains(round) {
+			record.HeldAtMillis = latest.heldAtMillis
+			s.unsaved[round] = record
+		}
+	}
+}
+
+// findTimestamp returns a time for a release that was saved without one, or 0 if there is none yet.
+func (s *store) findTimestamp(round network.Round) (heldAtMillis uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.latestTimestamp.rounds.Contains(round) {
+		return 0
+	}
+	return s.latestTimestamp.heldAtMillis
+}
+
+// queueLateAttestations pushes the rounds that were saved without a time and now have one. Only the writer calls it.
+func (r *Releaser) queueLateAttestations() {
+	r.store.mutex.RLock()
+	ready := r.store.unattested.Intersect(r.store.latestTimestamp.rounds)
+	r.store.mutex.RUnlock()
+	r.store.unattested = r.store.unattested.Subtract(ready)
+	r.queueAttestations(ready)
+}
