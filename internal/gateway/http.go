@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -82,6 +83,7 @@ func (g *gateway) requireToken(path string, next http.Handler) (string, http.Han
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // The caller may be gone.
 			return
 		}
+		node.ExemptFromEviction(request.Context())
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
 	})
 }

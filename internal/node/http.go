@@ -9,8 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/rs/cors"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -28,7 +29,6 @@ const (
 	MaxRequestSize = 6 << 20
 	// maxQuerySize bounds a request that carries no list.
 	maxQuerySize   = freeBytes
-	maxConnections = 16384
 	requestTimeout = 30 * time.Second
 	idleTimeout    = 2 * time.Minute
 )
@@ -39,7 +39,8 @@ var HandlerOptions, BulkHandlerOptions = newHandlerOptions(maxQuerySize), newHan
 
 // newHandlerOptions disables compression: messages are mostly ciphertext, keys and signatures.
 func newHandlerOptions(maxSize int) connect.HandlerOption {
-	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil), protolimit.HandlerOption)
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxSize), connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(retryableCancellation{}), protolimit.HandlerOption)
 }
 
 // listen binds the address of the configuration key name.
@@ -53,7 +54,7 @@ func (r *Runtime) listen(name, address string, bind func(string) (net.Listener, 
 	return listener, nil
 }
 
-func (r *Runtime) addHTTPServers() error {
+func (r *Runtime) addHTTPServers(limits connectionLimits) error {
 	var publicTLS, adminTLS *tls.Config
 	if r.Config.TLSCertificateFile != "" {
 		certificate, err := tls.LoadX509KeyPair(r.Config.TLSCertificateFile, r.Config.TLSKeyFile)
@@ -70,10 +71,10 @@ func (r *Runtime) addHTTPServers() error {
 	}
 	// Any origin may call the public listener: no call relies on a cookie.
 	crossOrigin := cors.New(cors.Options{AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"*"}, MaxAge: 7200})
-	if err := r.addHTTPServer("public_listen", r.Config.PublicListen, limitRequests(r.Public, crossOrigin.Handler(r.Public)), publicTLS); err != nil {
+	if err := r.addHTTPServer("public_listen", r.Config.PublicListen, crossOrigin.Handler(r.Public), publicTLS, limits.public); err != nil {
 		return err
 	}
-	return r.addHTTPServer("admin_listen", r.Config.AdminListen, limitRequests(r.Admin, guardAdmin(r.Admin)), adminTLS)
+	return r.addHTTPServer("admin_listen", r.Config.AdminListen, guardAdmin(r.Admin), adminTLS, limits.admin)
 }
 
 // guardAdmin lets remote clients read only metrics and health checks. The Host
@@ -91,20 +92,28 @@ func guardAdmin(next http.Handler) http.Handler {
 	}))
 }
 
-func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsConfig *tls.Config) error {
+func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsConfig *tls.Config, maxConnections int) error {
 	listener, err := r.listen(name, address, NewEnvironment().Listen)
 	if err != nil {
 		return err
 	}
-	r.Go(name, func(ctx context.Context) error { return serveHTTP(ctx, listener, handler, tlsConfig, r.Log) })
+	newPool := func(resource string, capacity int64) *fairshare.Pool {
+		return newLimit(strings.TrimSuffix(name, "_listen"), resource, capacity, r.Metrics, r.Log)
+	}
+	limited, connections := limitRequests(handler, newPool), newPool("connections", int64(maxConnections))
+	r.Go(name, func(ctx context.Context) error {
+		return serveHTTP(ctx, listener, limited, connections, tlsConfig, r.Log)
+	})
 	return nil
 }
 
 // serveHTTP serves until ctx ends, then cancels every request and waits for its handler.
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config, log *slog.Logger) error {
+func serveHTTP(
+	ctx context.Context, listener net.Listener, handler http.Handler, connections *fairshare.Pool,
+	tlsConfig *tls.Config, log *slog.Logger,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.RWMutex
-	var connectionCount atomic.Int64
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -119,14 +128,6 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 			}
 			handler.ServeHTTP(writer, request)
 		}),
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			switch {
-			case state == http.StateNew && connectionCount.Add(1) > maxConnections:
-				conn.Close()
-			case state == http.StateClosed:
-				connectionCount.Add(-1)
-			}
-		},
 		BaseContext:    func(net.Listener) context.Context { return ctx },
 		TLSConfig:      tlsConfig,
 		Protocols:      &protocols,
@@ -139,6 +140,7 @@ func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler,
 		},
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
+	limitConnections(server, connections)
 	context.AfterFunc(ctx, func() { server.Close() })
 	var err error
 	if tlsConfig != nil {

@@ -47,10 +47,10 @@ func runWithResponse(t *testing.T, handler http.HandlerFunc, test func(t *testin
 				defer server.Wait()
 				defer cancel()
 				server.Go(func() {
-					_ = serveHTTP(ctx, listener, limitRequests(http.NewServeMux(), http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					_ = serveHTTP(ctx, listener, limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 						defer close(handled)
 						handler(writer, request)
-					})), nil, slog.New(slog.DiscardHandler)) // The listener may close before the server.
+					}), newSilentPool), newSilentPool("connections", 1), nil, slog.New(slog.DiscardHandler)) // The listener may close before the server.
 				})
 				transport := &http.Transport{Protocols: &http.Protocols{}, DialContext: listener.dial}
 				enable(transport.Protocols, true)

@@ -1,75 +1,97 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
-	"sync"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 )
 
 // Limits on the requests that one listener has in progress. HTTP/2 alone would
-// allow maxConnections times MaxConcurrentStreams of them.
+// allow MaxConcurrentStreams of them on each connection.
 const (
 	maxOpenRequests = 24_576
-	// maxOpenRefusals bounds the refusals that wait for their readers. Further requests are reset.
-	maxOpenRefusals = 4096
-	// maxRouteBytes bounds the request bodies and blocked writes of one route, so
-	// that the callers of one service cannot exhaust another's budget.
-	maxRouteBytes = 96 << 20
-	// freeBytes of a body or a write are not charged, so small calls succeed while large ones are refused.
+	// maxUnleasedRequests bounds the exempt requests, and the evicted ones whose handlers have not returned yet.
+	maxUnleasedRequests = 65_536
+	// maxBufferedBytes bounds the request bodies, and separately the writes that wait for their readers.
+	maxBufferedBytes = 128 << 20
+	// freeBytes of a body or a write are not charged, so small calls never compete with large ones.
 	freeBytes = 4 << 10
 )
 
-var errRouteOverloaded = errors.New("too many bytes of requests or responses are in progress; retry later or at another node")
+var errEvicted = errors.New("the request was ended to make room for other clients")
 
 // requestLimiter bounds the memory that the clients of a listener can hold.
 type requestLimiter struct {
-	mux                                *http.ServeMux
-	next                               http.Handler
-	maxRequests, maxRefusals, maxBytes int64
-	writeTimeout                       time.Duration
-
-	requestCount atomic.Int64
-	// budgets maps a pattern of mux to its *semaphore.Weighted.
-	budgets sync.Map
+	next                                  http.Handler
+	requests, requestBytes, responseBytes *fairshare.Pool
+	writeTimeout                          time.Duration
+	handlerCount                          atomic.Int64
 }
 
-// limitRequests wraps next, which routes with mux.
-func limitRequests(mux *http.ServeMux, next http.Handler) *requestLimiter {
-	return &requestLimiter{mux: mux, next: next, maxRequests: maxOpenRequests, maxRefusals: maxOpenRefusals, maxBytes: maxRouteBytes, writeTimeout: requestTimeout}
+func limitRequests(next http.Handler, newPool func(resource string, capacity int64) *fairshare.Pool) *requestLimiter {
+	return &requestLimiter{
+		next: next, writeTimeout: requestTimeout, requests: newPool("requests", maxOpenRequests),
+		requestBytes: newPool("request_bytes", maxBufferedBytes), responseBytes: newPool("response_bytes", maxBufferedBytes),
+	}
 }
+
+// limitedRequest is the ResponseWriter that a handler gets.
+type limitedRequest struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	limiter    *requestLimiter
+	client     fairshare.Client
+	cancel     context.CancelFunc
+	lease      *fairshare.Lease
+	body       chargedBody
+	// hasDeadline is set while the handler has its own write deadline.
+	hasDeadline bool
+	isExempt    bool
+	isEvicted   atomic.Bool
+}
+
+type limitedRequestKey struct{}
 
 func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	count := l.requestCount.Add(1)
-	defer l.requestCount.Add(-1)
-	if count > l.maxRequests+l.maxRefusals {
+	defer l.handlerCount.Add(-1)
+	if l.handlerCount.Add(1) > maxOpenRequests+maxUnleasedRequests {
 		panic(http.ErrAbortHandler)
 	}
-	limited := &limitedWriter{ResponseWriter: writer, controller: http.NewResponseController(writer), limiter: l, request: request}
+	ctx, cancel := context.WithCancel(request.Context())
+	defer cancel()
+	limited := &limitedRequest{
+		ResponseWriter: writer, controller: http.NewResponseController(writer), limiter: l, client: GetClient(ctx), cancel: cancel,
+	}
+	limited.lease = l.requests.NewLease(limited.client, limited.evict)
+	limited.lease.Grow(1)
+	defer limited.lease.Release()
+	limited.body = chargedBody{ReadCloser: request.Body, request: limited}
+	defer limited.body.releaseBytes()
+
 	isMultiplexed := request.ProtoMajor == 2
 	if isMultiplexed && request.Method != http.MethodPost {
 		// An unread body would occupy the connection's receive buffer.
 		request.Body.Close()
 	}
-	if count > l.maxRequests {
-		http.Error(writer, "too many requests are open; retry later or at another node", http.StatusTooManyRequests)
-	} else {
-		body, charged := &chargedBody{ReadCloser: request.Body, writer: limited}, *request
-		defer body.releaseBytes()
-		charged.Body = body
-		l.next.ServeHTTP(limited, &charged)
+	if isStream(request) {
+		// Without this, nginx holds a stream's messages back until they fill its buffer.
+		writer.Header().Set("X-Accel-Buffering", "no")
 	}
-	if limited.isRefused {
+	charged := request.WithContext(context.WithValue(ctx, limitedRequestKey{}, limited))
+	charged.Body = &limited.body
+	l.next.ServeHTTP(limited, charged)
+	// The errors below mean that the client is gone.
+	_ = limited.controller.SetWriteDeadline(time.Now().Add(l.writeTimeout))
+	if limited.isEvicted.Load() {
 		// The status may have been sent, so only a reset tells the client.
 		panic(http.ErrAbortHandler)
 	}
-	// The errors below mean that the client is gone.
-	_ = limited.controller.SetWriteDeadline(time.Now().Add(l.writeTimeout))
 	if isMultiplexed {
 		// The server's own flush would come after the request has stopped counting.
 		request.Body.Close()
@@ -77,78 +99,98 @@ func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	}
 }
 
-// limitedWriter charges a large write while it blocks, and ends it after the write timeout.
-type limitedWriter struct {
-	http.ResponseWriter
-	controller *http.ResponseController
-	limiter    *requestLimiter
-	request    *http.Request
-	// hasDeadline is set while the handler has its own write deadline.
-	hasDeadline bool
-	isRefused   bool
+func isStream(request *http.Request) bool {
+	contentType := request.Header.Get("Content-Type")
+	return strings.HasPrefix(contentType, "application/connect+") || strings.HasPrefix(contentType, "application/grpc") ||
+		request.Header.Get("Accept") == "text/event-stream"
 }
 
-func (w *limitedWriter) getBudget() *semaphore.Weighted {
-	_, pattern := w.limiter.mux.Handler(w.request)
-	budget, found := w.limiter.budgets.Load(pattern)
-	if !found {
-		budget, _ = w.limiter.budgets.LoadOrStore(pattern, semaphore.NewWeighted(w.limiter.maxBytes))
+// ExemptFromEviction takes the request that has ctx, and its connection, out of the competition between
+// anonymous clients. Call it once the caller has proved to be the exchange, before reading the body.
+func ExemptFromEviction(ctx context.Context) {
+	if limited, found := ctx.Value(limitedRequestKey{}).(*limitedRequest); found {
+		limited.isExempt = true
+		limited.lease.Release()
 	}
-	return budget.(*semaphore.Weighted)
+	if source, found := ctx.Value(connectionKey{}).(connection); found {
+		source.lease.Release()
+	}
 }
 
-func (w *limitedWriter) Write(data []byte) (int, error) {
+// evict ends whatever the handler waits for.
+func (r *limitedRequest) evict() {
+	r.isEvicted.Store(true)
+	r.cancel()
+	past := time.Unix(1, 0)
+	_, _ = r.controller.SetReadDeadline(past), r.controller.SetWriteDeadline(past) // They fail if the client is gone.
+}
+
+// Write charges a large write while it blocks, and ends it after the write timeout.
+func (r *limitedRequest) Write(data []byte) (int, error) {
 	if len(data) <= freeBytes {
-		return w.ResponseWriter.Write(data)
+		return r.ResponseWriter.Write(data)
 	}
-	budget := w.getBudget()
-	if !budget.TryAcquire(int64(len(data))) {
-		w.isRefused = true
-		return 0, errRouteOverloaded
-	}
-	defer budget.Release(int64(len(data)))
-	if !w.hasDeadline {
-		_ = w.controller.SetWriteDeadline(time.Now().Add(w.limiter.writeTimeout)) // The write reports a closed connection.
+	if !r.hasDeadline {
+		_ = r.setWriteDeadline(time.Now().Add(r.limiter.writeTimeout)) // The write reports a closed connection.
 		// HTTP/2 resets a stream at its deadline even if nothing is being written.
-		defer w.controller.SetWriteDeadline(time.Time{}) //nolint:errcheck // As above.
+		defer r.setWriteDeadline(time.Time{}) //nolint:errcheck // As above.
 	}
-	return w.ResponseWriter.Write(data)
+	if !r.isExempt {
+		lease := r.limiter.responseBytes.NewLease(r.client, r.evict)
+		defer lease.Release()
+		if !lease.Grow(int64(len(data))) {
+			return 0, errEvicted
+		}
+	}
+	return r.ResponseWriter.Write(data)
 }
 
 // Flush implements http.Flusher, which Connect requires for streams.
-func (w *limitedWriter) Flush() { _ = w.controller.Flush() }
+func (r *limitedRequest) Flush() { _ = r.controller.Flush() }
 
 // SetWriteDeadline is what http.ResponseController calls.
-func (w *limitedWriter) SetWriteDeadline(deadline time.Time) error {
-	w.hasDeadline = !deadline.IsZero()
-	return w.controller.SetWriteDeadline(deadline)
+func (r *limitedRequest) SetWriteDeadline(deadline time.Time) error {
+	r.hasDeadline = !deadline.IsZero()
+	return r.setWriteDeadline(deadline)
+}
+
+// setWriteDeadline never lifts the deadline of an eviction.
+func (r *limitedRequest) setWriteDeadline(deadline time.Time) error {
+	err := r.controller.SetWriteDeadline(deadline)
+	if r.isEvicted.Load() {
+		r.evict()
+		return errEvicted
+	}
+	return err
 }
 
 // chargedBody charges the bytes that have arrived, so a request that only announces a large body takes nothing from others.
 type chargedBody struct {
 	io.ReadCloser
-	writer                  *limitedWriter
-	budget                  *semaphore.Weighted
-	readBytes, chargedBytes int64
+	request   *limitedRequest
+	lease     *fairshare.Lease
+	readBytes int
 }
 
 func (b *chargedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if b.readBytes += int64(count); b.readBytes <= freeBytes {
+	if b.readBytes += count; b.readBytes <= freeBytes || b.request.isExempt {
 		return count, err
 	}
-	if b.budget == nil {
-		b.budget = b.writer.getBudget()
+	if b.lease == nil {
+		b.lease = b.request.limiter.requestBytes.NewLease(b.request.client, b.request.evict)
 	}
-	if !b.budget.TryAcquire(b.readBytes - b.chargedBytes) {
-		return 0, connect.NewError(connect.CodeResourceExhausted, errRouteOverloaded)
+	if !b.lease.Grow(int64(count)) {
+		return 0, errEvicted
 	}
-	b.chargedBytes = b.readBytes
+	if errors.Is(err, io.EOF) {
+		b.lease.SetBusy(true) // Unfinished uploads are evicted first.
+	}
 	return count, err
 }
 
 func (b *chargedBody) releaseBytes() {
-	if b.budget != nil {
-		b.budget.Release(b.chargedBytes)
+	if b.lease != nil {
+		b.lease.Release()
 	}
 }

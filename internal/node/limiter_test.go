@@ -2,16 +2,28 @@ package node
 
 import (
 	"bytes"
+	"cmp"
+	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 )
 
-// limiterFixture serves unencrypted HTTP/2 to a client whose streams accept 1 KiB before they stall.
+func newSilentPool(_ string, capacity int64) *fairshare.Pool {
+	return fairshare.NewPool(capacity, func(fairshare.Client) {})
+}
+
+// limiterFixture echoes requests over unencrypted HTTP/2, to a client whose streams accept 1 KiB before they stall.
 type limiterFixture struct {
 	*requestLimiter
 	t      *testing.T
@@ -19,21 +31,18 @@ type limiterFixture struct {
 	client *http.Client
 }
 
-func startLimiter(t *testing.T, configure func(*requestLimiter)) *limiterFixture {
-	mux := http.NewServeMux()
-	mux.HandleFunc("/small", func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 2<<10)) })
-	for _, path := range []string{"/echo", "/other"} {
-		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-			body, err := io.ReadAll(request.Body)
-			if err != nil {
-				writer.WriteHeader(http.StatusTooManyRequests)
-				return
-			}
+func startLimiter(t *testing.T, writeTimeout time.Duration, capacities map[string]int64) *limiterFixture {
+	limiter := limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/exempt" {
+			ExemptFromEviction(request.Context())
+		}
+		if body, err := io.ReadAll(request.Body); err == nil {
 			_, _ = writer.Write(body)
-		})
-	}
-	limiter := limitRequests(mux, mux)
-	configure(limiter)
+		}
+	}), func(resource string, capacity int64) *fairshare.Pool {
+		return newSilentPool(resource, cmp.Or(capacities[resource], capacity))
+	})
+	limiter.writeTimeout = writeTimeout
 	var protocols http.Protocols
 	protocols.SetUnencryptedHTTP2(true)
 	server := httptest.NewUnstartedServer(limiter)
@@ -44,51 +53,85 @@ func startLimiter(t *testing.T, configure func(*requestLimiter)) *limiterFixture
 	return &limiterFixture{limiter, t, server.URL, &http.Client{Transport: transport}}
 }
 
-// requireStatus posts size bytes and leaves the response unread until the test ends.
-func (f *limiterFixture) requireStatus(path string, size, expected int) {
+// postBytes posts size bytes, and returns a function that reads the response.
+func (f *limiterFixture) postBytes(path string, size int) (readResponse func() error) {
 	f.t.Helper()
 	response, err := f.client.Post(f.url+path, "", bytes.NewReader(make([]byte, size)))
-	if err != nil {
-		f.t.Fatal(err)
-	}
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { response.Body.Close() })
-	if response.StatusCode != expected {
-		f.t.Fatalf("%s with %d bytes: status is %d, expected %d", path, size, response.StatusCode, expected)
+	return func() error {
+		body, err := io.ReadAll(response.Body)
+		if err == nil {
+			require.Len(f.t, body, size, "a response may be reset, but never truncated")
+		}
+		return err
 	}
 }
 
-func TestStalledReadersCountAsOpenRequests(t *testing.T) {
-	f := startLimiter(t, func(l *requestLimiter) { l.maxRequests = 3 })
-	for range 3 {
-		f.requireStatus("/small", 0, http.StatusOK)
+func TestStalledReadersMakeRoomForNewRequests(t *testing.T) {
+	for resource, limit := range map[string]struct{ size, capacity int }{
+		"requests": {2 << 10, 2}, "request_bytes": {64 << 10, 160 << 10}, "response_bytes": {64 << 10, 160 << 10},
+	} {
+		f := startLimiter(t, wait.Timeout, map[string]int64{resource: int64(limit.capacity)})
+		readExempt, readOldest := f.postBytes("/exempt", limit.size), f.postBytes("/", limit.size)
+		readSecond, readThird := f.postBytes("/", limit.size), f.postBytes("/", limit.size)
+		require.NoError(t, readThird(), resource)
+		require.NoError(t, readSecond(), resource)
+		require.NoError(t, readExempt(), resource)
+		require.Error(t, readOldest(), resource)
 	}
-	f.requireStatus("/small", 0, http.StatusTooManyRequests)
 }
 
-func TestByteBudgetIsPerRouteAndSparesSmallCalls(t *testing.T) {
-	f := startLimiter(t, func(l *requestLimiter) { l.maxBytes = 2 << 20 })
-	f.requireStatus("/echo", 1<<20, http.StatusOK)
-	f.requireStatus("/echo", 2*freeBytes, http.StatusTooManyRequests)
-	f.requireStatus("/echo", freeBytes, http.StatusOK)
-	f.requireStatus("/other", 1<<20, http.StatusOK)
+func TestSlowUploadMakesRoomForANewOne(t *testing.T) {
+	f := startLimiter(t, wait.Timeout, map[string]int64{"request_bytes": 64 << 10})
+	body, upload := io.Pipe()
+	defer upload.Close()
+	slowResult := make(chan error, 1)
+	go func() {
+		_, err := f.client.Post(f.url, "", body) //nolint:bodyclose // The request is expected to fail.
+		slowResult <- err
+	}()
+	_, err := upload.Write(make([]byte, 64<<10))
+	require.NoError(t, err)
+	wait.Until(t, wait.NewCheck("the upload to be charged", func() bool { return f.requestBytes.GetUsed() >= 64<<10-freeBytes }))
+	require.NoError(t, f.postBytes("/", freeBytes)())
+	require.Empty(t, slowResult, "a small call takes nothing from the budget")
+	require.NoError(t, f.postBytes("/", 32<<10)())
+	require.Error(t, <-slowResult)
 }
 
 func TestStalledResponsesEndAfterTheWriteTimeout(t *testing.T) {
-	f := startLimiter(t, func(l *requestLimiter) { l.writeTimeout = time.Second })
-	f.requireStatus("/small", 0, http.StatusOK)
-	f.requireStatus("/echo", 1<<20, http.StatusOK)
-	for deadline := time.Now().Add(time.Minute); f.requestCount.Load() > 0; wakeup.Sleep(t.Context(), 10*time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("%d requests are still open, expected 0", f.requestCount.Load())
-		}
-	}
+	f := startLimiter(t, time.Second, nil)
+	f.postBytes("/", 2<<10)
+	f.postBytes("/", 1<<20)
+	wait.Until(t, wait.NewCheck("no open request", func() bool { return f.handlerCount.Load() == 0 }))
 }
 
 func TestResponseBeyondTheBudgetIsResetAndNotTruncated(t *testing.T) {
-	f := startLimiter(t, func(l *requestLimiter) { l.maxBytes = 3 << 19 })
-	response, err := f.client.Post(f.url+"/echo", "", bytes.NewReader(make([]byte, 1<<20)))
-	if err == nil {
-		response.Body.Close()
-		t.Fatalf("status is %d, expected a reset", response.StatusCode)
-	}
+	f := startLimiter(t, wait.Timeout, map[string]int64{"response_bytes": 1 << 19})
+	_, err := f.client.Post(f.url, "", bytes.NewReader(make([]byte, 1<<20))) //nolint:bodyclose // The request is expected to fail.
+	require.Error(t, err)
+}
+
+func TestCallThatTheNodeCancelsIsRetryable(t *testing.T) {
+	type message = tuvalov1.GetStatusRequest
+	cancelled, mux := fmt.Errorf("wait: %w", context.Canceled), http.NewServeMux()
+	mux.Handle("/test/Unary", connect.NewUnaryHandler("/test/Unary",
+		func(context.Context, *connect.Request[message]) (*connect.Response[message], error) {
+			return nil, cancelled
+		}, HandlerOptions))
+	mux.Handle("/test/Stream", connect.NewServerStreamHandler("/test/Stream",
+		func(context.Context, *connect.Request[message], *connect.ServerStream[message]) error {
+			return cancelled
+		}, HandlerOptions))
+	server := httptest.NewServer(mux)
+	defer server.Close()
+
+	_, err := connect.NewClient[message, message](server.Client(), server.URL+"/test/Unary").CallUnary(t.Context(), connect.NewRequest(&message{}))
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	stream, err := connect.NewClient[message, message](server.Client(), server.URL+"/test/Stream").CallServerStream(t.Context(), connect.NewRequest(&message{}))
+	require.NoError(t, err)
+	defer stream.Close()
+	require.False(t, stream.Receive())
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(stream.Err()))
 }

@@ -171,16 +171,21 @@ func (r *Runtime) open() error {
 		}
 	})
 
+	limits, err := deriveConnectionLimits(&genesis.Roster)
+	if err != nil {
+		return err
+	}
 	listener, err := r.listen("peer_listen", r.Config.PeerListen, r.Env.Listen)
 	if err != nil {
 		return err
 	}
 	r.Mesh, err = transport.New(transport.Config{
 		NetworkID: r.Chain.ID, Key: r.Keys.Identity, Role: r.Role, Listener: listener, Dial: r.Env.Dial, Log: r.Log, Metrics: r.Metrics,
+		MaxHandshakes: limits.peerHandshakes,
 	})
 	if err != nil {
 		return err
 	}
 	r.SetRosters(&genesis.Roster)
-	return r.addHTTPServers()
+	return r.addHTTPServers(limits)
 }

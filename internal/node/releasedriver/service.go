@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -18,8 +17,6 @@ import (
 )
 
 const (
-	// maxOpenRequests bounds the GetRound calls and WatchRounds streams together.
-	maxOpenRequests = 1 << 14
 	// maxWait bounds a GetRound call, also one without a deadline.
 	maxWait = time.Minute
 	// deadlineMargin lets the error reach the client before its own deadline does.
@@ -32,28 +29,22 @@ const (
 
 type roundService struct {
 	releaser *Releaser
-	slots    *semaphore.Weighted
 }
 
 // controllerKey is the context key of a request's *http.ResponseController.
 type controllerKey struct{}
 
 func (r *Releaser) registerService() {
-	path, handler := tuvalov1connect.NewRoundServiceHandler(&roundService{releaser: r, slots: semaphore.NewWeighted(maxOpenRequests)}, node.HandlerOptions)
+	path, handler := tuvalov1connect.NewRoundServiceHandler(&roundService{releaser: r}, node.HandlerOptions)
 	r.runtime.Public.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
 	})
 }
 
-func (s *roundService) admitRequest() (finish func(), err error) {
-	if !s.slots.TryAcquire(1) {
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d round requests are open, which is the limit", maxOpenRequests))
-	}
+// countRequest only feeds a metric. The listener bounds the open requests, fairly between clients.
+func (s *roundService) countRequest() (finish func()) {
 	s.releaser.metrics.waitingRequests.Inc()
-	return func() {
-		s.releaser.metrics.waitingRequests.Dec()
-		s.slots.Release(1)
-	}, nil
+	return s.releaser.metrics.waitingRequests.Dec
 }
 
 // waitReleases returns up to maxCount consecutive releases from first, where 0
@@ -92,11 +83,7 @@ func (s *roundService) GetRound(ctx context.Context, request *connect.Request[tu
 	if err := s.releaser.runtime.Chain.Genesis.CheckRound(round); err != nil && !request.Msg.GetLatest() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	finish, err := s.admitRequest()
-	if err != nil {
-		return nil, err
-	}
-	defer finish()
+	defer s.countRequest()()
 	timeout := maxWait
 	if deadline, exists := ctx.Deadline(); exists {
 		timeout = min(timeout, time.Until(deadline)-deadlineMargin)
@@ -115,11 +102,7 @@ func (s *roundService) WatchRounds(ctx context.Context, request *connect.Request
 	if err := s.releaser.runtime.Chain.Genesis.CheckRound(next); err != nil && next != 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	finish, err := s.admitRequest()
-	if err != nil {
-		return err
-	}
-	defer finish()
+	defer s.countRequest()()
 	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
 	for {
 		releases, err := s.waitReleases(ctx, next, maxWatchBatch)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -78,8 +79,8 @@ func (m *Mesh) accept(ctx context.Context) {
 		config.NextProtos = append(config.NextProtos, m.getProtocol(lane))
 	}
 	defer context.AfterFunc(ctx, func() { m.config.Listener.Close() })()
-	var cancelHandshakes [maxHandshakes]context.CancelFunc
-	for index := 0; ; index = (index + 1) % maxHandshakes {
+	cancelHandshakes := make([]context.CancelFunc, min(cmp.Or(m.config.MaxHandshakes, maxHandshakes), maxHandshakes))
+	for index := 0; ; index = (index + 1) % len(cancelHandshakes) {
 		socket, err := m.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return

@@ -54,6 +54,8 @@ type Config struct {
 	Listener  net.Listener
 	Dial      func(ctx context.Context, address string) (net.Conn, error)
 	Log       *slog.Logger
+	// MaxHandshakes, unless 0, lowers the bound on connections that are not authenticated yet.
+	MaxHandshakes int
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }

@@ -1,0 +1,43 @@
+package operationstest_test
+
+import (
+	"net"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestIdleConnectionsNeitherStopAGatewayNorLockOutClients(t *testing.T) {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	cluster := devnettest.Start(t, devnet.Options{
+		RegistryCount: 1, GatewayCount: 1, Command: []string{"sh", "-c", `ulimit -n 256 && exec "$0" "$@"`, executable},
+	})
+	gateway := cluster.GetNodes(network.RoleGateway)[0]
+	for _, address := range []string{gateway.Config.PublicListen, gateway.Config.AdminListen, gateway.Config.PeerListen} {
+		for range 300 {
+			conn, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer conn.Close()
+		}
+	}
+
+	ctx := devnettest.NewContext(t)
+	connection, exchange := devnettest.Connect(t, cluster)
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte("1250"))
+	require.NoError(t, err)
+	opened, err := exchange.OpenRound(ctx, receipt.Round)
+	require.NoError(t, err)
+	require.Len(t, opened.Bids, 1)
+	metrics, err := (&operatedNode{Node: gateway}).fetchAdminPage("/metrics")
+	require.NoError(t, err)
+	require.Regexp(t, `tuvalo_http_evictions_total\{listener="public",resource="connections"\} [1-9]`, metrics)
+	log := gateway.ReadLogTail(1000)
+	require.Contains(t, log, "a listener is at its limit")
+	require.NotContains(t, log, "too many open files")
+}

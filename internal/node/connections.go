@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// maxPublicConnections bounds the connections' memory, at about 50 KiB each.
+	maxPublicConnections = 32_768
+	// maxReservedDescriptors are kept for files, the admin listener and peers' handshakes.
+	maxReservedDescriptors = 6144
+	descriptorsPerPeer     = 4
+	evictionLogInterval    = 10 * time.Second
+)
+
+// connectionLimits divides the process's file descriptors. A node that cannot open a file has to stop, so the
+// connections that anyone can make must never take them all.
+type connectionLimits struct{ public, admin, peerHandshakes int }
+
+func deriveConnectionLimits(roster *network.Roster) (connectionLimits, error) {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return connectionLimits{}, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	total := int(min(limit.Cur, 1<<20))
+	peerCount := len(roster.Keypers) + len(roster.Registries) + len(roster.Gateways)
+	unreserved := total - min(total/2, maxReservedDescriptors) - descriptorsPerPeer*peerCount
+	return connectionLimits{
+		public:         min(max(unreserved, total/16), maxPublicConnections),
+		admin:          min(max(total/32, 4), 256),
+		peerHandshakes: total / 8,
+	}, nil
+}
+
+// newLimit returns a pool whose use and evictions show in the metrics and the log.
+func newLimit(listener, resource string, capacity int64, metrics prometheus.Registerer, log *slog.Logger) *fairshare.Pool {
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"listener": listener, "resource": resource}, metrics))
+	evictions := factory.NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_http_evictions_total", Help: "Connections or requests that were ended to make room for others.",
+	})
+	logging := &rate.Sometimes{Interval: evictionLogInterval}
+	pool := fairshare.NewPool(capacity, func(client fairshare.Client) {
+		evictions.Inc()
+		logging.Do(func() {
+			log.Warn("a listener is at its limit and evicts the client that holds the most",
+				"listener", listener, "resource", resource, "limit", capacity, "client", client)
+		})
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_http_limit_utilization", Help: "Fraction of a listener's limit that is in use."},
+		func() float64 { return float64(pool.GetUsed()) / float64(capacity) })
+	return pool
+}
+
+// connection is what the requests of one accepted connection share.
+type connection struct {
+	client fairshare.Client
+	lease  *fairshare.Lease
+}
+
+type connectionKey struct{}
+
+// limitConnections makes each connection of server hold one unit of pool.
+func limitConnections(server *http.Server, pool *fairshare.Pool) {
+	var leases sync.Map // net.Conn to *fairshare.Lease.
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		socket := conn
+		if stream, isTLS := conn.(*tls.Conn); isTLS {
+			socket = stream.NetConn() // Closing the TLS stream would wait to send an alert.
+		}
+		client := fairshare.ParseClient(conn.RemoteAddr().String())
+		lease := pool.NewLease(client, func() { socket.Close() })
+		leases.Store(conn, lease)
+		lease.Grow(1)
+		return context.WithValue(ctx, connectionKey{}, connection{client, lease})
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		value, found := leases.Load(conn)
+		if !found {
+			return
+		}
+		if lease := value.(*fairshare.Lease); state == http.StateClosed || state == http.StateHijacked {
+			lease.Release()
+			leases.Delete(conn)
+		} else {
+			lease.SetBusy(state == http.StateActive)
+		}
+	}
+}
+
+// GetClient returns the address from which the request that has ctx came.
+func GetClient(ctx context.Context) fairshare.Client {
+	source, _ := ctx.Value(connectionKey{}).(connection)
+	return source.client
+}
