@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,10 +19,8 @@ import (
 
 var (
 	runsPlants = flag.Bool("plants", false, "build and run the planted bugs")
-	runsSample = flag.Bool("plant-sample", false, "with -plants, run only an evenly spaced sample of the bugs")
+	runsSample = flag.Bool("plant-sample", false, "with -plants, run only the bugs that are marked as a sample")
 )
-
-const sampleStride = 6
 
 // edit replaces the one occurrence of Old in File.
 type edit struct{ File, Old, New string }
@@ -29,6 +28,8 @@ type edit struct{ File, Old, New string }
 // plant is one bug, which must violate Check.
 type plant struct {
 	Name, Check string
+	// Sample marks a bug that every run finds, and quickly.
+	Sample bool
 	edit
 	Also []edit
 }
@@ -54,10 +55,9 @@ func Run(t *testing.T, root string, goCommand []string, findViolation func(t *te
 	if !*runsPlants {
 		t.Skip("pass -plants to build and run a binary for each planted bug")
 	}
-	for index, bug := range loadPlants(t) {
-		if *runsSample && index%sampleStride != 0 {
-			continue
-		}
+	plants := slices.DeleteFunc(loadPlants(t), func(bug plant) bool { return *runsSample && !bug.Sample })
+	require.NotEmpty(t, plants)
+	for _, bug := range plants {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, root, append(bug.Also, bug.edit))
