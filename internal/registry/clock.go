@@ -68,6 +68,7 @@ func newClock(runtime *node.Runtime, source *registrysync.Follower, getAssignmen
 			wakeup.Signal(c.wakeSampler)
 		}
 	})
+	registerAnchorService(c)
 	runtime.Go("ticker", c.runTicker)
 	runtime.Go("clock sampler", c.runSampler)
 	return c

@@ -89,8 +89,14 @@ func (c *clock) runSampler(ctx context.Context) error {
 func (c *clock) takeSample(ctx context.Context, peer network.Identity) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
 	defer cancel()
+	kind := transport.KindClockSample
+	if _, isMember := c.follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, c.runtime.Self); !isMember {
+		// Peers refuse samples to a removed node, to end its ticks. This one knows that it
+		// must not tick, and needs the clocks to countersign the rounds of its last epochs.
+		kind = transport.KindClockRequest
+	}
 	sent := c.getUptime()
-	response, err := c.runtime.Mesh.Call(ctx, peer, transport.KindClockSample, nil)
+	response, err := c.runtime.Mesh.Call(ctx, peer, kind, nil)
 	if err != nil {
 		return 0
 	}

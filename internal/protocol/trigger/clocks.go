@@ -60,13 +60,26 @@ func (q *ClockQuery) GetUpperBound() (bound time.Time, ok bool) {
 // IsConfirmed reports whether a correct clock is within the query's duration of the upper bound.
 // Until then the bound may be that of a fast clock, and further answers are worth waiting for.
 func (q *ClockQuery) IsConfirmed() bool {
-	bound, ok := q.GetUpperBound()
-	if !ok {
-		return false
+	_, ok := q.GetUpperBound()
+	return ok && q.includesCorrectClock(func(sample Sample) bool { return sample.mayReach(q.samples[q.countWrongClocks()]) })
+}
+
+// FindNearestSample returns the most precise of the answers that agree with a correct clock.
+func (q *ClockQuery) FindNearestSample() (nearest Sample, found bool) {
+	for _, candidate := range q.samples {
+		agrees := func(other Sample) bool { return other.mayReach(candidate) && candidate.mayReach(other) }
+		if q.includesCorrectClock(agrees) && (!found || candidate.GetRoundTrip() < nearest.GetRoundTrip()) {
+			nearest, found = candidate, true
+		}
 	}
-	received, closeCount := q.samples[q.countWrongClocks()].Received, 0
+	return nearest, found
+}
+
+// includesCorrectClock reports whether more answers match than can be wrong.
+func (q *ClockQuery) includesCorrectClock(matches func(Sample) bool) bool {
+	closeCount := 0
 	for _, sample := range q.samples {
-		if !sample.Wall.Add(max(received-sample.Sent, 0) + clockSkew).Before(bound) {
+		if matches(sample) {
 			closeCount++
 		}
 	}

@@ -17,6 +17,14 @@ type Sample struct {
 	RosterVersion uint64
 }
 
+// GetRoundTrip returns the width of the interval in which the clock was read.
+func (s Sample) GetRoundTrip() time.Duration { return s.Received - s.Sent }
+
+// mayReach reports whether the clock of s may be at most clockSkew behind that of other.
+func (s Sample) mayReach(other Sample) bool {
+	return !s.Wall.Add(other.Received - s.Sent + clockSkew).Before(other.Wall)
+}
+
 // EncodeSample returns a registry node's answer to a request for its clock.
 func EncodeSample(wall time.Time, rosterVersion uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(wall.UnixNano())), rosterVersion)

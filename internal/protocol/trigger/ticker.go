@@ -61,7 +61,21 @@ func (t *Ticker) listBounds(now Reading) (lower, upper []time.Time) {
 	if !t.hasJoined(now.Uptime) {
 		return nil, nil
 	}
-	roster := t.chain.GetLatestRoster()
+	return t.listRosterBounds(t.chain.GetLatestRoster(), now)
+}
+
+// BoundTrueTime returns an interval that holds the true time if a majority of roster has correct
+// clocks, whatever the others report. ok is false while fewer than a majority have been sampled.
+func (t *Ticker) BoundTrueTime(roster *network.Roster, now Reading) (earliest, latest time.Time, ok bool) {
+	lower, upper := t.listRosterBounds(roster, now)
+	if lower == nil {
+		return time.Time{}, time.Time{}, false
+	}
+	// The highest clocks of a majority include a correct one, and so do the lowest.
+	return lower[len(lower)-roster.GetRegistryMajority()], upper[roster.GetRegistryMajority()-1], true
+}
+
+func (t *Ticker) listRosterBounds(roster *network.Roster, now Reading) (lower, upper []time.Time) {
 	for _, member := range roster.Registries {
 		sample, found := t.samples[member.Identity]
 		if member.Identity == t.self {

@@ -1,0 +1,46 @@
+package anchor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// ClockQueryInterval is how often a gateway queries the registry's clocks.
+	ClockQueryInterval = time.Second
+	// keptSampleCount queries take part in the estimate, so that a delayed one does not move the cutoff.
+	keptSampleCount = 4
+)
+
+// Cutoff estimates which rounds are past their cutoff, from the registry's clocks and the local
+// monotonic clock. A wrong estimate costs an anchor or some bidding time, never a promise.
+// The zero value has no estimate.
+type Cutoff struct{ samples []trigger.Sample }
+
+// AddQuery updates the estimate with a finished query.
+func (c *Cutoff) AddQuery(query *trigger.ClockQuery) {
+	if sample, found := query.FindNearestSample(); found {
+		c.samples = append(c.samples[max(len(c.samples)-keptSampleCount+1, 0):], sample)
+	}
+}
+
+// FindLastRound returns the highest round that should be closed at uptime, and
+// the time until the next cutoff. The caller also asks again after each trigger.
+func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, triggered network.Round, uptime time.Duration) (last network.Round, wait time.Duration) {
+	if margin == 0 || triggered == 0 || len(c.samples) == 0 {
+		return triggered, ClockQueryInterval
+	}
+	best := slices.MinFunc(c.samples, func(a, b trigger.Sample) int { return cmp.Compare(a.GetRoundTrip(), b.GetRoundTrip()) })
+	// The clock was read about half a round trip before its answer arrived.
+	horizon := best.Wall.Add(best.GetRoundTrip()/2 + uptime - best.Received + margin)
+	last = max(genesis.GetDueRound(horizon), triggered)
+	// Whatever the estimate, no round closes more than the margin and one period beyond the trigger.
+	if limit := min(triggered+1+network.Round(margin/genesis.GetPeriod()), genesis.GetMaxRound()); last >= limit {
+		return limit, ClockQueryInterval
+	}
+	return last, genesis.GetTriggerTime(last + 1).Sub(horizon)
+}
