@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/drandapi"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
@@ -43,6 +44,7 @@ type gateway struct {
 	follower *registrysync.Follower
 	releaser *releasedriver.Releaser
 	group    *replication.Group
+	store    *bidstore.Store
 	log      *bidlog.Log
 	trees    *bidtree.Cache
 	admitter *admission.Admitter
@@ -58,6 +60,9 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		return err
 	}
 	if g.releaser, err = releasedriver.NewObserver(nodeRuntime, g.follower); err != nil {
+		return err
+	}
+	if err := g.openStore(); err != nil {
 		return err
 	}
 	if err := g.openLog(); err != nil {
@@ -104,11 +109,11 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 }
 
 func (g *gateway) openLog() (err error) {
-	nodeRuntime, machine := g.runtime, bidlog.NewMachine()
+	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
 	g.group, err = replication.Open(replication.Config{
 		Name: "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
 		InitialMembers: replicaadmin.ListMembers(&nodeRuntime.Chain.Genesis.Roster, network.RoleGateway), Bootstrap: nodeRuntime.Config.Bootstrap,
-		Machine: machine, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		Machine: machine, History: localHistory{g.store}, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err

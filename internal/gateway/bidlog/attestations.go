@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,11 +40,23 @@ func (l *Log) WatchAttestations() <-chan struct{} { return l.machine.attestation
 // ReadAttestations returns the attestations of count rounds from first on, each round's in commit order.
 func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Attestation, error) {
 	rounds := make([][]network.Attestation, count)
-	return rounds, l.group.View(func(state pebble.Reader) error {
-		return scanRange(state, makeRoundKey(prefixAttestations, first), makeRoundKey(prefixAttestations, first+network.Round(count)), func(key, value []byte) (bool, error) {
+	return rounds, l.readHistory(func(state pebble.Reader, progress *Progress) (bool, error) {
+		if !progress.hasLegacyAttestations() {
+			return false, nil
+		}
+		lower, upper := makeRoundKey(prefixAttestations, first), makeRoundKey(prefixAttestations, first+network.Round(count))
+		return progress.Format == LegacyFormat, scanRange(state, lower, upper, func(key, value []byte) (bool, error) {
 			rounds[decodeRound(key[1:])-first] = decodeAttestations(value)
 			return true, nil
 		})
+	}, func(store *bidstore.Store, _ uint64) error {
+		archived, err := store.ReadArchive(context.Background(), first, count, bidstore.RecordAttestations)
+		for i, records := range archived {
+			if len(rounds[i]) == 0 && len(records) > 0 {
+				rounds[i] = decodeAttestations(dropRepeatedKeypers(slices.Concat(records...)))
+			}
+		}
+		return err
 	})
 }
 
@@ -57,31 +70,52 @@ func (l *Log) ReadCursor(keyper network.Identity) (through network.Round, err er
 	return through, err
 }
 
-func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) ([]byte, error) {
-	items := decodeItems[RoundAttestation](body)
+func (p Progress) hasLegacyAttestations() bool {
+	return p.Format == LegacyFormat || p.LegacyAttestationsFrom > 0
+}
+
+func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err error) {
 	m.attested = true
-	for len(items) > 0 {
-		round := items[0].Round
-		key := makeRoundKey(prefixAttestations, round)
-		var value []byte
-		if err := readValue(batch, key, 0, func(stored []byte) { value = slices.Clone(stored) }); err != nil {
-			return nil, err
-		}
-		archived := map[network.KeyperIndex]bool{}
-		for _, attestation := range decodeAttestations(value) {
-			archived[attestation.Keyper] = true
-		}
+	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
+		round, key := items[0].Round, makeRoundKey(prefixAttestations, items[0].Round)
+		var legacy, added []byte
 		for ; len(items) > 0 && items[0].Round == round; items = items[1:] {
-			if attestation := &items[0].Attestation; !archived[attestation.Keyper] {
-				archived[attestation.Keyper] = true
-				value = appendAttestation(value, attestation)
+			added = appendAttestation(added, &items[0].Attestation)
+		}
+		if m.progress.hasLegacyAttestations() {
+			if err := readValue(batch, key, 0, func(stored []byte) { legacy = slices.Clone(stored) }); err != nil {
+				return nil, err
 			}
 		}
-		if err := batch.Set(key, value, nil); err != nil {
-			return nil, err
+		// A round's attestations stay together until the migration moves them, which keeps their order.
+		if m.progress.Format == LegacyFormat || len(legacy) > 0 {
+			err = batch.Set(key, dropRepeatedKeypers(append(legacy, added...)), nil)
+		} else {
+			err = m.archiveAttestations(batch, round, added)
 		}
 	}
-	return nil, nil
+	return nil, err
+}
+
+func (m *Machine) archiveAttestations(batch *pebble.Batch, round network.Round, encoded []byte) error {
+	for data := range slices.Chunk(encoded, bidstore.MaxArchiveDataSize/attestationSize*attestationSize) {
+		if err := m.appendArchive(batch, round, bidstore.RecordAttestations, data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropRepeatedKeypers returns the first of each keyper's encoded attestations, in order.
+func dropRepeatedKeypers(encoded []byte) []byte {
+	kept, seen := make([]byte, 0, len(encoded)), make(map[uint16]bool, len(encoded)/attestationSize)
+	for attestation := range slices.Chunk(encoded, attestationSize) {
+		if keyper := binary.BigEndian.Uint16(attestation); !seen[keyper] {
+			seen[keyper] = true
+			kept = append(kept, attestation...)
+		}
+	}
+	return kept
 }
 
 func (*Machine) applyAdvance(batch *pebble.Batch, cursor KeyperCursor) error {

@@ -3,18 +3,22 @@ package bidlog_test
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -23,6 +27,11 @@ func requireVerdicts(t *testing.T, actual []bidlog.Verdict, expected ...bidlog.V
 	if !slices.Equal(actual, expected) {
 		t.Fatalf("got verdicts %v, expected %v", actual, expected)
 	}
+}
+
+func forEachFormat(t *testing.T, test func(*testing.T, *bidlogtest.Cluster)) {
+	t.Run("legacy", func(t *testing.T) { test(t, bidlogtest.NewLegacyCluster(t)) })
+	t.Run("segments", func(t *testing.T) { test(t, bidlogtest.NewCluster(t)) })
 }
 
 func dumpState(t testing.TB, replica *bidlogtest.Replica) map[string]string {
@@ -39,7 +48,10 @@ func dumpState(t testing.TB, replica *bidlogtest.Replica) map[string]string {
 }
 
 func TestDuplicateIsTestedBeforeCloseAndRevocation(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	forEachFormat(t, testDuplicateIsTestedBeforeCloseAndRevocation)
+}
+
+func testDuplicateIsTestedBeforeCloseAndRevocation(t *testing.T, cluster *bidlogtest.Cluster) {
 	trader := cluster.EnrollTrader("trader", 0)
 	early, later := cluster.NewSealer(5).Encapsulate(trader), cluster.NewSealer(6).Encapsulate(trader)
 	stored, conflicting := cluster.Seal(early, bid.ID{1}, nil), cluster.Seal(later, bid.ID{1}, nil)
@@ -55,30 +67,31 @@ func TestDuplicateIsTestedBeforeCloseAndRevocation(t *testing.T) {
 
 func TestBidsThatRaceAfterTheirStandingsWereReadAreStoredOnce(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
-		cluster := bidlogtest.NewCluster(t)
-		encapsulation := cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0))
-		cluster.CloseRounds(2, 0)
-		first, conflicting, other := cluster.Seal(encapsulation, bid.ID{1}, nil), cluster.Seal(encapsulation, bid.ID{1}, []byte{1}), cluster.Seal(encapsulation, bid.ID{2}, nil)
-		_, err := cluster.Leader.ReadStandings([]*bidlog.Submission{first, conflicting, other})
-		require.NoError(t, err)
-		requireVerdicts(t, cluster.Submit(first, first), bidlog.VerdictStored, bidlog.VerdictDuplicate)
-		if restarts {
-			cluster.Leader.Restart()
-		}
-		cluster.CloseRounds(3, 0)
-		requireVerdicts(t, cluster.Submit(first, conflicting, other), bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictStored)
+		forEachFormat(t, func(t *testing.T, cluster *bidlogtest.Cluster) {
+			encapsulation := cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0))
+			cluster.CloseRounds(2, 0)
+			first, conflicting, other := cluster.Seal(encapsulation, bid.ID{1}, nil), cluster.Seal(encapsulation, bid.ID{1}, []byte{1}), cluster.Seal(encapsulation, bid.ID{2}, nil)
+			_, err := cluster.Leader.ReadStandings([]*bidlog.Submission{first, conflicting, other})
+			require.NoError(t, err)
+			requireVerdicts(t, cluster.Submit(first, first), bidlog.VerdictStored, bidlog.VerdictDuplicate)
+			if restarts {
+				cluster.Leader.Restart()
+			}
+			cluster.CloseRounds(3, 0)
+			requireVerdicts(t, cluster.Submit(first, conflicting, other), bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictStored)
+		})
 	}
 }
 
 func TestFullRoundRefusesOnlyNewBids(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	cluster := bidlogtest.NewLegacyCluster(t)
 	bids := cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 2)
 	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, bidlog.MaxRoundBids-1), nil))
 	requireVerdicts(t, cluster.Submit(bids[0], bids[1], bids[0]), bidlog.VerdictStored, bidlog.VerdictRoundFull, bidlog.VerdictDuplicate)
 }
 
 func TestOneTraderCannotFillARound(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	cluster := bidlogtest.NewLegacyCluster(t)
 	sealer := cluster.NewSealer(5)
 	flood := cluster.SealMany(sealer.Encapsulate(cluster.EnrollTrader("flooder", 0)), 20)
 	rival := cluster.SealMany(sealer.Encapsulate(cluster.EnrollTrader("rival", 0)), 1)
@@ -98,7 +111,7 @@ func TestOneTraderCannotFillARound(t *testing.T) {
 }
 
 func TestBidHashesAreReadAcrossChunks(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	cluster := bidlogtest.NewLegacyCluster(t)
 	bids := cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 3)
 	// The bids get the last index of one chunk and the first two of the next.
 	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, 8191), nil))
@@ -110,7 +123,10 @@ func TestBidHashesAreReadAcrossChunks(t *testing.T) {
 }
 
 func TestLookupAndListAreLinearizable(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	forEachFormat(t, testLookupAndListAreLinearizable)
+}
+
+func testLookupAndListAreLinearizable(t *testing.T, cluster *bidlogtest.Cluster) {
 	stored := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{1}, nil)
 	cluster.Submit(stored)
 	cluster.CloseRounds(4, 0)
@@ -134,7 +150,8 @@ func TestLookupAndListAreLinearizable(t *testing.T) {
 func expireAll(t *testing.T, cluster *bidlogtest.Cluster, retentionRounds uint64) {
 	log, trees := cluster.Leader.Log, bidtree.NewCache(cluster.Leader.Log)
 	for more := true; more; {
-		var err error
+		_, err := trees.SettleNext(t.Context())
+		require.NoError(t, err)
 		more, err = trees.ExpireNext(t.Context(), retentionRounds)
 		require.NoError(t, err)
 	}
@@ -144,7 +161,10 @@ func expireAll(t *testing.T, cluster *bidlogtest.Cluster, retentionRounds uint64
 }
 
 func TestRetentionStartsWhenTheRoundOpensAndKeepsTheRoot(t *testing.T) {
-	cluster := bidlogtest.NewCluster(t)
+	forEachFormat(t, testRetentionStartsWhenTheRoundOpensAndKeepsTheRoot)
+}
+
+func testRetentionStartsWhenTheRoundOpensAndKeepsTheRoot(t *testing.T, cluster *bidlogtest.Cluster) {
 	log, trader := cluster.Leader.Log, cluster.EnrollTrader("trader", 0)
 	old := cluster.SealMany(cluster.NewSealer(5).Encapsulate(trader), 600)
 	cluster.Submit(old...)
@@ -167,7 +187,9 @@ func TestRetentionStartsWhenTheRoundOpensAndKeepsTheRoot(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, log.ExpireRounds(t.Context(), 5, root.Root))
 	cluster.CloseRounds(51, 50)
-	require.NoError(t, log.ExpireRounds(t.Context(), 50, network.Hash{})) // It lacks the roots of rounds 5 and 7.
+	if log.GetProgress().Format == bidlog.LegacyFormat {
+		require.NoError(t, log.ExpireRounds(t.Context(), 50, network.Hash{})) // It lacks the roots of rounds 5 and 7.
+	}
 	cluster.CloseRounds(61, 60)
 	requireExpired(4)
 	cluster.CloseRounds(62, 61)
@@ -187,9 +209,21 @@ func TestRetentionStartsWhenTheRoundOpensAndKeepsTheRoot(t *testing.T) {
 	for key := range dumpState(t, cluster.Leader) {
 		keyCounts[key[0]]++
 	}
-	if expected := map[byte]int{'m': 1, 't': 1, 'r': 3, 'o': 2, 'i': 1, 'h': 1, 'b': 1}; !maps.Equal(keyCounts, expected) {
+	expected := map[byte]int{'m': 1, 't': 1, 'r': 3, 'o': 2, 'i': 1, 'h': 1, 'b': 1}
+	if log.GetProgress().Format == bidlog.SegmentFormat {
+		expected = map[byte]int{'m': 1, 't': 1, 'o': 1, 'e': 2, 'w': 1}
+	}
+	if !maps.Equal(keyCounts, expected) {
 		t.Fatalf("keys per prefix are %v, expected %v", keyCounts, expected)
 	}
+}
+
+func TestUnsettledRoundDoesNotExpire(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)...)
+	cluster.CloseRounds(50, 50)
+	require.NoError(t, cluster.Leader.ExpireRounds(t.Context(), 5, network.Hash{}))
+	require.Zero(t, cluster.Leader.GetProgress().ExpiredThrough)
 }
 
 func TestReplicasAgreeWhateverTheirBatchesAndRestarts(t *testing.T) {
@@ -231,21 +265,31 @@ func TestReplicasAgreeWhateverTheirBatchesAndRestarts(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	cluster := bidlogtest.NewCluster(f)
+	const kindCount = 12
+	cluster := bidlogtest.NewLegacyCluster(f)
 	sealed := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{}, nil)
 	cluster.Submit(sealed)
+	cluster.CloseRounds(4, 4)
 	size := binary.BigEndian.AppendUint32(nil, uint32(len(sealed.Sealed.Bytes())))
-	f.Add(byte(0), slices.Concat(sealed.Hash[:], sealed.Point[:], size, sealed.Sealed.Bytes()))
-	for kind, itemSize := range []int{132, 16, 36, 32, 82, 40, 40, 132} {
-		f.Add(byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
-		f.Add(byte(kind), make([]byte, itemSize+1))
-	}
-	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
-		machine, batch := bidlog.NewMachine(), cluster.Leader.Store.NewIndexedBatch()
-		defer batch.Close()
-		loadErr := machine.Load(batch)
-		if _, err := machine.Apply(batch, 1, append([]byte{1 + kind%8}, body...)); errors.Join(loadErr, err) != nil {
-			t.Fatalf("a command of a known kind stopped the replica: %v", err)
+	for _, isActivated := range []bool{false, true} {
+		f.Add(isActivated, byte(0), slices.Concat(sealed.Hash[:], sealed.Point[:], size, sealed.Sealed.Bytes()))
+		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346} {
+			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
+			f.Add(isActivated, byte(kind), make([]byte, itemSize))
+			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))
 		}
+	}
+	f.Fuzz(func(t *testing.T, isActivated bool, kind byte, body []byte) {
+		store, err := bidstore.Open(datadirtest.Open(t, vfs.NewMem()), slog.Default())
+		require.NoError(t, err)
+		machine, batch := bidlog.NewMachine(store), cluster.Leader.Store.NewIndexedBatch()
+		defer batch.Close()
+		require.NoError(t, machine.Load(batch))
+		if isActivated {
+			require.NoError(t, machine.ActivateFormat(batch, bidlog.SegmentFormat))
+		}
+		_, err = machine.Apply(batch, 1, append([]byte{1 + kind%kindCount}, body...))
+		require.NoError(t, err, "a command of a known kind stopped the replica")
 	})
 }

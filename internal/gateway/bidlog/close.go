@@ -32,14 +32,29 @@ func (l *Log) WaitClosed(ctx context.Context, round network.Round) error {
 	}
 }
 
+// A round that is known to be open within this many rounds counts as having opened after exactly this
+// many. Only later openings need a key, so the state does not grow with the retention.
+const timelyOpeningRounds = 4
+
 func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
-	m.progress.ClosedThrough = max(m.progress.ClosedThrough, item.Triggered)
-	maps.DeleteFunc(m.bidCounts, func(round network.Round, _ uint64) bool { return round <= m.progress.ClosedThrough })
-	opened := min(item.Released, m.progress.ClosedThrough)
+	closed := max(m.progress.ClosedThrough, item.Triggered)
+	m.progress.ClosedThrough = closed
+	maps.DeleteFunc(m.openRounds, func(round network.Round, _ *openRound) bool { return round <= closed })
+	if err := m.window.trim(batch, closed); err != nil {
+		return err
+	}
+	first, opened := m.progress.OpenedThrough+1, min(item.Released, closed)
 	if opened <= m.progress.OpenedThrough {
 		return nil
 	}
-	// The closed round is the clock of retention, so a wrong wall clock deletes nothing.
 	m.progress.OpenedThrough = opened
-	return batch.Set(makeRoundKey(prefixOpened, opened), appendUint64(nil, m.progress.ClosedThrough), nil)
+	// The closed round is the clock of retention, so a wrong wall clock deletes nothing.
+	value := appendUint64(nil, closed)
+	if m.progress.Format == SegmentFormat {
+		if closed-first <= timelyOpeningRounds {
+			return nil
+		}
+		value = appendUint64(value, first)
+	}
+	return batch.Set(makeRoundKey(prefixOpened, opened), value, nil)
 }

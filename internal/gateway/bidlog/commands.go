@@ -7,9 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// A command is its kind followed by any number of items. The items of a submit
-// command are: bid hash, decoded U, size (4), sealed bid. The others are the
-// fixed-size structs named below, in the big-endian layout of encoding/binary.
+// A command is its kind followed by any number of items. A type that is named
+// below is an item of fixed size, in the big-endian layout of encoding/binary.
 const (
 	commandSubmit  byte = iota + 1
 	commandClose        // closeItem
@@ -20,6 +19,14 @@ const (
 	commandExpire       // expireItem
 	// commandSubmitAbsent is the lowest absentAt (8) of its bids, then the items of commandSubmit.
 	commandSubmitAbsent
+
+	// These need SegmentFormat.
+
+	// commandAppend is the sequence (8) up to which its bids' IDs are absent, then the items of submit.go.
+	commandAppend
+	commandSettle  // proof.BidSet
+	commandMigrate // bool
+	commandAnchor
 )
 
 // commandHandler applies the body of a command, which is what follows its kind.
@@ -35,6 +42,10 @@ var commandHandlers = map[byte]commandHandler{
 	commandAdvance:       handleItems((*Machine).applyAdvance),
 	commandExpire:        handleItems((*Machine).applyExpire),
 	commandSubmitAbsent:  (*Machine).applySubmitAbsent,
+	commandAppend:        (*Machine).applyAppend,
+	commandSettle:        handleItems((*Machine).applySettle),
+	commandMigrate:       handleItems((*Machine).applyMigrate),
+	commandAnchor:        (*Machine).applyAnchors,
 }
 
 func proposeItems[T any](ctx context.Context, log *Log, kind byte, items ...T) error {

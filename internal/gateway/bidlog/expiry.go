@@ -3,7 +3,6 @@ package bidlog
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,15 +38,21 @@ func (l *Log) PlanExpiry(retentionRounds uint64, maxSteps int) (steps []ExpirySt
 	err = l.viewWithProgress(func(state pebble.Reader, progress *Progress) error {
 		// The rounds before first are deleted or planned, and those up to through may be.
 		first, through := max(1, progress.PurgeRound), progress.ExpiredThrough
+		if progress.Format == SegmentFormat {
+			first = through + 1 // The migration finishes the deletion.
+		}
+		limit, err := findExpiryLimit(state, progress)
+		if err != nil {
+			return err
+		}
 		for len(steps) < maxSteps {
 			if first > through {
-				opened, openedAt, err := findRound(state, prefixOpened, first)
-				if err != nil || opened == 0 || openedAt+retentionRounds >= uint64(progress.ClosedThrough) {
+				due, err := findDueRounds(state, progress, first, retentionRounds)
+				if through = min(due, limit); err != nil || through < first {
 					return err
 				}
-				through = opened
 			}
-			round, bidCount, err := findRound(state, prefixRound, first)
+			round, bidCount, err := findRound(state, prefixRound, max(first, progress.SettledThrough+1))
 			switch {
 			case err != nil:
 				return err
@@ -64,8 +69,50 @@ func (l *Log) PlanExpiry(retentionRounds uint64, maxSteps int) (steps []ExpirySt
 	return steps, err
 }
 
+// findDueRounds returns a round such that the retention of all from first through it has ended. It may be below first.
+func findDueRounds(state pebble.Reader, progress *Progress, first network.Round, retentionRounds uint64) (network.Round, error) {
+	// The retention of a round has ended if it opened while the closed round was below deadline.
+	deadline := progress.ClosedThrough - min(progress.ClosedThrough, network.Round(retentionRounds))
+	var through network.Round
+	if progress.Format == SegmentFormat && deadline > timelyOpeningRounds {
+		through = deadline - timelyOpeningRounds - 1
+	}
+	err := scanRange(state, makeRoundKey(prefixOpened, first), []byte{prefixOpened + 1}, func(key, value []byte) (bool, error) {
+		switch {
+		case len(value) < 8:
+			return false, fmt.Errorf("value has %d bytes, expected at least 8", len(value))
+		case len(value) >= 16 && first < decodeRound(value[8:]):
+			through = min(through, decodeRound(value[8:])-1)
+		case decodeRound(value) < deadline:
+			through = decodeRound(key[1:])
+		default:
+			through = 0
+		}
+		return false, nil
+	})
+	return through, err
+}
+
+// findExpiryLimit returns the last round that may expire: it has opened, and no bid set up to it would be lost.
+// The command itself keeps the root of a round whose bids are in the state database.
+func findExpiryLimit(state pebble.Reader, progress *Progress) (network.Round, error) {
+	limit, lower := progress.OpenedThrough, makeRoundKey(prefixBidsExtent, progress.SettledThrough+1)
+	err := scanRange(state, lower, []byte{prefixBidsExtent + 1}, func(key, _ []byte) (bool, error) {
+		legacyCount, err := readLegacyCount(state, progress, decodeRound(key[1:]))
+		if legacyCount == 0 {
+			limit = min(limit, decodeRound(key[1:])-1)
+		}
+		return legacyCount > 0, err
+	})
+	return limit, err
+}
+
 func (m *Machine) applyExpire(batch *pebble.Batch, item expireItem) error {
-	if item.Through > m.progress.ExpiredThrough && item.Through <= m.progress.OpenedThrough {
+	limit, err := findExpiryLimit(batch, &m.progress)
+	if err != nil {
+		return err
+	}
+	if item.Through > m.progress.ExpiredThrough && item.Through <= limit {
 		if err := m.markExpired(batch, item); err != nil {
 			return err
 		}
@@ -75,7 +122,7 @@ func (m *Machine) applyExpire(batch *pebble.Batch, item expireItem) error {
 
 func (m *Machine) markExpired(batch *pebble.Batch, item expireItem) error {
 	first := m.progress.ExpiredThrough + 1
-	round, bidCount, err := findRound(batch, prefixRound, first)
+	round, bidCount, err := findRound(batch, prefixRound, max(first, m.progress.SettledThrough+1))
 	if err != nil || (round != 0 && round < item.Through) {
 		return err // The command has no root for that earlier round.
 	}
@@ -85,40 +132,10 @@ func (m *Machine) markExpired(batch *pebble.Batch, item expireItem) error {
 		}
 	}
 	m.progress.ExpiredThrough = item.Through
+	m.store.Expire(item.Through)
 	return scanRange(batch, makeRoundKey(prefixOpened, first), makeRoundKey(prefixOpened, item.Through+1), func(key, _ []byte) (bool, error) {
 		return true, batch.Delete(key, nil)
 	})
-}
-
-// purgeBids deletes the oldest expired bids. It resumes from a stored position, so it never scans tombstones.
-func (m *Machine) purgeBids(batch *pebble.Batch) error {
-	progress, remaining := &m.progress, purgeBatchSize
-	if progress.PurgeRound > progress.ExpiredThrough {
-		return nil
-	}
-	end := progress.ExpiredThrough + 1
-	err := scanRange(batch, makeBidKey(prefixHeader, progress.PurgeRound, progress.PurgeIndex), makeRoundKey(prefixHeader, end), func(key, value []byte) (bool, error) {
-		var header Header
-		if err := decodeHeader(key, value, &header); err != nil {
-			return false, err
-		}
-		round := decodeRound(key[1:])
-		progress.PurgeRound, progress.PurgeIndex = round, header.Index+1
-		remaining--
-		if header.Index >= firstReservedIndex {
-			if err := batch.Delete(makeReservedKey(round, header.Trader), nil); err != nil {
-				return false, err
-			}
-		}
-		return remaining > 0, errors.Join(
-			batch.Delete(makeIDKey(header.Trader, header.ID), nil),
-			batch.Delete(makeBidKey(prefixBody, round, header.Index), nil),
-			batch.Delete(key, nil))
-	})
-	if remaining > 0 {
-		progress.PurgeRound, progress.PurgeIndex = end, 0
-	}
-	return err
 }
 
 type expireItem struct {

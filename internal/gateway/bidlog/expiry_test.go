@@ -27,7 +27,7 @@ func TestExpiryKeepsUpAcrossSlowCommits(t *testing.T) {
 	for name, load := range map[string]struct{ roundCount, roundBidCount int }{"one large round": {1, 5120}, "short rounds": {10, 3}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				cluster := bidlogtest.NewCluster(t)
+				cluster := bidlogtest.NewLegacyCluster(t)
 				trader := cluster.EnrollTrader("trader", 0)
 				for round := network.Round(1); round <= network.Round(load.roundCount); round++ {
 					cluster.Submit(cluster.SealMany(cluster.NewSealer(round).Encapsulate(trader), load.roundBidCount)...)
@@ -49,7 +49,7 @@ func TestExpiryKeepsUpAcrossSlowCommits(t *testing.T) {
 // A leader that stops with commands in flight leaves several expired rounds with bids.
 func TestExpiryResumesInOnePass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := bidlogtest.NewCluster(t)
+		cluster := bidlogtest.NewLegacyCluster(t)
 		log, trader := cluster.Leader.Log, cluster.EnrollTrader("trader", 0)
 		trees := bidtree.NewCache(log)
 		for round := network.Round(1); round <= 2; round++ {

@@ -1,13 +1,13 @@
 package bidlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -15,36 +15,48 @@ import (
 // Machine implements replication.StateMachine.
 type Machine struct {
 	// These belong to the goroutine that applies commands.
-	progress Progress
-	attested bool
-	// bidCounts caches the stored counts of open rounds.
-	bidCounts map[network.Round]uint64
+	progress   Progress
+	attested   bool
+	openRounds map[network.Round]*openRound
+	// changedRounds lists the open rounds that the current command has changed.
+	changedRounds []network.Round
+	window        idWindow
+	// recentIDs is used in LegacyFormat only.
 	recentIDs *recentIDs
 	quota     roundQuota
 
 	traders traderTable
+	store   *bidstore.Store
+	// loadCount lets a reader notice that the store was loaded with another state during its read.
+	loadCount atomic.Uint64
 
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
 	attestationsChanged wakeup.Broadcast
 }
 
-// NewMachine returns a machine that has no state until Load.
-func NewMachine() *Machine {
-	machine := &Machine{}
+// NewMachine returns a machine that has no state until Load, and keeps its history in store.
+func NewMachine(store *bidstore.Store) *Machine {
+	machine := &Machine{store: store}
 	machine.visibleProgress.Store(&Progress{})
 	return machine
 }
 
-// Load reads the watermarks and the traders from state.
+// Load rebuilds the memory from state, and tells the store what history that state has.
 func (m *Machine) Load(state pebble.Reader) (err error) {
 	if m.progress, err = readProgress(state); err != nil {
 		return err
 	}
-	if err := errors.Join(m.traders.load(state), m.quota.load(state)); err != nil {
+	view, err := ReadView(state)
+	if err := errors.Join(err, m.traders.load(state), m.quota.load(state), m.window.load(state)); err != nil {
 		return err
 	}
-	m.attested, m.bidCounts, m.recentIDs = true, map[network.Round]uint64{}, newRecentIDs(m.progress.ClosedThrough)
+	m.loadCount.Add(1)
+	if err := m.store.Load(view); err != nil {
+		return err
+	}
+	m.openRounds, m.changedRounds = map[network.Round]*openRound{}, nil
+	m.attested, m.recentIDs = true, newRecentIDs(m.progress.ClosedThrough)
 	m.Committed(0)
 	return nil
 }
@@ -71,13 +83,13 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, command []byte) (resu
 	if !isKnown {
 		return nil, fmt.Errorf("apply bid log entry %d: unknown command kind %d: upgrade this gateway", index, command[0])
 	}
-	before := m.progress
+	progress, sequence := m.progress, m.store.GetSequence()
 	result, err = handler(m, batch, command[1:])
-	if err == nil && m.progress != before {
-		var value []byte
-		if value, err = binary.Append(nil, binary.BigEndian, storedProgress{formatVersion, m.progress}); err == nil {
-			err = batch.Set([]byte{prefixProgress}, value, nil)
-		}
+	if err == nil && m.progress != progress {
+		err = writeProgress(batch, m.progress)
+	}
+	if next := m.store.GetSequence(); err == nil && next != sequence {
+		err = batch.Set(sequenceKey, appendUint64(nil, next), nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("apply bid log entry %d: %w", index, err)

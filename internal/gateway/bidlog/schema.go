@@ -1,52 +1,60 @@
-// Package bidlog is the gateways' replicated state machine: enrolled traders,
-// the bids of each round in log order, closed and expired rounds, and the
-// keypers' attestations.
+// Package bidlog is the gateways' replicated state machine: enrolled traders, the bids
+// of each round in log order, closed and expired rounds, attestations and anchors.
+//
+// The state database holds only what can change. Bids, bid sets, attestations and anchors are
+// appended to the segments of package bidstore, and the state holds the extents of those.
 //
 // Invariants:
-//   - Applying a command depends on the stored state alone, never on a clock or
-//     on a replica's configuration. Every command may be applied twice.
+//   - Applying a command depends on the state database alone, never on a segment, a clock or
+//     a replica's configuration. Every command may be applied twice.
 //   - A (trader, bid ID) is stored at most once, and a closed round gains no bid.
 //   - A round's bids are deleted only after it has opened; its root stays.
 //   - A round's attestations are only appended to, so its proof never changes.
 //
-// Keys and values, with big-endian integers of 8 bytes unless stated:
+// Keys and values, with big-endian integers of 8 bytes unless stated. Other files describe their own.
 //
-//	'm'              format version, Progress
-//	't' trader       bids per second (4)
-//	'i' trader id    round, epoch, bid hash
-//	'h' round index  trader, id, bid hash, U, decoded U, size of the sealed bid (4)
-//	'b' round index  sealed bid
-//	'r' round        bid count; then the Merkle root, once the round has expired
-//	'q' round trader the trader's bids from firstReservedIndex on
-//	'o' round        the closed round at the time this round was known to be open
-//	'a' round        attestations in commit order: keyper (2), held-at time, signature
-//	'k' keyper       the round through which that keyper's attestations have no hole
+//	'm'         Progress
+//	't' trader  bids per second (4)
+//	'k' keyper  the round through which that keyper's attestations have no hole
+//	'o' round   for a range of rounds that opened late and ends here: the closed round then; the range's first round
+//	's' round   the extent of an unsettled round's bids
+//	'e' round   the extent of an archive segment
+//	'e'         the store's sequence
+//	'w' ...     the ID window; see id_window.go
+//
+// legacy.go has the keys of format 1.
 package bidlog
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const formatVersion = 1
+// The formats of the state. A group changes its format at one log index, once every member supports the new one.
+const (
+	// LegacyFormat keeps bids and attestations in the state database.
+	LegacyFormat = 1
+	// SegmentFormat keeps them in segment files.
+	SegmentFormat = 2
+)
 
 const (
-	prefixProgress     = 'm'
-	prefixTrader       = 't'
-	prefixID           = 'i'
-	prefixHeader       = 'h'
-	prefixBody         = 'b'
-	prefixRound        = 'r'
-	prefixOpened       = 'o'
-	prefixAttestations = 'a'
-	prefixKeyper       = 'k'
-	prefixReserved     = 'q'
+	prefixProgress      = 'm'
+	prefixTrader        = 't'
+	prefixOpened        = 'o'
+	prefixBidsExtent    = 's'
+	prefixArchiveExtent = 'e'
+	prefixWindow        = 'w'
+	prefixKeyper        = 'k'
+	prefixReserved      = 'q'
 )
 
 const (
@@ -54,43 +62,74 @@ const (
 	identitySize    = len(network.Identity{})
 	idSize          = len(bid.ID{})
 	pointSize       = len(bid.Point{})
+	minSealedSize   = bid.MaxSealedSize - bid.MaxPayloadSize + 256
 	recordSize      = 8 + 8 + hashSize
 	headerSize      = identitySize + idSize + hashSize + len(network.G1{}) + pointSize + 4
 	attestationSize = 2 + 8 + len(network.Signature{})
 )
 
 // ErrExpired marks a round whose bids are past their retention.
-var ErrExpired = errors.New("bids are past their retention")
+var ErrExpired = bidstore.ErrExpired
 
 // Progress holds the log's watermarks. ExpiredThrough <= OpenedThrough <= ClosedThrough.
 type Progress struct {
+	Format         uint64
 	ClosedThrough  network.Round
 	OpenedThrough  network.Round
 	ExpiredThrough network.Round
-	// PurgeRound and PurgeIndex locate the first bid that may not have been deleted.
+	// PurgeRound and PurgeIndex locate the first bid that may still be in the state database.
 	PurgeRound network.Round
 	PurgeIndex uint64
+
+	// LegacyFormat stores none of the fields below.
+
+	// The bid sets up to SettledThrough are in the archive.
+	SettledThrough network.Round
+	// LegacyThrough is the last round with bids or a root in the state database, or 0.
+	LegacyThrough network.Round
+	// The retained rounds up to CopiedThrough have all their bids in segments.
+	CopiedThrough network.Round
+	// LegacyAttestationsFrom is the first round that may have attestations in the state database, or 0 if none has.
+	LegacyAttestationsFrom network.Round
 }
+
+const legacyProgressSize = 6 * 8
 
 // CheckRetained fails with ErrExpired if the bids of round are past their retention.
 func (p Progress) CheckRetained(round network.Round) error {
-	if round <= p.ExpiredThrough {
-		return fmt.Errorf("round %d: %w; the oldest retained round is %d", round, ErrExpired, p.ExpiredThrough+1)
+	return bidstore.CheckRetained(round, p.ExpiredThrough)
+}
+
+func writeProgress(batch *pebble.Batch, progress Progress) error {
+	value, err := binary.Append(nil, binary.BigEndian, progress)
+	if err != nil {
+		return err
 	}
-	return nil
+	if progress.Format == LegacyFormat {
+		value = value[:legacyProgressSize]
+	}
+	return batch.Set([]byte{prefixProgress}, value, nil)
 }
 
-type storedProgress struct {
-	Version uint64
-	Progress
+func readProgress(state pebble.Reader) (Progress, error) {
+	progress := Progress{Format: LegacyFormat}
+	var decodeErr error
+	err := readValue(state, []byte{prefixProgress}, 8, func(value []byte) {
+		switch format := binary.BigEndian.Uint64(value); format {
+		case LegacyFormat:
+			value = slices.Concat(value, make([]byte, binary.Size(progress)-legacyProgressSize))
+		case SegmentFormat:
+		default:
+			decodeErr = fmt.Errorf("bid log has format version %d, expected at most %d", format, SegmentFormat)
+			return
+		}
+		_, decodeErr = binary.Decode(value, binary.BigEndian, &progress)
+	})
+	return progress, errors.Join(err, decodeErr)
 }
 
-// Record is what the log keeps under a (trader, bid ID).
-type Record struct {
-	Round network.Round
-	Epoch network.Epoch
-	Hash  network.Hash
-}
+// Record is what the log knows about a (trader, bid ID).
+type Record = bidstore.Record
 
 // Header describes a stored bid without its ciphertext.
 type Header struct {
@@ -115,41 +154,8 @@ func makeRoundKey(prefix byte, round network.Round) []byte {
 	return appendUint64(append(make([]byte, 0, 17), prefix), round)
 }
 
-func makeBidKey(prefix byte, round network.Round, index uint64) []byte {
-	return appendUint64(makeRoundKey(prefix, round), index)
-}
-
 func makeIdentityKey(prefix byte, identity network.Identity) []byte {
 	return append(append(make([]byte, 0, 1+identitySize+idSize), prefix), identity[:]...)
-}
-
-func makeIDKey(trader network.Identity, id bid.ID) []byte {
-	return append(makeIdentityKey(prefixID, trader), id[:]...)
-}
-
-func encodeRecord(record Record) []byte {
-	return append(appendUint64(appendUint64(make([]byte, 0, recordSize), record.Round), record.Epoch), record.Hash[:]...)
-}
-
-func encodeHeader(sealed *bid.Sealed, hash network.Hash, point []byte) []byte {
-	value := make([]byte, 0, headerSize)
-	for _, field := range [][]byte{sealed.Trader[:], sealed.ID[:], hash[:], sealed.Point[:], point} {
-		value = append(value, field...)
-	}
-	return binary.BigEndian.AppendUint32(value, uint32(len(sealed.Bytes())))
-}
-
-func decodeHeader(key, value []byte, header *Header) error {
-	if len(value) != headerSize {
-		return fmt.Errorf("header has %d bytes, expected %d", len(value), headerSize)
-	}
-	header.Index = binary.BigEndian.Uint64(key[9:])
-	for _, field := range [][]byte{header.Trader[:], header.ID[:], header.Hash[:], header.Encapsulation[:]} {
-		value = value[copy(field, value):]
-	}
-	header.Point = bid.Point(value)
-	header.Size = binary.BigEndian.Uint32(value[pointSize:])
-	return nil
 }
 
 // readValue passes the value of key to visit, unless the key is absent. The value
@@ -186,26 +192,6 @@ func scanRange(state pebble.Reader, lower, upper []byte, visit func(key, value [
 		}
 	}
 	return iterator.Close()
-}
-
-func readProgress(state pebble.Reader) (Progress, error) {
-	stored := storedProgress{Version: formatVersion}
-	var decodeErr error
-	err := readValue(state, []byte{prefixProgress}, 8, func(value []byte) {
-		if version := binary.BigEndian.Uint64(value); version != formatVersion {
-			decodeErr = fmt.Errorf("bid log has format version %d, expected %d", version, formatVersion)
-			return
-		}
-		_, decodeErr = binary.Decode(value, binary.BigEndian, &stored)
-	})
-	return stored.Progress, errors.Join(err, decodeErr)
-}
-
-func readRecord(state pebble.Reader, trader network.Identity, id bid.ID) (record Record, found bool, err error) {
-	err = readValue(state, makeIDKey(trader, id), recordSize, func(value []byte) {
-		record, found = Record{decodeRound(value), network.Epoch(binary.BigEndian.Uint64(value[8:])), network.Hash(value[16:])}, true
-	})
-	return record, found, err
 }
 
 // readUint64 returns the integer that starts the value of key, or 0 if the key is absent.

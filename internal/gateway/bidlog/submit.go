@@ -11,171 +11,225 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const submitPrefixSize = hashSize + pointSize + 4
+// An item of commandAppend is: y coordinate of U, size (2), sealed bid. Every byte of it is written to the
+// Raft log of each gateway, so the bid hash and the x coordinate are derived instead.
+const (
+	coordinateSize   = pointSize / 2
+	appendPrefixSize = coordinateSize + 2
+)
+
+// verdictCheckAgain means that the bid's ID may have been stored since it was found absent. Submit never returns it.
+const verdictCheckAgain Verdict = 0xff
 
 // Submission is a bid whose signature, point and epoch a gateway has checked,
 // and whose round was not due when it arrived.
 type Submission struct {
-	Sealed *bid.Sealed
-	Hash   network.Hash
-	Point  bid.Point
-	// absentAt is ClosedThrough of a snapshot in which ReadStandings did not find the bid's ID, or 0.
-	absentAt network.Round
+	Sealed  *bid.Sealed
+	Hash    network.Hash
+	Point   bid.Point
+	absence absence
 }
 
-func encodeSubmit(submissions []*Submission) []byte {
-	size, absentAt := 1+8, network.Round(math.MaxUint64)
-	for _, submission := range submissions {
-		size, absentAt = size+submitPrefixSize+len(submission.Sealed.Bytes()), min(absentAt, submission.absentAt)
-	}
-	command := appendUint64(append(make([]byte, 0, size), commandSubmitAbsent), absentAt)
-	for _, submission := range submissions {
-		sealed := submission.Sealed.Bytes()
-		command = append(append(command, submission.Hash[:]...), submission.Point[:]...)
-		command = append(binary.BigEndian.AppendUint32(command, uint32(len(sealed))), sealed...)
-	}
-	return command
-}
-
-// submitItem is a Submission whose point stays encoded.
-type submitItem struct {
-	sealed *bid.Sealed
-	hash   network.Hash
-	point  []byte
-}
-
-func decodeSubmit(body []byte) (items []submitItem, valid bool) {
-	for len(body) > 0 {
-		if len(body) < submitPrefixSize {
-			return nil, false
-		}
-		size, rest := uint64(binary.BigEndian.Uint32(body[submitPrefixSize-4:])), body[submitPrefixSize:]
-		if size > uint64(len(rest)) {
-			return nil, false
-		}
-		sealed, err := bid.Parse(rest[:size])
-		if err != nil {
-			return nil, false
-		}
-		items = append(items, submitItem{sealed, network.Hash(body), body[hashSize : hashSize+pointSize]})
-		body = rest[size:]
-	}
-	return items, true
+// absence describes the state in which ReadStandings did not find a bid's ID. It is zero otherwise.
+type absence struct {
+	format, sequence uint64
+	closedThrough    network.Round
 }
 
 // Submit replicates submissions and returns their verdicts. After an error the outcome is unknown.
 func (l *Log) Submit(ctx context.Context, submissions []*Submission) ([]Verdict, error) {
-	result, err := l.group.Propose(ctx, encodeSubmit(submissions))
-	if err != nil {
-		return nil, fmt.Errorf("replicate %d bids: %w", len(submissions), err)
+	verdicts := slices.Repeat([]Verdict{verdictCheckAgain}, len(submissions))
+	for {
+		if err := l.proposeUndecided(ctx, submissions, verdicts); err != nil {
+			return nil, fmt.Errorf("replicate %d bids: %w", len(submissions), err)
+		}
+		if !slices.Contains(verdicts, verdictCheckAgain) {
+			return verdicts, nil
+		}
+		// Typically another gateway has just stored a copy of the bid, which the next check must see.
+		if err := l.WaitCurrent(ctx); err != nil {
+			return nil, err
+		}
 	}
-	if len(result) != len(submissions) {
-		return nil, fmt.Errorf("replicate %d bids: got %d verdicts", len(submissions), len(result))
-	}
-	verdicts := make([]Verdict, len(result))
-	for i, verdict := range result {
-		verdicts[i] = Verdict(verdict)
-	}
-	return verdicts, nil
 }
 
-// ReadStandings returns the verdict that each submission would get from this replica's state.
-// It notes in each submission what it found, which makes a later Submit cheaper to apply.
-func (l *Log) ReadStandings(submissions []*Submission) ([]Standing, error) {
-	standings := make([]Standing, len(submissions))
-	return standings, l.viewWithProgress(func(state pebble.Reader, progress *Progress) (err error) {
+// proposeUndecided makes one attempt at the submissions whose verdict is verdictCheckAgain.
+func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, verdicts []Verdict) error {
+	selectUndecided := func(isSelected func(*Submission) bool) (selected []*Submission, indexes []int) {
 		for i, submission := range submissions {
-			if standings[i], err = l.machine.readStanding(state, progress, submission.Sealed, submission.Hash); err != nil {
-				return err
-			}
-			if standings[i].Verdict == VerdictStored {
-				submission.absentAt = progress.ClosedThrough
+			if verdicts[i] == verdictCheckAgain && isSelected(submission) {
+				selected, indexes = append(selected, submission), append(indexes, i)
 			}
 		}
+		return selected, indexes
+	}
+	encode := encodeLegacySubmit
+	if l.GetProgress().Format == SegmentFormat {
+		encode = encodeAppend
+		isUnchecked := func(submission *Submission) bool { return submission.absence.format != SegmentFormat }
+		if unchecked, indexes := selectUndecided(isUnchecked); len(unchecked) > 0 {
+			standings, err := l.ReadStandings(unchecked)
+			if err != nil {
+				return err
+			}
+			for i, standing := range standings {
+				// This replica may lag, so only a stored ID decides here.
+				if standing.Verdict == VerdictDuplicate || standing.Verdict == VerdictIDConflict {
+					verdicts[indexes[i]] = standing.Verdict
+				}
+			}
+		}
+	}
+	proposed, indexes := selectUndecided(func(*Submission) bool { return true })
+	if len(proposed) == 0 {
 		return nil
-	})
-}
-
-// readStanding tests for a duplicate first, so that a retry of a stored bid is
-// acknowledged also after its round has closed or its trader has been revoked.
-func (m *Machine) readStanding(state pebble.Reader, progress *Progress, sealed *bid.Sealed, hash network.Hash) (Standing, error) {
-	record, found, err := readRecord(state, sealed.Trader, sealed.ID)
-	switch {
-	case err != nil:
-		return Standing{}, err
-	case found && record.Hash == hash:
-		return Standing{Verdict: VerdictDuplicate}, nil
-	case found:
-		return Standing{Verdict: VerdictIDConflict}, nil
 	}
-	return m.getNewBidStanding(progress, sealed), nil
+	result, err := l.group.Propose(ctx, encode(proposed))
+	if err != nil {
+		return err
+	}
+	if len(result) != len(proposed) {
+		return fmt.Errorf("got %d verdicts, expected %d", len(result), len(proposed))
+	}
+	for i, verdict := range result {
+		if verdicts[indexes[i]] = Verdict(verdict); Verdict(verdict) == verdictCheckAgain {
+			proposed[i].absence = absence{}
+		}
+	}
+	return nil
 }
 
-func (m *Machine) applySubmitUnchecked(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.applySubmit(batch, body, 0)
+func encodeAppend(submissions []*Submission) []byte {
+	size, sequence := 1+8, uint64(math.MaxUint64)
+	for _, submission := range submissions {
+		size, sequence = size+appendPrefixSize+len(submission.Sealed.Bytes()), min(sequence, submission.absence.sequence)
+	}
+	command := appendUint64(append(make([]byte, 0, size), commandAppend), sequence)
+	for _, submission := range submissions {
+		sealed := submission.Sealed.Bytes()
+		command = append(command, submission.Point[coordinateSize:]...)
+		command = append(binary.BigEndian.AppendUint16(command, uint16(len(sealed))), sealed...)
+	}
+	return command
 }
 
-func (m *Machine) applySubmitAbsent(batch *pebble.Batch, body []byte) ([]byte, error) {
+type appendItem struct {
+	sealed     *bid.Sealed
+	coordinate []byte
+}
+
+// decodeAppend returns no items if body is malformed.
+func decodeAppend(body []byte) (absentSequence uint64, items []appendItem) {
 	if len(body) < 8 {
-		return nil, nil
+		return 0, nil
 	}
-	return m.applySubmit(batch, body[8:], decodeRound(body))
+	for rest := body[8:]; len(rest) > 0; {
+		if len(rest) < appendPrefixSize {
+			return 0, nil
+		}
+		end := appendPrefixSize + int(binary.BigEndian.Uint16(rest[coordinateSize:]))
+		if end > len(rest) {
+			return 0, nil
+		}
+		sealed, err := bid.Parse(rest[appendPrefixSize:end])
+		if err != nil || !isStorable(sealed.Round) {
+			return 0, nil
+		}
+		items, rest = append(items, appendItem{sealed, rest[:coordinateSize]}), rest[end:]
+	}
+	return binary.BigEndian.Uint64(body), items
 }
 
-func (m *Machine) applySubmit(batch *pebble.Batch, body []byte, absentAt network.Round) ([]byte, error) {
-	items, valid := decodeSubmit(body)
-	if !valid {
+func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
+	absentSequence, items := decodeAppend(body)
+	if len(items) == 0 || m.progress.Format == LegacyFormat {
 		return nil, nil
 	}
 	verdicts := make([]byte, len(items))
-	var changedRounds []network.Round
+	stored := idGroup{value: appendUint64(make([]byte, 0, 8+8*len(items)), m.progress.ClosedThrough)}
 	for i, item := range items {
-		var standing Standing
-		var err error
-		if m.recentIDs.isStillAbsent(item.sealed, absentAt) {
-			standing = m.getNewBidStanding(&m.progress, item.sealed)
-		} else {
-			standing, err = m.readStanding(batch, &m.progress, item.sealed, item.hash)
+		key := idindex.ComputeKey(item.sealed.Trader, item.sealed.ID)
+		if !m.window.isStillAbsent(key.GetFingerprint(), absentSequence) {
+			verdicts[i] = byte(verdictCheckAgain)
+			continue
 		}
-		if err == nil && standing.Verdict == VerdictStored {
-			standing.Verdict, err = m.storeBid(batch, item)
+		verdict, open, err := m.admitBid(batch, item.sealed, m.getNewBidStanding(&m.progress, item.sealed))
+		if err == nil && open != nil {
+			stored.sequence, err = m.writeBid(batch, item, key, open)
+			stored.value = appendUint64(stored.value, key.GetFingerprint())
+			m.window.addBid(key.GetFingerprint(), stored.sequence)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if standing.Verdict == VerdictStored && !slices.Contains(changedRounds, item.sealed.Round) {
-			changedRounds = append(changedRounds, item.sealed.Round)
-		}
-		verdicts[i] = byte(standing.Verdict)
+		verdicts[i] = byte(verdict)
 	}
-	for _, round := range changedRounds {
-		if err := batch.Set(makeRoundKey(prefixRound, round), appendUint64(nil, m.bidCounts[round]), nil); err != nil {
-			return nil, err
-		}
+	if stored.sequence == 0 {
+		return verdicts, nil
 	}
-	return verdicts, nil
+	return verdicts, errors.Join(
+		m.saveOpenRounds(batch), m.window.saveGroup(batch, stored), m.window.trim(batch, m.progress.ClosedThrough))
 }
 
-// storeBid leaves it to the caller to store the round's new count.
-func (m *Machine) storeBid(batch *pebble.Batch, item submitItem) (verdict Verdict, err error) {
-	sealed := item.sealed
-	index, cached := m.bidCounts[sealed.Round]
-	if !cached {
-		index, err = readUint64(batch, makeRoundKey(prefixRound, sealed.Round))
+func (m *Machine) writeBid(batch *pebble.Batch, item appendItem, key idindex.Key, open *openRound) (sequence uint64, err error) {
+	if !open.isLegacy {
+		return m.store.AppendBid(item.sealed, item.coordinate, key)
 	}
-	if err != nil {
-		return VerdictRoundFull, err
+	point := joinPoint(&item.sealed.Point, item.coordinate)
+	err = writeLegacyBid(batch, legacyItem{item.sealed, item.sealed.ComputeHash(), point[:]}, open.bidCount-1)
+	return m.store.AdvanceSequence(), err
+}
+
+// openRound caches what the state says about a round that can still gain bids.
+type openRound struct {
+	bidCount uint64
+	// isLegacy is set if the round's bids are in the state database.
+	isLegacy  bool
+	isChanged bool
+}
+
+// admitBid counts sealed in its round and returns the round, unless standing or the quota refuses
+// the bid. The caller then writes the bid, and calls saveOpenRounds after the last one.
+func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, standing Standing) (Verdict, *openRound, error) {
+	if standing.Verdict != VerdictStored {
+		return standing.Verdict, nil, nil
 	}
-	if hasRoom, err := m.quota.reserveBid(batch, sealed, index); err != nil || !hasRoom {
-		return VerdictRoundFull, err
+	open := m.openRounds[sealed.Round]
+	if open == nil {
+		legacyCount, err := readLegacyCount(batch, &m.progress, sealed.Round)
+		if err != nil {
+			return 0, nil, err
+		}
+		open = &openRound{bidCount: legacyCount, isLegacy: legacyCount > 0 || m.progress.Format == LegacyFormat}
+		if !open.isLegacy {
+			open.bidCount = m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Count
+		}
+		m.openRounds[sealed.Round] = open
 	}
-	m.bidCounts[sealed.Round] = index + 1
-	m.recentIDs.addID(sealed, m.progress.ClosedThrough)
-	return VerdictStored, errors.Join(
-		batch.Set(makeIDKey(sealed.Trader, sealed.ID), encodeRecord(Record{sealed.Round, sealed.Epoch, item.hash}), nil),
-		batch.Set(makeBidKey(prefixHeader, sealed.Round, index), encodeHeader(sealed, item.hash, item.point), nil),
-		batch.Set(makeBidKey(prefixBody, sealed.Round, index), sealed.Bytes(), nil))
+	if hasRoom, err := m.quota.reserveBid(batch, sealed, open.bidCount); err != nil || !hasRoom {
+		return VerdictRoundFull, nil, err
+	}
+	if open.bidCount++; !open.isChanged {
+		open.isChanged, m.changedRounds = true, append(m.changedRounds, sealed.Round)
+	}
+	return VerdictStored, open, nil
+}
+
+// saveOpenRounds writes one key for each round that a command has changed, however many bids it has added.
+func (m *Machine) saveOpenRounds(batch *pebble.Batch) (err error) {
+	for _, round := range m.changedRounds {
+		open := m.openRounds[round]
+		if open.isChanged = false; open.isLegacy {
+			err = errors.Join(err, batch.Set(makeRoundKey(prefixRound, round), appendUint64(nil, open.bidCount), nil))
+		} else {
+			err = errors.Join(err, m.saveExtent(batch, bidstore.GetBidsID(round)))
+		}
+	}
+	m.changedRounds = m.changedRounds[:0]
+	return err
 }

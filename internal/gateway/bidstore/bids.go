@@ -47,10 +47,10 @@ func (r *segmentReader) scanBids(loaded *table, first, end uint64, visit func(*B
 	return cmp.Or(err, parseErr)
 }
 
-// CountBids returns the number of bids in round, whether or not this disk holds them.
-func (s *Store) CountBids(ctx context.Context, round network.Round) (uint64, error) {
+// ReadRoundSize returns the number of bids in round and their sealed size, whether or not this disk holds them.
+func (s *Store) ReadRoundSize(ctx context.Context, round network.Round) (bidCount, byteCount uint64, err error) {
 	extent, err := s.findExtent(ctx, GetBidsID(round))
-	return extent.Count, err
+	return extent.Count, extent.Size - extent.Count*uint64(recordHeaderSize+coordinateSize), err
 }
 
 // ReadBidHashes returns the hashes of the bids of round from firstIndex on. The caller must not modify them.

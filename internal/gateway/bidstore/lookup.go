@@ -28,16 +28,22 @@ type Record struct {
 	Hash  network.Hash
 }
 
-// FindBids returns the record of each name. A bid that it does not find has expired or was not
-// appended up to sequence. It fails with ErrIncomplete while the ID index lacks a round.
-func (s *Store) FindBids(ctx context.Context, names []BidName) (records []Record, sequence uint64, err error) {
+// Findings is the result of FindBids. A bid without a record was not appended up to Sequence, or has expired.
+type Findings struct {
+	Records        []Record
+	Sequence       uint64
+	ExpiredThrough network.Round
+}
+
+// FindBids returns the record of each name. It fails with ErrIncomplete while the ID index lacks a round.
+func (s *Store) FindBids(ctx context.Context, names []BidName) (Findings, error) {
 	s.mutex.Lock()
 	sequence, generation, unindexed := s.view.Sequence, s.generation, s.indexed.Missing.Bids
 	s.mutex.Unlock()
 	if len(unindexed) > 0 {
-		return nil, 0, fmt.Errorf("%w: the ID index lacks %d rounds", ErrIncomplete, unindexed.Count())
+		return Findings{}, fmt.Errorf("%w: the ID index lacks %d rounds", ErrIncomplete, unindexed.Count())
 	}
-	records = make([]Record, len(names))
+	records := make([]Record, len(names))
 	for i, name := range names {
 		locations, err := s.ids.Find(idindex.ComputeKey(name.Trader, name.ID))
 		if datadir.IsLost(err) {
@@ -48,13 +54,14 @@ func (s *Store) FindBids(ctx context.Context, names []BidName) (records []Record
 			records[i], err = s.readRecord(ctx, name, locations[0])
 		}
 		if err != nil {
-			return nil, 0, err
+			return Findings{}, err
 		}
 	}
-	if s.getSegmentView(SegmentID{}).generation != generation {
-		return nil, 0, fmt.Errorf("%w: the ID index changed during the lookup", ErrIncomplete)
+	view := s.getSegmentView(SegmentID{})
+	if view.generation != generation {
+		return Findings{}, fmt.Errorf("%w: the ID index changed during the lookup", ErrIncomplete)
 	}
-	return records, sequence, nil
+	return Findings{records, sequence, view.ExpiredThrough}, nil
 }
 
 // readRecord returns the zero record unless the retained bid at location has name.

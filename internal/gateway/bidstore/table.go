@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -15,6 +16,9 @@ const (
 	minCachedTables  = 6
 	maxCachedTables  = 128
 	maxCachedRecords = 500_000
+
+	// fetchTimeout bounds a read's wait for a repair. What was fetched stays, so the caller's retry continues from there.
+	fetchTimeout = 10 * time.Second
 )
 
 // table locates the records of a segment. It exists only in memory, as the result of verifying the segment.
@@ -137,6 +141,8 @@ func (s *Store) retryAfterRepair(ctx context.Context, id SegmentID, read func() 
 	fetcher := s.fetcher
 	s.mutex.Unlock()
 	if fetcher != nil {
+		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+		defer cancel()
 		if err = fetcher(ctx, id); err == nil {
 			err = read()
 		}

@@ -94,6 +94,15 @@ func (s *Store) appendPayload(id SegmentID, prefix, body []byte, hash network.Ha
 	return extent.Sequence, nil
 }
 
+// AdvanceSequence counts a bid that is stored outside the segments, and returns the new sequence.
+func (s *Store) AdvanceSequence() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.view.Sequence++
+	s.advanceInventories()
+	return s.view.Sequence
+}
+
 // advanceInventories requires the store's mutex.
 func (s *Store) advanceInventories() {
 	s.held.advanceTo(s.view)

@@ -47,30 +47,35 @@ func NewCache(log *bidlog.Log) *Cache {
 	return &Cache{log: log, publicBuilds: semaphore.NewWeighted(1), preparations: map[network.Round]*preparation{}}
 }
 
-// WaitRoot waits for the close of round and returns its unsigned root, also after its bids have expired.
-func (c *Cache) WaitRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
+// WaitBidSet waits for the close of round and returns its bid set, also after its bids have expired.
+func (c *Cache) WaitBidSet(ctx context.Context, round network.Round) (proof.BidSet, error) {
 	c.prepareUntilClosed(ctx, round)
-	return c.waitRoot(ctx, round, false)
+	return c.waitBidSet(ctx, round, false)
+}
+
+// WaitRoot is WaitBidSet for the unsigned root.
+func (c *Cache) WaitRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
+	set, err := c.WaitBidSet(ctx, round)
+	return set.GetRoot(), err
 }
 
 // WaitPublicRoot is WaitRoot for a caller without a credential.
 func (c *Cache) WaitPublicRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
-	return c.waitRoot(ctx, round, true)
+	set, err := c.waitBidSet(ctx, round, true)
+	return set.GetRoot(), err
 }
 
-func (c *Cache) waitRoot(ctx context.Context, round network.Round, public bool) (proof.BidRoot, error) {
-	tree, err := c.waitTree(ctx, round, public)
-	if errors.Is(err, bidlog.ErrExpired) {
-		root := proof.BidRoot{Round: round}
-		if root.BidCount, root.Root, err = c.log.ReadExpiredRoot(round); err != nil || root.BidCount > 0 {
-			return root, err
+func (c *Cache) waitBidSet(ctx context.Context, round network.Round, public bool) (proof.BidSet, error) {
+	if round > c.log.GetProgress().SettledThrough {
+		tree, err := c.waitTree(ctx, round, public)
+		if err == nil {
+			return tree.ComputeBidSet(round), nil
 		}
-		tree = proof.NewBidTree(nil)
+		if !errors.Is(err, bidlog.ErrExpired) {
+			return proof.BidSet{}, err
+		}
 	}
-	if err != nil {
-		return proof.BidRoot{}, err
-	}
-	return tree.ComputeRoot(round), nil
+	return c.log.ReadBidSet(ctx, round)
 }
 
 // WaitInclusion waits for the close of round and shows that bidHash is or is not

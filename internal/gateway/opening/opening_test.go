@@ -235,6 +235,8 @@ func TestExpiredRoundIsAnErrorAndNotAnEmptyRound(t *testing.T) {
 	f := newFixture(t)
 	f.submitBids(1, 1)
 	f.finishRound()
+	_, err := f.service.Trees.SettleNext(t.Context())
+	require.NoError(t, err)
 	require.NoError(t, f.Leader.ExpireRounds(t.Context(), testRound, network.Hash{}))
 	if _, err := f.service.OpenStripe(t.Context(), Stripe{testRound, 0, 1}, nil); !errors.Is(err, bidlog.ErrExpired) {
 		t.Fatalf("got %v, expected ErrExpired", err)

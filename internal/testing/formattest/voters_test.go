@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
@@ -121,7 +122,13 @@ func TestAddedRegistryNodeTicksWithoutTheOldRoster(t *testing.T) {
 func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, wrapMesh func(replication.Mesh) replication.Mesh) (log *bidlog.Log) {
 	role, config := f.loadNode(t, name)
 	f.startNode(t, env, name, role, config, func(runtime *node.Runtime) error {
-		machine := bidlog.NewMachine()
+		store, err := bidstore.Open(runtime.Data, runtime.Log)
+		if err != nil {
+			return err
+		}
+		runtime.OnClose(store.Close)
+		runtime.Go("segment store", store.Run)
+		machine := bidlog.NewMachine(store)
 		group, err := replication.Open(replication.Config{
 			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
 			InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role),

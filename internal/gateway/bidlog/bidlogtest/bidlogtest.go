@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -42,10 +46,26 @@ type Replica struct {
 	machine      *bidlog.Machine
 	Store        *pebble.DB
 	appliedCount int
+	// History is in Directory, which is in memory.
+	History   *bidstore.Store
+	Directory *datadir.Directory
 }
 
-// NewCluster returns a cluster with an empty log.
+// NewCluster returns a cluster with an empty log in the newest format.
 func NewCluster(t testing.TB) *Cluster {
+	cluster := NewLegacyCluster(t)
+	cluster.Activate()
+	return cluster
+}
+
+// Activate commits the activation of bidlog.SegmentFormat, which a nil command stands for.
+func (c *Cluster) Activate() {
+	_, err := c.Leader.Propose(context.Background(), nil)
+	require.NoError(c.t, err)
+}
+
+// NewLegacyCluster returns a cluster with an empty log in bidlog.LegacyFormat.
+func NewLegacyCluster(t testing.TB) *Cluster {
 	cluster := &Cluster{Network: networktest.New(t, networktest.Options{}), t: t}
 	cluster.Leader = cluster.AddReplica()
 	return cluster
@@ -56,14 +76,20 @@ func (c *Cluster) AddReplica() *Replica {
 	store, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, store.Close()) })
-	replica := &Replica{cluster: c, Store: store}
+	replica := &Replica{cluster: c, Store: store, Directory: datadirtest.Open(c.t, vfs.NewMem())}
 	replica.Restart()
 	return replica
 }
 
 // Restart discards the replica's memory and loads its stored state.
 func (r *Replica) Restart() {
-	r.machine = bidlog.NewMachine()
+	if r.History != nil {
+		require.NoError(r.cluster.t, r.History.Close())
+	}
+	var err error
+	r.History, err = bidstore.Open(r.Directory, slog.New(slog.DiscardHandler))
+	require.NoError(r.cluster.t, err)
+	r.machine = bidlog.NewMachine(r.History)
 	require.NoError(r.cluster.t, r.machine.Load(r.Store))
 	r.Log = bidlog.NewLog(r.machine, r)
 }
@@ -73,7 +99,12 @@ func (r *Replica) applyCommands() (result []byte, err error) {
 	batch := r.Store.NewIndexedBatch()
 	defer batch.Close()
 	for ; r.appliedCount < len(r.cluster.commands); r.appliedCount++ {
-		if result, err = r.machine.Apply(batch, uint64(r.appliedCount+1), r.cluster.commands[r.appliedCount]); err != nil {
+		if command := r.cluster.commands[r.appliedCount]; command == nil {
+			err = r.machine.ActivateFormat(batch, bidlog.SegmentFormat)
+		} else {
+			result, err = r.machine.Apply(batch, uint64(r.appliedCount+1), command)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,64 @@
+package bidlog
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// An item of commandAnchor is a size (2) and the result of proof.EncodeAnchor.
+
+// StoreAnchors archives verified anchors, however old their rounds. A round's first one counts.
+// It needs SegmentFormat.
+func (l *Log) StoreAnchors(ctx context.Context, anchors []proof.Anchor) error {
+	if format := l.GetProgress().Format; format < SegmentFormat {
+		return fmt.Errorf("store anchors: the bid log has format %d, expected %d", format, SegmentFormat)
+	}
+	command := []byte{commandAnchor}
+	for i := range anchors {
+		encoded := proof.EncodeAnchor(&anchors[i])
+		if len(encoded) > bidstore.MaxArchiveDataSize {
+			return fmt.Errorf("anchor of round %d has %d bytes, limit %d", anchors[i].Round, len(encoded), bidstore.MaxArchiveDataSize)
+		}
+		command = append(binary.BigEndian.AppendUint16(command, uint16(len(encoded))), encoded...)
+	}
+	_, err := l.group.Propose(ctx, command)
+	return err
+}
+
+func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error) {
+	m.attested = true
+	for len(body) >= 2 {
+		size := int(binary.BigEndian.Uint16(body))
+		if size > min(len(body)-2, bidstore.MaxArchiveDataSize) {
+			break
+		}
+		if anchor, err := proof.ParseAnchor(body[2:][:size]); err == nil {
+			if err := m.appendArchive(batch, anchor.Round, bidstore.RecordAnchor, body[2:][:size]); err != nil {
+				return nil, err
+			}
+		}
+		body = body[2+size:]
+	}
+	return nil, nil
+}
+
+// ReadAnchors returns the anchors of count rounds from first on, with nil for a round that has none.
+func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, error) {
+	anchors := make([]*proof.Anchor, count)
+	return anchors, l.readHistory(skipState, func(store *bidstore.Store, _ uint64) error {
+		rounds, err := store.ReadArchive(context.Background(), first, count, bidstore.RecordAnchor)
+		for i := 0; i < len(rounds) && err == nil; i++ {
+			if len(rounds[i]) > 0 {
+				anchors[i], err = proof.ParseAnchor(rounds[i][0])
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,106 @@
+package bidlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// An item of commandSubmit is: bid hash, decoded U, size (4), sealed bid.
+const submitPrefixSize = hashSize + pointSize + 4
+
+func encodeLegacySubmit(submissions []*Submission) []byte {
+	size, absentAt := 1+8, network.Round(math.MaxUint64)
+	for _, submission := range submissions {
+		size += submitPrefixSize + len(submission.Sealed.Bytes())
+		absentAt = min(absentAt, submission.absence.closedThrough)
+	}
+	command := appendUint64(append(make([]byte, 0, size), commandSubmitAbsent), absentAt)
+	for _, submission := range submissions {
+		sealed := submission.Sealed.Bytes()
+		command = append(append(command, submission.Hash[:]...), submission.Point[:]...)
+		command = append(binary.BigEndian.AppendUint32(command, uint32(len(sealed))), sealed...)
+	}
+	return command
+}
+
+// legacyItem is a Submission whose point stays encoded.
+type legacyItem struct {
+	sealed *bid.Sealed
+	hash   network.Hash
+	point  []byte
+}
+
+func decodeLegacySubmit(body []byte) (items []legacyItem, valid bool) {
+	for len(body) > 0 {
+		if len(body) < submitPrefixSize {
+			return nil, false
+		}
+		size, rest := uint64(binary.BigEndian.Uint32(body[submitPrefixSize-4:])), body[submitPrefixSize:]
+		if size > uint64(len(rest)) {
+			return nil, false
+		}
+		sealed, err := bid.Parse(rest[:size])
+		if err != nil {
+			return nil, false
+		}
+		items = append(items, legacyItem{sealed, network.Hash(body), body[hashSize : hashSize+pointSize]})
+		body = rest[size:]
+	}
+	return items, true
+}
+
+func (m *Machine) applySubmitUnchecked(batch *pebble.Batch, body []byte) ([]byte, error) {
+	return m.applyLegacySubmit(batch, body, 0)
+}
+
+func (m *Machine) applySubmitAbsent(batch *pebble.Batch, body []byte) ([]byte, error) {
+	if len(body) < 8 {
+		return nil, nil
+	}
+	return m.applyLegacySubmit(batch, body[8:], decodeRound(body))
+}
+
+func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte, absentAt network.Round) (_ []byte, err error) {
+	items, valid := decodeLegacySubmit(body)
+	if !valid {
+		return nil, nil
+	}
+	verdicts := slices.Repeat([]byte{byte(verdictCheckAgain)}, len(items))
+	if m.progress.Format != LegacyFormat {
+		return verdicts, nil // The command was in flight during the activation, and its IDs may be in a segment.
+	}
+	for i, item := range items {
+		var record Record
+		if !m.recentIDs.isStillAbsent(item.sealed, absentAt) {
+			if record, err = readLegacyRecord(batch, item.sealed.Trader, item.sealed.ID); err != nil {
+				return nil, err
+			}
+		}
+		verdict, open, err := m.admitBid(batch, item.sealed, m.getStanding(&m.progress, item.sealed, item.hash, record))
+		if err == nil && open != nil {
+			m.recentIDs.addID(item.sealed, m.progress.ClosedThrough)
+			err = writeLegacyBid(batch, item, open.bidCount-1)
+		}
+		if err != nil {
+			return nil, err
+		}
+		verdicts[i] = byte(verdict)
+	}
+	return verdicts, m.saveOpenRounds(batch)
+}
+
+func writeLegacyBid(batch *pebble.Batch, item legacyItem, index uint64) error {
+	sealed := item.sealed
+	record := Record{Round: sealed.Round, Epoch: sealed.Epoch, Hash: item.hash}
+	return errors.Join(
+		batch.Set(makeIDKey(sealed.Trader, sealed.ID), encodeRecord(record), nil),
+		batch.Set(makeBidKey(prefixHeader, sealed.Round, index), encodeHeader(sealed, item.hash, item.point), nil),
+		batch.Set(makeBidKey(prefixBody, sealed.Round, index), sealed.Bytes(), nil))
+}

@@ -1,0 +1,139 @@
+package bidlog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// lookupRetryInterval applies while no gateway can answer, as when all index their last rounds after a power loss.
+const lookupRetryInterval = 20 * time.Millisecond
+
+// PeerLookup returns the result of FindLocalBids at any other gateway.
+type PeerLookup func(ctx context.Context, names []bidstore.BidName, minSequence uint64) (bidstore.Findings, error)
+
+// SetPeerLookup lets the log answer while its own ID index is incomplete. Call it before the log is used.
+func (l *Log) SetPeerLookup(lookup PeerLookup) { l.peerLookup = lookup }
+
+// FindLocalBids looks names up in this replica's segments, once they have reached minSequence.
+func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSequence uint64) (findings bidstore.Findings, err error) {
+	if l.machine.store.GetSequence() < minSequence {
+		if err := l.WaitCurrent(ctx); err != nil {
+			return findings, err
+		}
+	}
+	err = l.readHistory(skipState, func(store *bidstore.Store, _ uint64) (err error) {
+		if findings, err = store.FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
+			return fmt.Errorf("the history ends at sequence %d, expected at least %d", findings.Sequence, minSequence)
+		}
+		return err
+	})
+	return findings, err
+}
+
+// findBids returns the record of each name. A bid without one was not stored up to
+// findings.Sequence, which includes the close of progress, or has expired in progress.
+func (l *Log) findBids(ctx context.Context, names []bidstore.BidName) (findings bidstore.Findings, progress Progress, err error) {
+	findings.Records = make([]Record, len(names))
+	// The state is read first, because the migration deletes a bid from it only after the store has the bid.
+	err = l.readHistory(func(state pebble.Reader, stored *Progress) (_ bool, err error) {
+		progress = *stored
+		for i := 0; progress.hasLegacyRounds() && i < len(names) && err == nil; i++ {
+			findings.Records[i], err = readLegacyRecord(state, names[i].Trader, names[i].ID)
+		}
+		return progress.Format == LegacyFormat, err
+	}, func(store *bidstore.Store, sequence uint64) error {
+		found, err := l.findInSegments(ctx, store, names, sequence)
+		for i, record := range found.Records {
+			findings.Records[i] = cmp.Or(record, findings.Records[i])
+		}
+		findings.Sequence, progress.ExpiredThrough = sequence, max(progress.ExpiredThrough, found.ExpiredThrough)
+		return err
+	})
+	return findings, progress, err
+}
+
+func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names []bidstore.BidName, minSequence uint64,
+) (bidstore.Findings, error) {
+	for {
+		findings, err := store.FindBids(ctx, names)
+		if !errors.Is(err, bidstore.ErrIncomplete) || l.peerLookup == nil {
+			return findings, err
+		}
+		findings, peerErr := l.peerLookup(ctx, names, minSequence)
+		if peerErr == nil {
+			return findings, nil
+		}
+		if !wakeup.Sleep(ctx, lookupRetryInterval) {
+			return bidstore.Findings{}, fmt.Errorf("look up %d bid IDs: %w, and no other gateway answers: %w", len(names), err, peerErr)
+		}
+	}
+}
+
+// Lookup is the outcome of LookupBid.
+type Lookup struct {
+	Record Record
+	Found  bool
+	// An absent bid is in no round above ExpiredThrough, and can join none up to ClosedThrough.
+	ClosedThrough, ExpiredThrough network.Round
+}
+
+// LookupBid reads the record of a (trader, bid ID). It is linearizable.
+func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID) (Lookup, error) {
+	if err := l.WaitCurrent(ctx); err != nil {
+		return Lookup{}, err
+	}
+	findings, progress, err := l.findBids(ctx, []bidstore.BidName{{Trader: trader, ID: id}})
+	if err != nil {
+		return Lookup{}, err
+	}
+	record := findings.Records[0]
+	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
+}
+
+// standingsTimeout bounds the wait of ReadStandings for a gateway with a complete ID index.
+const standingsTimeout = 3 * time.Second
+
+// ReadStandings returns the verdict that each submission would get from this replica's state.
+// It notes in each submission what it found, which saves Submit that work.
+func (l *Log) ReadStandings(submissions []*Submission) ([]Standing, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), standingsTimeout)
+	defer cancel()
+	names := make([]bidstore.BidName, len(submissions))
+	for i, submission := range submissions {
+		names[i] = bidstore.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID}
+	}
+	findings, progress, err := l.findBids(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	standings := make([]Standing, len(submissions))
+	for i, submission := range submissions {
+		standings[i] = l.machine.getStanding(&progress, submission.Sealed, submission.Hash, findings.Records[i])
+		if submission.absence = (absence{}); findings.Records[i].Round == 0 {
+			submission.absence = absence{progress.Format, findings.Sequence, progress.ClosedThrough}
+		}
+	}
+	return standings, nil
+}
+
+// getStanding tests for a duplicate first, so that a retry of a stored bid is
+// acknowledged also after its round has closed or its trader has been revoked.
+func (m *Machine) getStanding(progress *Progress, sealed *bid.Sealed, hash network.Hash, record Record) Standing {
+	switch found := record.Round > 0; {
+	case found && record.Hash == hash:
+		return Standing{Verdict: VerdictDuplicate}
+	case found:
+		return Standing{Verdict: VerdictIDConflict}
+	}
+	return m.getNewBidStanding(progress, sealed)
+}
