@@ -65,9 +65,12 @@ var zeroPadding [MaxPayloadSize]byte
 
 // Decrypt returns the payload, or ErrInvalid if the bid does not authenticate
 // under key or is not padded exactly as Seal pads.
-func (s *Sealed) Decrypt(key Key) ([]byte, error) {
-	header := s.data[:headerSize]
-	plaintext, err := key.newCipher().Open(nil, header[nonceOffset:], s.data[headerSize:len(s.data)-signatureSize], header)
+func (s *Sealed) Decrypt(key Key) ([]byte, error) { return decryptInto(nil, s.data, key) }
+
+// decryptInto writes the plaintext of the sealed bid data to the empty slice destination, and returns the payload in it.
+func decryptInto(destination, data []byte, key Key) ([]byte, error) {
+	header := data[:headerSize]
+	plaintext, err := key.newCipher().Open(destination, header[nonceOffset:], data[headerSize:len(data)-signatureSize], header)
 	if err != nil {
 		return nil, ErrInvalid
 	}

@@ -62,6 +62,9 @@ func NewOpener(target Target, roundKey network.G2) (*Opener, error) {
 	})}, nil
 }
 
+// VerifyRoundKey checks the round key against the target's public key.
+func (o *Opener) VerifyRoundKey() error { return o.verifyRoundKey() }
+
 // KeyRequest is all that the key of a bid depends on.
 type KeyRequest struct {
 	Trader network.Identity

@@ -39,7 +39,7 @@ func NewCommand() *cobra.Command {
 		{"Try it:", []*cobra.Command{newDemoCommand(), newDevnetCommand()}},
 		{"Use a network:", []*cobra.Command{newBidCommand(), newRoundCommand(), newProofCommand(), newStatusCommand(), newKeyCommand(), newTraderCommand(), newTokenCommand()}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),
-			newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
+			newOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, command := range group.commands {

@@ -2,9 +2,10 @@ package gateway
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 )
 
 // Each collection stops the world twice, and has to wait for opening threads that
@@ -21,9 +22,5 @@ var tuneRuntime = sync.OnceValue(func() int {
 		debug.SetGCPercent(garbagePercent)
 		debug.SetMemoryLimit(memoryLimit)
 	}
-	// If the workers held every P, the runtime would poll the network only every 10 ms.
-	// The other Ps also carry admission and replication, which take 4 cores at 50,000 bids/s.
-	coreCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(coreCount + max(2, min(coreCount, 8), coreCount/2))
-	return coreCount
+	return keypool.ReserveCores()
 })

@@ -1273,8 +1273,12 @@ type RoundSummary struct {
 	Release        *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
 	Root           *BidRoot               `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
 	StripeBidCount uint64                 `protobuf:"varint,3,opt,name=stripe_bid_count,json=stripeBidCount,proto3" json:"stripe_bid_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Is `root` with the commit order.
+	BidSet *SignedBidSet `protobuf:"bytes,4,opt,name=bid_set,json=bidSet,proto3" json:"bid_set,omitempty"`
+	// Unset if the round is unanchored.
+	Anchor        *Anchor `protobuf:"bytes,5,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundSummary) Reset() {
@@ -1326,6 +1330,20 @@ func (x *RoundSummary) GetStripeBidCount() uint64 {
 		return x.StripeBidCount
 	}
 	return 0
+}
+
+func (x *RoundSummary) GetBidSet() *SignedBidSet {
+	if x != nil {
+		return x.BidSet
+	}
+	return nil
+}
+
+func (x *RoundSummary) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
 }
 
 // The fields are those of OpenRoundRequest.
@@ -2097,11 +2115,13 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x06bid_id\x18\x03 \x01(\fR\x05bidId\x12\x19\n" +
 	"\bbid_hash\x18\x04 \x01(\fR\abidHash\x12\x18\n" +
 	"\ainvalid\x18\x05 \x01(\bR\ainvalid\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\x8e\x01\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\"\xeb\x01\n" +
 	"\fRoundSummary\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12&\n" +
 	"\x04root\x18\x02 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12(\n" +
-	"\x10stripe_bid_count\x18\x03 \x01(\x04R\x0estripeBidCount\"g\n" +
+	"\x10stripe_bid_count\x18\x03 \x01(\x04R\x0estripeBidCount\x120\n" +
+	"\abid_set\x18\x04 \x01(\v2\x17.tuvalo.v1.SignedBidSetR\x06bidSet\x12)\n" +
+	"\x06anchor\x18\x05 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"g\n" +
 	"\x14StreamBidKeysRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
@@ -2227,6 +2247,8 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*ListTradersResponse)(nil),   // 33: tuvalo.v1.ListTradersResponse
 	(*Release)(nil),               // 34: tuvalo.v1.Release
 	(*Attestation)(nil),           // 35: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),          // 36: tuvalo.v1.SignedBidSet
+	(*Anchor)(nil),                // 37: tuvalo.v1.Anchor
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2245,40 +2267,42 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	20, // 13: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
 	34, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
 	8,  // 15: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	20, // 16: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	25, // 17: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	28, // 18: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 19: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	28, // 20: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 21: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	25, // 22: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	1,  // 23: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	6,  // 24: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	12, // 25: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	9,  // 26: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	14, // 27: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	17, // 28: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	21, // 29: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	23, // 30: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	26, // 31: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	30, // 32: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	32, // 33: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	2,  // 34: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	7,  // 35: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	13, // 36: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	10, // 37: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	15, // 38: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	18, // 39: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	22, // 40: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	24, // 41: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	27, // 42: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	31, // 43: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	33, // 44: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	36, // 16: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	37, // 17: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	20, // 18: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	25, // 19: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	28, // 20: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 21: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	28, // 22: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 23: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	25, // 24: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	1,  // 25: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	6,  // 26: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	12, // 27: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	9,  // 28: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	14, // 29: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	17, // 30: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	21, // 31: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	23, // 32: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	26, // 33: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	30, // 34: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	32, // 35: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	2,  // 36: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	7,  // 37: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	13, // 38: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	10, // 39: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	15, // 40: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	18, // 41: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	22, // 42: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	24, // 43: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	27, // 44: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	31, // 45: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	33, // 46: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	36, // [36:47] is the sub-list for method output_type
+	25, // [25:36] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -112,7 +113,7 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 		return err
 	}
 	state := stream.ConnectionState()
-	identity, err := getRemoteIdentity(&state)
+	identity, err := pinnedtls.GetRemoteIdentity(&state)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -92,7 +93,7 @@ type Mesh struct {
 
 // New returns a mesh whose only peer is the node itself.
 func New(config Config) (*Mesh, error) {
-	certificate, err := createCertificate(config.Key)
+	certificate, err := pinnedtls.CreateCertificate(config.Key)
 	if err != nil {
 		return nil, err
 	}

@@ -311,8 +311,7 @@ type ExchangeServiceClient interface {
 	// Is OpenRound for a caller that decrypts by itself. The sealed bids are sent as they
 	// are committed, so only 32 bytes per bid have to cross the link after the trigger.
 	StreamBidKeys(context.Context, *connect.Request[v1.StreamBidKeysRequest]) (*connect.ServerStreamForClient[v1.StreamBidKeysResponse], error)
-	// Waits for the round's key and close, and returns the keys of single bids. With it, a
-	// gateway that has finished its stripe of StreamBidKeys takes work from a slower one.
+	// Waits for the round's key, and returns the keys of single bids.
 	GetBidKeys(context.Context, *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error)
 	// Idempotent. Enrolling a trader again replaces its rate limit.
 	EnrollTraders(context.Context, *connect.Request[v1.EnrollTradersRequest]) (*connect.Response[v1.EnrollTradersResponse], error)
@@ -419,8 +418,7 @@ type ExchangeServiceHandler interface {
 	// Is OpenRound for a caller that decrypts by itself. The sealed bids are sent as they
 	// are committed, so only 32 bytes per bid have to cross the link after the trigger.
 	StreamBidKeys(context.Context, *connect.Request[v1.StreamBidKeysRequest], *connect.ServerStream[v1.StreamBidKeysResponse]) error
-	// Waits for the round's key and close, and returns the keys of single bids. With it, a
-	// gateway that has finished its stripe of StreamBidKeys takes work from a slower one.
+	// Waits for the round's key, and returns the keys of single bids.
 	GetBidKeys(context.Context, *connect.Request[v1.GetBidKeysRequest]) (*connect.Response[v1.GetBidKeysResponse], error)
 	// Idempotent. Enrolling a trader again replaces its rate limit.
 	EnrollTraders(context.Context, *connect.Request[v1.EnrollTradersRequest]) (*connect.Response[v1.EnrollTradersResponse], error)

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// An opener's live heap is a few megabytes, so by default it would collect several times per round.
+const (
+	openerGarbagePercent = 2000
+	openerMemoryLimit    = 512 << 20
+)
+
+func newOpenerCommand() *cobra.Command {
+	run := &cobra.Command{
+		Use: "run", Short: "Run the opener until SIGINT or SIGTERM", Args: cobra.NoArgs,
+		Long: "Computes bid keys for the exchange's client, and for nobody else. To use it, add\n" +
+			`{"url": "https://HOST:PORT", "identity": "IDENTITY"} to the list "openers" in the client's --openers file.`,
+		Example: "  tuvalo key generate opener.key    # Prints IDENTITY.\n" +
+			"  tuvalo opener run --network network.json --key opener.key --listen :7400",
+	}
+	networkPath := addNetworkFlag(run)
+	keyPath := run.Flags().String("key", "", "the opener's own key `FILE`")
+	address := run.Flags().String("listen", "", "serve the exchange at this `HOST:PORT`")
+	adminAddress := run.Flags().String("admin-listen", "", "serve /metrics and /readyz at this `HOST:PORT`")
+	requireFlags(run, "key", "listen")
+	run.RunE = func(command *cobra.Command, _ []string) (err error) {
+		config := opener.Config{Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
+		if config.Genesis, err = network.LoadGenesis(*networkPath); err != nil {
+			return err
+		}
+		if config.Key, err = keyfile.Load(*keyPath); err != nil {
+			return err
+		}
+		if config.Listener, err = net.Listen("tcp", *address); err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		defer config.Listener.Close()
+		if *adminAddress != "" {
+			if config.AdminListener, err = net.Listen("tcp", *adminAddress); err != nil {
+				return fmt.Errorf("--admin-listen: %w", err)
+			}
+			defer config.AdminListener.Close()
+		}
+		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetGCPercent(openerGarbagePercent)
+			debug.SetMemoryLimit(openerMemoryLimit)
+		}
+		config.ThreadCount = keypool.ReserveCores()
+		config.Logger.Info("starting", "listen", config.Listener.Addr().String(), "identity", network.GetIdentity(config.Key),
+			"cores", config.ThreadCount, "pairing_kernel", pairing.GetImplementation())
+		return opener.Run(command.Context(), config)
+	}
+	return newGroup("opener", "Run an opener: adds cores to the exchange's client", run)
+}

@@ -1,0 +1,160 @@
+// Package keypool computes bid keys on a fixed number of threads, live rounds first.
+// Gateways, openers and the SDK all work through it.
+//
+// A task takes a few milliseconds at most and never waits, so a more urgent job gets every
+// thread almost at once, and a caller that stalls holds none.
+package keypool
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Levels of a Priority.
+const (
+	levelReplay = iota
+	// levelShort is for work that would otherwise wait behind replayed rounds for far longer than it takes.
+	levelShort
+	// levelLive plus the round is the level of a live round, so that a large round does not delay the next.
+	levelLive
+)
+
+// Priority orders jobs: the highest level first, and within it the earliest request.
+type Priority struct {
+	level       uint64
+	requestedAt time.Time
+}
+
+// NewPriority returns the priority of a request for keyCount keys of round. isLive is set if the round is due now.
+func NewPriority(round network.Round, isLive bool, keyCount int, requestedAt time.Time) Priority {
+	switch {
+	case isLive:
+		return Priority{levelLive + uint64(round), requestedAt}
+	case keyCount <= bid.BatchSize:
+		return Priority{levelShort, requestedAt}
+	}
+	return Priority{levelReplay, requestedAt}
+}
+
+func (p Priority) compare(other Priority) int {
+	return cmp.Or(cmp.Compare(other.level, p.level), p.requestedAt.Compare(other.requestedAt))
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	threadCount int
+
+	mutex     sync.Mutex
+	jobQueued sync.Cond
+	// queue holds the jobs that have tasks left to start, the most urgent first.
+	queue []*Job
+}
+
+// Job is a numbered set of tasks.
+type Job struct {
+	ctx      context.Context
+	priority Priority
+	runTask  func(index int)
+	done     chan struct{}
+	// The counts are guarded by the pool's mutex.
+	taskCount, startedCount, finishedCount int
+}
+
+// New returns a pool of threadCount threads. Its owner calls Run.
+func New(threadCount int) *Pool {
+	p := &Pool{threadCount: threadCount}
+	p.jobQueued.L = &p.mutex
+	return p
+}
+
+// ReserveCores returns the number of cores, for the pool of a server, and adds Ps for all other
+// goroutines. If the pool held every P, the runtime would poll the network only every 10 ms.
+var ReserveCores = sync.OnceValue(func() int {
+	coreCount := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(coreCount + max(2, min(coreCount, 8), coreCount/2))
+	return coreCount
+})
+
+// Run runs tasks until ctx ends, on threads of low priority. The contexts of all jobs must end with ctx.
+func (p *Pool) Run(ctx context.Context, logger *slog.Logger) {
+	var threads sync.WaitGroup
+	for range p.threadCount {
+		threads.Go(func() { priority.RunLow(logger, func() { p.runTasks(ctx) }) })
+	}
+	<-ctx.Done()
+	p.mutex.Lock()
+	p.jobQueued.Broadcast()
+	p.mutex.Unlock()
+	threads.Wait()
+}
+
+func (p *Pool) runTasks(ctx context.Context) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for ctx.Err() == nil {
+		if len(p.queue) == 0 {
+			p.jobQueued.Wait()
+			continue
+		}
+		job := p.queue[0]
+		index, isCancelled := job.startedCount, job.ctx.Err() != nil
+		if job.startedCount++; isCancelled || job.startedCount == job.taskCount {
+			p.queue[0], p.queue = nil, p.queue[1:]
+		}
+		if isCancelled {
+			continue
+		}
+		p.mutex.Unlock()
+		job.runTask(index)
+		p.mutex.Lock()
+		if job.finishedCount++; job.finishedCount == job.taskCount {
+			close(job.done)
+		}
+	}
+}
+
+// StartJob queues runTask for each index below taskCount. No further task starts once ctx has ended.
+func (p *Pool) StartJob(ctx context.Context, priority Priority, taskCount int, runTask func(index int)) *Job {
+	job := &Job{ctx: ctx, priority: priority, runTask: runTask, done: make(chan struct{}), taskCount: taskCount}
+	if taskCount == 0 {
+		close(job.done)
+		return job
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	position, _ := slices.BinarySearchFunc(p.queue, job, func(a, b *Job) int { return a.priority.compare(b.priority) })
+	p.queue = slices.Insert(p.queue, position, job)
+	for range min(taskCount, p.threadCount) {
+		p.jobQueued.Signal()
+	}
+	return job
+}
+
+// Wait waits for all tasks, or for the end of the job's context. In that case some may still be running.
+func (j *Job) Wait() error {
+	select {
+	case <-j.done:
+		return nil
+	case <-j.ctx.Done():
+		return context.Cause(j.ctx)
+	}
+}
+
+// CountQueuedTasks returns the number of tasks that wait for a thread.
+func (p *Pool) CountQueuedTasks() (count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, job := range p.queue {
+		count += job.taskCount - job.startedCount
+	}
+	return count
+}

@@ -1,0 +1,102 @@
+package scheduler
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A speed is the mean over about speedWindow of work. The initial speed counts as initialWeight of it.
+	speedWindow   = 200 * time.Millisecond
+	initialWeight = 10 * time.Millisecond
+	// A sample moves the delay by 1/delaySmoothing of their difference.
+	delaySmoothing = 4
+	// maxDelaySample is above any round trip. A longer wait is a stall, which says nothing about distance.
+	maxDelaySample = 400 * time.Millisecond
+	// A job that a worker has no part in restores 1/relaxation of its initial estimates.
+	relaxation = 8
+
+	minRetryDelay = 10 * time.Millisecond
+	maxRetryDelay = time.Second
+)
+
+// Profile is what schedulers have learned about one worker. Successive and
+// concurrent jobs share it, so it is safe for concurrent use.
+type Profile struct {
+	initialSpeed float64
+
+	mutex sync.Mutex
+	estimate
+	// weight is the working time that speed is the mean of.
+	weight     time.Duration
+	retryDelay time.Duration
+}
+
+type estimate struct {
+	// speed is in units of a part's size per second.
+	speed float64
+	// delay is the time that an answer takes besides its work.
+	delay time.Duration
+	// retryAt is the time before which the worker gets no part.
+	retryAt time.Time
+}
+
+func (e estimate) getWorkTime(size int) time.Duration {
+	return time.Duration(float64(size) / e.speed * float64(time.Second))
+}
+
+// NewProfile returns the profile of a worker that is presumed near, and to finish speed units per second.
+func NewProfile(speed float64) *Profile {
+	return &Profile{initialSpeed: speed, estimate: estimate{speed: speed}, weight: initialWeight}
+}
+
+// Suspend keeps new parts from the worker until retryAt.
+func (p *Profile) Suspend(retryAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.retryAt = retryAt
+}
+
+func (p *Profile) getEstimate() estimate {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.estimate
+}
+
+func (p *Profile) addSpeedSample(size int, elapsed time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.speed = (p.speed*p.weight.Seconds() + float64(size)) / (p.weight + elapsed).Seconds()
+	p.weight = min(p.weight+elapsed, speedWindow)
+}
+
+func (p *Profile) addDelaySample(sample time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.delay += (min(max(sample, 0), maxDelaySample) - p.delay) / delaySmoothing
+}
+
+// relaxEstimate makes an unused worker look better, since only a part can show that it has recovered.
+func (p *Profile) relaxEstimate() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.delay -= p.delay / relaxation
+	p.speed += max(p.initialSpeed-p.speed, 0) / relaxation
+}
+
+// addFailure doubles the retry delay. The parts that fail with one connection count once.
+func (p *Profile) addFailure(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now.Before(p.retryAt) {
+		return
+	}
+	p.retryDelay = min(max(2*p.retryDelay, minRetryDelay), maxRetryDelay)
+	p.retryAt = now.Add(p.retryDelay)
+}
+
+func (p *Profile) resetRetryDelay() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.retryDelay = 0
+}

@@ -1,0 +1,237 @@
+// Package scheduler assigns the parts of a job to workers of different speed and distance,
+// any of which may slow down, stall or fail. The SDK runs two jobs per round: fetching the
+// sealed bids from the gateways, and deriving their keys.
+//
+// There is one rule: a part goes to the worker that is predicted to answer it first. It
+// places new parts, and it moves the part that would be answered last to a worker that is
+// about to be idle. A move withdraws no request, so a wrong prediction only wastes work.
+//
+// The package performs no I/O and reads no clock. The caller sends the requests that Plan
+// returns, reports their outcomes, and cancels a part's other requests at its first answer.
+//
+// Invariant: every unanswered part is either pending or owned by exactly one worker.
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// Config describes the workers of a job.
+type Config struct {
+	// Profiles has one element per worker. A worker is named by its index.
+	Profiles []*Profile
+	// MaxRequestCount bounds the unanswered requests of one worker.
+	MaxRequestCount int
+	// The first CachingCount workers share their results between clients. Where it costs little,
+	// a part goes to a fixed one of them, so that a second client's equal part is free.
+	CachingCount int
+}
+
+// Assignment tells the caller to request a part from a worker.
+type Assignment struct{ Part, Worker int }
+
+type part struct {
+	size int
+	// holders are the workers that have a request for the part.
+	holders []int
+}
+
+// Scheduler schedules one job. It is not safe for concurrent use.
+type Scheduler struct {
+	config  Config
+	workers []worker
+	parts   []part
+	// pending lists the parts that no worker owns, in ascending order.
+	pending         []int
+	unansweredCount int
+	// startedAt is zero while the workers cannot begin.
+	startedAt time.Time
+}
+
+// New returns a scheduler without parts.
+func New(config Config) *Scheduler {
+	s := &Scheduler{config: config}
+	for _, profile := range config.Profiles {
+		s.workers = append(s.workers, worker{profile: profile})
+	}
+	return s
+}
+
+// AddPart adds a part of a positive size. Parts are numbered from 0.
+func (s *Scheduler) AddPart(size int) {
+	s.pending, s.parts = append(s.pending, len(s.parts)), append(s.parts, part{size: size})
+	s.unansweredCount++
+}
+
+// Start notes that the workers can begin. Until then their silence means nothing. Only the first call counts.
+func (s *Scheduler) Start(now time.Time) {
+	if s.startedAt.IsZero() {
+		s.startedAt = now
+	}
+}
+
+// Finish ends the job, after its last answer.
+func (s *Scheduler) Finish() {
+	for index := range s.workers {
+		if w := &s.workers[index]; !w.isUsed {
+			w.profile.relaxEstimate()
+		}
+	}
+}
+
+// HasAllAnswers reports whether every part so far has been answered.
+func (s *Scheduler) HasAllAnswers() bool { return s.unansweredCount == 0 }
+
+// NeedsTimer reports whether the passing of time alone can make Plan return an assignment.
+func (s *Scheduler) NeedsTimer() bool {
+	return len(s.pending) > 0 || (s.unansweredCount > 0 && !s.startedAt.IsZero())
+}
+
+// HandleAnswer notes that a request has succeeded, and reports whether it is the first answer for its part.
+func (s *Scheduler) HandleAnswer(now time.Time, answered Assignment) bool {
+	holders := s.parts[answered.Part].holders
+	if !slices.Contains(holders, answered.Worker) {
+		return false
+	}
+	s.Start(now)
+	for _, holder := range holders {
+		w := &s.workers[holder]
+		index := w.findRequest(answered.Part)
+		if holder == answered.Worker {
+			w.recordAnswer(now, s.startedAt, w.requests[index])
+		} else if lateness := w.getLateness(now, s.startedAt); len(w.requests) == 1 && lateness > 0 {
+			// Its last request is cancelled, so this lower bound is all that the job learns of it.
+			w.profile.addDelaySample(w.delay + lateness)
+		}
+		w.removeRequest(index)
+	}
+	s.parts[answered.Part].holders = nil
+	s.unansweredCount--
+	return true
+}
+
+// HandleFailure notes that a request has failed. Its worker gets no part for a while.
+func (s *Scheduler) HandleFailure(now time.Time, failed Assignment) {
+	w, p := &s.workers[failed.Worker], &s.parts[failed.Part]
+	index := w.findRequest(failed.Part)
+	if index < 0 {
+		return
+	}
+	wasOwner := !w.requests[index].isMoved
+	w.removeRequest(index)
+	w.profile.addFailure(now)
+	p.holders = slices.DeleteFunc(p.holders, func(holder int) bool { return holder == failed.Worker })
+	switch {
+	case !wasOwner:
+	case len(p.holders) > 0:
+		previous := &s.workers[p.holders[len(p.holders)-1]]
+		previous.setMoved(previous.findRequest(failed.Part), false)
+	default:
+		position, _ := slices.BinarySearch(s.pending, failed.Part)
+		s.pending = slices.Insert(s.pending, position, failed.Part)
+	}
+}
+
+// Plan returns the requests to send now. A part moves only if that is predicted to gain more than minGain.
+func (s *Scheduler) Plan(now time.Time, minGain time.Duration) (assignments []Assignment) {
+	if !s.NeedsTimer() {
+		return nil
+	}
+	for index := range s.workers {
+		s.workers[index].estimate = s.workers[index].profile.getEstimate()
+	}
+	for ; len(s.pending) > 0; s.pending = s.pending[1:] {
+		chosen, found := s.chooseWorker(now, s.pending[0])
+		if !found {
+			break
+		}
+		assignments = append(assignments, s.assignPart(now, s.preferCaching(now, chosen)))
+	}
+	for !s.startedAt.IsZero() {
+		moved, found := s.movePart(now, minGain)
+		if !found {
+			break
+		}
+		assignments = append(assignments, moved)
+	}
+	return assignments
+}
+
+// movePart moves the part that is predicted to be answered last.
+func (s *Scheduler) movePart(now time.Time, minGain time.Duration) (moved Assignment, found bool) {
+	var slowest *worker
+	var latestEnd time.Time
+	for index := range s.workers {
+		if w := &s.workers[index]; w.ownedSize > 0 {
+			if end := w.predictEnd(now, s.startedAt); end.After(latestEnd) {
+				slowest, latestEnd = w, end
+			}
+		}
+	}
+	if slowest == nil {
+		return moved, false
+	}
+	index := slowest.findLastOwned()
+	moved, found = s.chooseWorker(now, slowest.requests[index].part)
+	if !found || latestEnd.Sub(s.predictAnswer(now, moved)) <= minGain {
+		return moved, false
+	}
+	// Predictions improve with every answer, so a move waits until its target has one part of work left.
+	target := &s.workers[moved.Worker]
+	if target.predictEnd(now, s.startedAt).Sub(now) > 2*target.delay+target.getWorkTime(s.parts[moved.Part].size) {
+		return moved, false
+	}
+	slowest.setMoved(index, true)
+	return s.assignPart(now, moved), true
+}
+
+func (s *Scheduler) assignPart(now time.Time, a Assignment) Assignment {
+	p := &s.parts[a.Part]
+	p.holders = append(p.holders, a.Worker)
+	s.workers[a.Worker].addRequest(request{part: a.Part, size: p.size, sentAt: now})
+	return a
+}
+
+// chooseWorker returns the allowed assignment of part with the earliest answer.
+func (s *Scheduler) chooseWorker(now time.Time, part int) (chosen Assignment, found bool) {
+	var earliest time.Time
+	for index := range s.workers {
+		if candidate := (Assignment{part, index}); s.isAllowed(now, candidate) {
+			if answerAt := s.predictAnswer(now, candidate); !found || answerAt.Before(earliest) {
+				chosen, earliest, found = candidate, answerAt, true
+			}
+		}
+	}
+	return chosen, found
+}
+
+// preferCaching replaces a caching worker by the part's fixed one, unless that answers more than one part later.
+func (s *Scheduler) preferCaching(now time.Time, best Assignment) Assignment {
+	if best.Worker >= s.config.CachingCount {
+		return best
+	}
+	fixed := Assignment{best.Part, best.Part % s.config.CachingCount}
+	tolerance := s.workers[best.Worker].getWorkTime(s.parts[best.Part].size)
+	if s.isAllowed(now, fixed) && s.predictAnswer(now, fixed).Sub(s.predictAnswer(now, best)) <= tolerance {
+		return fixed
+	}
+	return best
+}
+
+func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {
+	w := &s.workers[a.Worker]
+	return !now.Before(w.retryAt) && len(w.requests) < s.config.MaxRequestCount &&
+		!slices.Contains(s.parts[a.Part].holders, a.Worker)
+}
+
+// predictAnswer returns when a would be answered if it were requested now.
+func (s *Scheduler) predictAnswer(now time.Time, a Assignment) time.Time {
+	w := &s.workers[a.Worker]
+	// A request that precedes the start waits at its worker, so only its answer has to travel.
+	startedAt, travelTime := now, w.delay
+	if !s.startedAt.IsZero() {
+		startedAt, travelTime = s.startedAt, 2*w.delay
+	}
+	return getLater(w.predictEnd(now, startedAt), now.Add(travelTime)).Add(w.getWorkTime(s.parts[a.Part].size))
+}

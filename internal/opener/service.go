@@ -1,0 +1,137 @@
+package opener
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxRoundCount rounds are remembered, which covers the lookahead of several clients. A request
+// that waits for the key of a forgotten round stays silent, so its client asks another worker.
+const maxRoundCount = 128
+
+// roundEntry connects a round's waiting requests with the call that brings its key.
+type roundEntry struct {
+	target bid.Target
+	key    *keypool.KeyFuture
+	// mutex keeps concurrent requests from each preparing the key.
+	mutex sync.Mutex
+}
+
+type service struct {
+	genesis   *network.Genesis
+	networkID network.Hash
+	pool      *keypool.Pool
+	keyCount  prometheus.Counter
+
+	mutex  sync.Mutex
+	rounds []*roundEntry // The newest is last.
+}
+
+func newService(genesis *network.Genesis, pool *keypool.Pool, registry prometheus.Registerer) *service {
+	keyCount := promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "tuvalo_opener_keys_total", Help: "Bid keys returned."})
+	return &service{genesis: genesis, networkID: genesis.ComputeID(), pool: pool, keyCount: keyCount}
+}
+
+func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tuvalov1.DeriveBidKeysRequest],
+) (*connect.Response[tuvalov1.DeriveBidKeysResponse], error) {
+	requestedAt, encapsulations := time.Now(), request.Msg.GetEncapsulations()
+	keyCount := len(encapsulations) / keypool.EncapsulationSize
+	if len(encapsulations)%keypool.EncapsulationSize != 0 || keyCount > keypool.MaxRequestKeys {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("encapsulations has %d bytes, expected at most %d times %d",
+			len(encapsulations), keypool.MaxRequestKeys, keypool.EncapsulationSize))
+	}
+	entry, err := s.addRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	priority := keypool.NewPriority(entry.target.Round, request.Msg.GetIsLive(), keyCount, requestedAt)
+	keys, err := s.pool.DeriveKeys(ctx, priority, encapsulations, entry.key.WaitOpener)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	}
+	s.keyCount.Add(float64(keyCount))
+	return connect.NewResponse(&tuvalov1.DeriveBidKeysResponse{Keys: keys}), nil
+}
+
+func (s *service) SetRoundKey(_ context.Context, request *connect.Request[tuvalov1.SetRoundKeyRequest],
+) (*connect.Response[tuvalov1.SetRoundKeyResponse], error) {
+	err := errors.New("round_key is missing")
+	if round := request.Msg.GetRound(); len(round.GetRoundKey()) > 0 {
+		_, err = s.addRound(round)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return connect.NewResponse(&tuvalov1.SetRoundKeyResponse{}), nil
+}
+
+// addRound validates message and returns its entry, with the round key if message has one.
+// The key is not verified: the exchange has done that, and nobody else can call.
+func (s *service) addRound(message *tuvalov1.OpenerRound) (*roundEntry, error) {
+	var reader convert.Reader
+	target := bid.Target{
+		NetworkID: convert.ReadFixed[network.Hash](&reader, "network_id", message.GetNetworkId()),
+		Round:     network.Round(message.GetRound()),
+		EpochHash: convert.ReadFixed[network.Hash](&reader, "epoch_hash", message.GetEpochHash()),
+	}
+	if err := errors.Join(reader.Err, s.genesis.CheckRound(target.Round)); err != nil {
+		return nil, err
+	}
+	if target.NetworkID != s.networkID {
+		return nil, fmt.Errorf("request is for network %s, but the opener's network file defines %s", target.NetworkID, s.networkID)
+	}
+	entry := s.findEntry(target)
+	if len(message.GetRoundKey()) == 0 {
+		return entry, nil
+	}
+	key := convert.ReadFixed[network.G2](&reader, "round_key", message.GetRoundKey())
+	if reader.Err != nil {
+		return nil, reader.Err
+	}
+	return entry, entry.setKey(key)
+}
+
+func (s *service) findEntry(target bid.Target) *roundEntry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, entry := range slices.Backward(s.rounds) {
+		if entry.target == target {
+			return entry
+		}
+	}
+	if len(s.rounds) == maxRoundCount {
+		s.rounds = slices.Delete(s.rounds, 0, 1)
+	}
+	s.rounds = append(s.rounds, &roundEntry{target: target, key: keypool.NewKeyFuture()})
+	return s.rounds[len(s.rounds)-1]
+}
+
+func (e *roundEntry) setKey(key network.G2) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if known := e.key.Get(); known != nil {
+		if known.Key != key {
+			return fmt.Errorf("round_key differs from the one that an earlier call gave for round %d", e.target.Round)
+		}
+		return nil
+	}
+	opener, err := bid.NewOpener(e.target, key)
+	if err == nil {
+		e.key.Resolve(keypool.RoundKey{Key: key, Opener: opener})
+	}
+	return err
+}
