@@ -62,6 +62,7 @@ func Execute(root *cobra.Command) int {
 		return fmt.Errorf("%w (see %s --help)", err, command.CommandPath())
 	})
 	command, err := root.ExecuteContextC(ctx)
+	defer flushErrorOutput(command)
 	if err == nil {
 		return 0
 	}

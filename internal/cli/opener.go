@@ -36,6 +36,7 @@ func newOpenerCommand() *cobra.Command {
 	adminAddress := run.Flags().String("admin-listen", "", "serve /metrics and /readyz at this `HOST:PORT`")
 	requireFlags(run, "key", "listen")
 	run.RunE = func(command *cobra.Command, _ []string) (err error) {
+		prepareServerProcess(command)
 		config := opener.Config{Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
 		if config.Genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
@@ -59,7 +60,8 @@ func newOpenerCommand() *cobra.Command {
 		}
 		config.ThreadCount = keypool.ReserveCores()
 		config.Logger.Info("starting", "listen", config.Listener.Addr().String(), "identity", network.GetIdentity(config.Key),
-			"cores", config.ThreadCount, "pairing_kernel", pairing.GetImplementation())
+			"cores", config.ThreadCount)
+		pairing.LogImplementation(config.Logger)
 		return opener.Run(command.Context(), config)
 	}
 	return newGroup("opener", "Run an opener: adds cores to the exchange's client", run)

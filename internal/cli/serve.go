@@ -33,6 +33,7 @@ func NewNodeCommands(runNode func(context.Context, network.Role, node.Config, fu
 			run.Flags().BoolVar(&bootstrap, "bootstrap", false, "found the Raft group of a new network; has no effect once any member has data")
 		}
 		run.RunE = func(command *cobra.Command, _ []string) error {
+			prepareServerProcess(command)
 			config, err := node.LoadConfig(*path)
 			if err != nil {
 				return err

@@ -14,8 +14,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/rs/cors"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
@@ -57,14 +55,10 @@ func (r *Runtime) listen(name, address string, bind func(string) (net.Listener, 
 func (r *Runtime) addHTTPServers(limits connectionLimits) error {
 	var publicTLS, adminTLS *tls.Config
 	if r.Config.TLSCertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(r.Config.TLSCertificateFile, r.Config.TLSKeyFile)
-		if err != nil {
-			return fmt.Errorf("load tls_certificate_file %s and tls_key_file %s: %w", r.Config.TLSCertificateFile, r.Config.TLSKeyFile, err)
+		var err error
+		if publicTLS, err = r.newTLSConfig(); err != nil {
+			return err
 		}
-		promauto.With(r.Metrics).NewGauge(prometheus.GaugeOpts{
-			Name: "tuvalo_tls_certificate_expiry_timestamp_seconds", Help: "Unix time at which the loaded certificate expires.",
-		}).Set(float64(certificate.Leaf.NotAfter.Unix()))
-		publicTLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		if !isLoopbackAddress(r.Config.AdminListen) {
 			adminTLS = publicTLS.Clone()
 		}

@@ -16,9 +16,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/logqueue"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
@@ -153,8 +155,13 @@ func (r *Runtime) open() error {
 			return fmt.Errorf("key directory %s belongs to %s %q, not to a %s", r.Config.KeyDirectory, role, genesis.Roster.GetMembers(role)[index].Name, r.Role)
 		}
 	}
-	r.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: r.Config.LogLevel})).With("role", r.Role)
+	logOutput := logqueue.NewWriter(os.Stderr)
+	r.OnClose(logOutput.Close)
+	r.Log = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: r.Config.LogLevel})).With("role", r.Role)
 	r.registerOperations()
+	promauto.With(r.Metrics).NewCounterFunc(prometheus.CounterOpts{
+		Name: "tuvalo_dropped_log_lines_total", Help: "Log lines that standard error did not accept in time.",
+	}, func() float64 { return float64(logOutput.GetDroppedCount()) })
 
 	if r.Data, err = datadir.Open(r.Env.FS, r.Config.DataDirectory, r.Chain.ID, r.Role, r.Self); err != nil {
 		return err

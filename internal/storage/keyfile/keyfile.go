@@ -108,10 +108,23 @@ func LoadPEM[Key any](path, blockType string, parse func([]byte) (Key, error)) (
 		return zero, fmt.Errorf("load key file %s: %w", path, err)
 	}
 	// The mode is checked last, so that a file of the wrong kind is reported as such.
-	if mode := info.Mode().Perm(); mode&0o077 != 0 {
-		return zero, fmt.Errorf("load key file %s: mode %04o gives other users access; run chmod 600 on it", path, mode)
+	if err := checkAccess(info.Mode().Perm(), isOwnedByRoot(info)); err != nil {
+		return zero, fmt.Errorf("load key file %s: %w", path, err)
 	}
 	return key, nil
+}
+
+// checkAccess lets the group read a key only if root owns it. That is how an administrator, or Kubernetes,
+// gives a service a key which the service cannot change.
+func checkAccess(mode fs.FileMode, isRootOwner bool) error {
+	forbidden := fs.FileMode(0o077)
+	if isRootOwner {
+		forbidden = 0o037
+	}
+	if mode&forbidden != 0 {
+		return fmt.Errorf("mode %04o gives other users access; run chmod 600 on it, or chmod 440 if root owns it", mode)
+	}
+	return nil
 }
 
 // DecodePEM returns the contents of the one PEM block of text. It accepts a byte

@@ -31,7 +31,7 @@ func TestLoadKeyFileWorksOrNamesCause(t *testing.T) {
 		"CRLF and BOM":     {"\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"), 0o600, ""},
 		"blank, indented":  {"\n  " + strings.ReplaceAll(text, "\n", " \n\n\t"), 0o400, ""},
 		"no final newline": {strings.TrimSpace(text), 0o600, ""},
-		"group access":     {text, 0o640, "chmod 600"},
+		"group access":     {text, 0o660, "chmod 600"},
 		"empty":            {"\n", 0o600, "empty"},
 		"UTF-16":           {"\xff\xfe-\x00", 0o600, "UTF-16"},
 		"truncated":        {text[:50], 0o600, "no complete PEM block"},
@@ -47,4 +47,12 @@ func TestLoadKeyFileWorksOrNamesCause(t *testing.T) {
 			t.Errorf("%s: error %v, expected %q", name, err, test.cause)
 		}
 	}
+}
+
+func TestOnlyRootMayLetItsGroupReadAKey(t *testing.T) {
+	require.NoError(t, checkAccess(0o440, true))
+	require.NoError(t, checkAccess(0o640, true))
+	require.Error(t, checkAccess(0o640, false))
+	require.Error(t, checkAccess(0o444, true))
+	require.Error(t, checkAccess(0o460, true))
 }

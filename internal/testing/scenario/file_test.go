@@ -28,7 +28,7 @@ func TestCommittedScenariosLoad(t *testing.T) {
 func TestLoadFileNamesTheCause(t *testing.T) {
 	for expected, text := range map[string]string{
 		"load 1: bids_per_second is 0":      "[[load]]",
-		"limit 50000000":                    "[[load]]\nbids_per_second = 1e9",
+		"limit 100000000":                   "[[load]]\nbids_per_second = 1e9",
 		"max_size 20000":                    "[[load]]\nbids_per_second = 1\npayloads = [{max_size = 20000, weight = 1}]",
 		`fault 1: action is "explode"`:      "[[fault]]\naction = 'explode'",
 		`target "keyper" is not a role`:     "[[fault]]\naction = 'kill'\ntargets = ['keyper']",
