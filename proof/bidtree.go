@@ -218,6 +218,28 @@ type Inclusion struct {
 	Root BidRoot `json:"root"`
 	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []Leaf `json:"leaves"`
+	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
+	Anchor *Anchor `json:"anchor,omitempty"`
+	// Schedule is required with an Anchor.
+	Schedule *ScheduleRecords `json:"schedule,omitempty"`
+}
+
+// verifyRoot checks the gateway's signature and any anchor.
+func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
+	var entry *network.ScheduleEntry
+	if n.Schedule != nil {
+		if chain, entry, err = n.Schedule.Verify(chain); err != nil {
+			return err
+		}
+	}
+	if err := n.Root.Verify(chain); err != nil || n.Anchor == nil {
+		return err
+	}
+	if entry == nil {
+		return fmt.Errorf("anchor of round %d: the schedule records are missing", n.Root.Round)
+	}
+	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
+	return n.Anchor.VerifyBidSet(chain, entry, set)
 }
 
 // Verify reports whether bidHash is in round. An error means that the inclusion shows neither.
@@ -229,7 +251,7 @@ func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash ne
 	if root.BidCount > maxBidCount || len(leaves) > 2 {
 		return false, fmt.Errorf("round %d: %d bids and %d leaves, limits %d and 2", round, root.BidCount, len(leaves), uint64(maxBidCount))
 	}
-	if err := root.Verify(chain); err != nil {
+	if err := n.verifyRoot(chain); err != nil {
 		return false, err
 	}
 	for _, leaf := range leaves {

@@ -39,7 +39,11 @@ func writeFile(t testing.TB, epochRounds uint64, last network.Round) (*networkte
 func writeProofs(t testing.TB, n *networktest.Network, proofs []*Proof) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	writer, err := NewWriter(&output, n.Chain.ID, proofs[0].Release.Round, proofs[len(proofs)-1].Release.Round)
+	version := 1
+	if proofs[len(proofs)-1].Anchor != nil {
+		version = FileFormatVersion
+	}
+	writer, err := NewVersionedWriter(&output, n.Chain.ID, proofs[0].Release.Round, proofs[len(proofs)-1].Release.Round, version)
 	for i := 0; i < len(proofs) && err == nil; i++ {
 		err = writer.Add(n.Chain, n.GetEntry(proofs[i].Release.Round), proofs[i])
 	}
@@ -99,7 +103,11 @@ func TestReformattedFileVerifies(t *testing.T) {
 }
 
 func TestAnyChangedValueIsRefused(t *testing.T) {
-	n, data := writeFile(t, 2, 3)
+	n, _ := writeFile(t, 2, 3)
+	anchored := newProof(n, 3)
+	anchored.Anchor = &Anchor{BidSet: ComputeBidSet(3, nil)}
+	anchored.Anchor.Signatures = networktest.SignVotes(n.Registries, 3, anchored.Anchor.ComputeAnchorDigest(n.Chain.ID))
+	data := writeProofs(t, n, []*Proof{newProof(n, 2), anchored})
 	matches := regexp.MustCompile(`[0-9a-f]"?[,}\]]`).FindAllIndex(data, -1)
 	for _, match := range matches {
 		changed := bytes.Clone(data)
@@ -127,7 +135,7 @@ func TestDamagedFilesAreRefused(t *testing.T) {
 		"after the document":        text + "{}",
 		"unknown or repeated field": strings.Replace(text, `"records"`, `"last_round":5,"records"`, 1),
 		"is missing":                strings.Replace(text, `"format_version":1,`, "", 1),
-		"format_version is 2":       strings.Replace(text, `"format_version":1`, `"format_version":2`, 1),
+		"format_version is 3":       strings.Replace(text, `"format_version":1`, `"format_version":3`, 1),
 		"exactly one":               strings.Replace(text, `{"epoch":`, `{"proof":{},"epoch":`, 1),
 		"consecutive":               strings.Replace(text, lines[4], lines[4]+lines[4], 1),
 		"holds 0 proofs":            lines[0] + "]}",

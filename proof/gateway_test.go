@@ -67,7 +67,7 @@ func TestInclusionAndAbsenceOfEveryHash(t *testing.T) {
 		}
 		for first := range byte(2*count + 1) {
 			hash := network.Hash{first}
-			if included, err := (&Inclusion{root, tree.Prove(hash)}).Verify(n.Chain, 7, hash); err != nil || included != (first%2 == 1) {
+			if included, err := (&Inclusion{Root: root, Leaves: tree.Prove(hash)}).Verify(n.Chain, 7, hash); err != nil || included != (first%2 == 1) {
 				t.Errorf("%d bids, hash %d: included = %t, error %v", count, first, included, err)
 			}
 		}
@@ -87,7 +87,7 @@ func TestNoChoiceOfLeavesGivesAWrongAnswer(t *testing.T) {
 	for first := range byte(9) {
 		for _, left := range choices {
 			for _, right := range choices {
-				if included, err := (&Inclusion{root, slices.Concat(left, right)}).Verify(n.Chain, 7, network.Hash{first}); err == nil && included != (first%2 == 1) {
+				if included, err := (&Inclusion{Root: root, Leaves: slices.Concat(left, right)}).Verify(n.Chain, 7, network.Hash{first}); err == nil && included != (first%2 == 1) {
 					t.Errorf("hash %d: leaves %v and %v show included = %t", first, left, right, included)
 				}
 			}
@@ -100,7 +100,7 @@ func TestNoChoiceOfLeavesGivesAWrongAnswer(t *testing.T) {
 		"index":          func(i *Inclusion) { i.Leaves[0].Index = math.MaxUint64 },
 		"path":           func(i *Inclusion) { i.Leaves[0].Path[1][0]++ },
 	} {
-		inclusion := &Inclusion{root, tree.Prove(network.Hash{1})}
+		inclusion := &Inclusion{Root: root, Leaves: tree.Prove(network.Hash{1})}
 		edit(inclusion)
 		if _, err := inclusion.Verify(n.Chain, 7, network.Hash{1}); err == nil {
 			t.Errorf("accepted a changed %s", name)

@@ -15,6 +15,8 @@ type Proof struct {
 	Attestations []network.Attestation `json:"attestations"`
 	// LaterAttestations name further signers and do not affect OpenedAt.
 	LaterAttestations []network.Attestation `json:"later_attestations,omitempty"`
+	// Anchor is nil for an unanchored round. Like a later attestation, it changes nothing else in the proof.
+	Anchor *Anchor `json:"anchor,omitempty"`
 }
 
 // Opening is what a verified proof shows.
@@ -27,9 +29,12 @@ type Opening struct {
 	// Signers and LaterSigners are keypers' names, in the order of the proof.
 	Signers      []string `json:"signers"`
 	LaterSigners []string `json:"later_signers,omitempty"`
+	// Anchored is true if BidSet, which is otherwise nil, was fixed before TriggerTime.
+	Anchored bool    `json:"anchored"`
+	BidSet   *BidSet `json:"bid_set,omitempty"`
 }
 
-// Verify checks the release and every attestation of a round that entry covers.
+// Verify checks the release, every attestation and any anchor of a round that entry covers.
 func (p *Proof) Verify(chain *network.Chain, entry *network.ScheduleEntry) (*Opening, error) {
 	openings, err := VerifyProofs(chain, entry, []*Proof{p})
 	if err != nil {
@@ -47,6 +52,11 @@ func VerifyProofs(chain *network.Chain, entry *network.ScheduleEntry, proofs []*
 	err := VerifyReleases(chain, entry, releases)
 	for i := 0; i < len(proofs) && err == nil; i++ {
 		openings[i], err = proofs[i].verifyAttestations(chain, entry.Epoch.Roster)
+		if anchor := proofs[i].Anchor; anchor != nil && err == nil {
+			expected := anchor.BidSet
+			expected.Round = releases[i].Round
+			openings[i].Anchored, openings[i].BidSet, err = true, &expected, anchor.VerifyBidSet(chain, entry, expected)
+		}
 	}
 	if err != nil {
 		return nil, err

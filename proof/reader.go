@@ -24,6 +24,8 @@ type fileReader struct {
 	// declared is the range in the header, and found is that of the proofs so far.
 	declared, found Range
 	handleProof     func(*Proof) error
+	version         int
+	hasAnchor       bool
 }
 
 func newFileReader(genesis *network.Genesis, input io.Reader) *fileReader {
@@ -100,6 +102,9 @@ func (r *fileReader) readFile() error {
 	for name := range fields {
 		return fmt.Errorf("field %q is missing", name)
 	}
+	if r.hasAnchor && r.version == 1 {
+		return errors.New("format_version is 1, but an anchor needs version 2")
+	}
 	if r.found.First == 0 || r.found != r.declared {
 		return fmt.Errorf("holds %d proofs from round %d, but declares the rounds %d to %d", r.found.GetCount(), r.found.First, r.declared.First, r.declared.Last)
 	}
@@ -107,11 +112,10 @@ func (r *fileReader) readFile() error {
 }
 
 func (r *fileReader) readFormatVersion() error {
-	var version int
-	if err := r.readValue(&version); err != nil || version == FileFormatVersion {
+	if err := r.readValue(&r.version); err != nil {
 		return err
 	}
-	return fmt.Errorf("format_version is %d, expected %d", version, FileFormatVersion)
+	return checkFileFormatVersion(r.version)
 }
 
 func (r *fileReader) readNetworkID() error {
@@ -167,6 +171,6 @@ func (r *fileReader) applyProof(proof *Proof) error {
 	case round != r.found.Last+1:
 		return fmt.Errorf("round %d follows round %d, expected consecutive rounds", round, r.found.Last)
 	}
-	r.found.Last = round
+	r.found.Last, r.hasAnchor = round, r.hasAnchor || proof.Anchor != nil
 	return r.handleProof(proof)
 }

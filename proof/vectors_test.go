@@ -35,7 +35,7 @@ func TestVectors(t *testing.T) {
 	var inclusions []map[string]any
 	for _, first := range []byte{0, 3, 4, 10} {
 		hash := network.Hash{first}
-		inclusions = append(inclusions, map[string]any{"bid_hash": hash, "included": first == 3, "inclusion": Inclusion{root, tree.Prove(hash)}})
+		inclusions = append(inclusions, map[string]any{"bid_hash": hash, "included": first == 3, "inclusion": Inclusion{Root: root, Leaves: tree.Prove(hash)}})
 	}
 	n.CheckVectors("../testdata/vectors/network.json", map[string]any{
 		"network_id": n.Chain.ID, "genesis_roster_hash": n.Genesis.Roster.ComputeHash(),

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"runtime"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -41,10 +38,7 @@ type batch struct {
 	entry      *network.ScheduleEntry
 	proofs     []*Proof
 	totalCount uint64
-
-	done     chan struct{}
-	openings []*Opening
-	err      error
+	openings   []*Opening
 }
 
 // VerifyFile verifies the output of a Writer on all cores, with memory that does
@@ -53,31 +47,23 @@ type batch struct {
 // It calls visit on the calling goroutine for each verified round, in order. An
 // error from visit ends the call. The file is complete only if the result has no error.
 func VerifyFile(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(*Opening, Progress) error) (Range, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var group errgroup.Group
 	reader := newFileReader(genesis, input)
-	// The queue keeps the order, and its capacity bounds the goroutines and the memory.
-	queue := make(chan *batch, 2*runtime.GOMAXPROCS(0))
-	group.Go(func() error {
-		defer close(queue)
-		return readBatches(reader, func(next *batch) error {
-			select {
-			case queue <- next:
-				group.Go(func() error { next.verifyProofs(); return nil })
-			case <-ctx.Done():
-			}
-			return ctx.Err()
-		})
+	var verifiedCount uint64
+	var visitErr error
+	err := runPipeline(ctx, func(submit submitFunc[*batch]) error {
+		return readBatches(reader, func(next *batch) error { return submit(next.verifyProofs) })
+	}, func(verified *batch) error {
+		for index := 0; index < len(verified.openings) && visitErr == nil; index++ {
+			verifiedCount++
+			visitErr = visit(verified.openings[index], Progress{VerifiedCount: verifiedCount, TotalCount: verified.totalCount})
+		}
+		return visitErr
 	})
-	visitErr := visitBatches(queue, visit)
-	cancel()
-	readErr := group.Wait()
 	switch {
 	case visitErr != nil:
 		return Range{}, visitErr
-	case readErr != nil:
-		return Range{}, fmt.Errorf("proof file: %w", readErr)
+	case err != nil:
+		return Range{}, fmt.Errorf("proof file: %w", err)
 	}
 	return reader.found, nil
 }
@@ -92,7 +78,7 @@ func readBatches(reader *fileReader, submit func(*batch) error) error {
 			current = nil
 		}
 		if current == nil {
-			current = &batch{chain: reader.chain, entry: reader.entry, totalCount: reader.declared.GetCount(), done: make(chan struct{})}
+			current = &batch{chain: reader.chain, entry: reader.entry, totalCount: reader.declared.GetCount()}
 		}
 		current.proofs = append(current.proofs, proof)
 		return nil
@@ -103,24 +89,7 @@ func readBatches(reader *fileReader, submit func(*batch) error) error {
 	return submit(current)
 }
 
-func (b *batch) verifyProofs() {
-	defer close(b.done)
-	b.openings, b.err = VerifyProofs(b.chain, b.entry, b.proofs)
-}
-
-func visitBatches(queue <-chan *batch, visit func(*Opening, Progress) error) error {
-	var verifiedCount uint64
-	for next := range queue {
-		<-next.done
-		if next.err != nil {
-			return fmt.Errorf("proof file: %w", next.err)
-		}
-		for _, opening := range next.openings {
-			verifiedCount++
-			if err := visit(opening, Progress{VerifiedCount: verifiedCount, TotalCount: next.totalCount}); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+func (b *batch) verifyProofs() (_ *batch, err error) {
+	b.openings, err = VerifyProofs(b.chain, b.entry, b.proofs)
+	return b, err
 }

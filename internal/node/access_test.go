@@ -44,6 +44,7 @@ var serviceRules = map[string]routeRule{
 	"ScheduleService":      {anyone, network.Roles},
 	"RoundService":         {anyone, []network.Role{network.RoleKeyper, network.RoleGateway}},
 	"RosterService":        {anyone, []network.Role{network.RoleRegistry}},
+	"AnchorService":        {anyone, []network.Role{network.RoleRegistry}},
 	"BidService":           {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},

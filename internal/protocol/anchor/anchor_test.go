@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	round        network.Round = 50
-	correctCount               = 3
+	round        = network.Round(50)
+	correctCount = 3
 )
 
 // registry has three correct nodes. Nodes 3 and 4 countersign anything, and report clocks that are off by liarOffset.

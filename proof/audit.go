@@ -1,0 +1,176 @@
+package proof
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// One task opens this many bids, or fewer once their lines have this many bytes. The second limit bounds the memory.
+const (
+	auditBatchBids  = 1024
+	auditBatchBytes = 1 << 20
+)
+
+// AuditedBid is a bid whose signature was verified and whose plaintext was recomputed from the round key.
+type AuditedBid struct {
+	Sealed *bid.Sealed
+	Hash   network.Hash
+	bid.Result
+}
+
+// Audit is what a verified export shows.
+type Audit struct {
+	BidSet
+	// Opening also says whether the round is anchored. If it is not, only Gateway vouches for the bid set.
+	Opening *Opening
+	Gateway network.Identity
+
+	chain *network.Chain
+	// bidHashes ascend.
+	bidHashes []network.Hash
+}
+
+// CheckReceipt verifies receipt and reports whether the round holds its bid. If it does not, the
+// receipt and the export together show that the gateways dropped an acknowledged bid.
+func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
+	if receipt.Round != a.Round {
+		return false, fmt.Errorf("receipt for bid %s is for round %d, expected %d", receipt.BidID, receipt.Round, a.Round)
+	}
+	if err := receipt.Verify(a.chain); err != nil {
+		return false, err
+	}
+	_, included = slices.BinarySearchFunc(a.bidHashes, receipt.BidHash, compareHashes)
+	return included, nil
+}
+
+// AuditRound verifies the output of ExportRound offline: the proof, the anchor, every trader's signature
+// and the bid set. It fails if a bid was added, dropped, reordered or changed.
+//
+// It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
+// calling goroutine, in commit order. They are the round's bids only if the result has no error.
+func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
+	reader := newFileReader(genesis, input)
+	var header exportHeader
+	if err := reader.readValue(&header); err != nil {
+		return nil, fmt.Errorf("expected a round export: %w", err)
+	} else if header.Round == nil {
+		return nil, errors.New(`expected a round export: field "round_export" is missing`)
+	}
+	audit, opener, err := header.Round.verify(reader.chain)
+	if err != nil {
+		return nil, err
+	}
+	reader.input.N = 1 << 62
+	lines := io.MultiReader(reader.decoder.Buffered(), &reader.input)
+	var hashes []network.Hash
+	err = runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
+		return audit.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
+			return submit(func() ([]AuditedBid, error) { return audit.openBatch(opener, firstIndex, batch) })
+		})
+	}, func(bids []AuditedBid) error {
+		for _, audited := range bids {
+			hashes = append(hashes, audited.Hash)
+			if err := visit(audited); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	tree := NewBidTree(hashes)
+	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
+		return nil, fmt.Errorf("the export was altered: %w", err)
+	}
+	audit.bidHashes = tree.bidHashes
+	return audit, nil
+}
+
+func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error) {
+	switch {
+	case e.FormatVersion != ExportFormatVersion:
+		return nil, nil, fmt.Errorf("format_version is %d, expected %d", e.FormatVersion, ExportFormatVersion)
+	case e.NetworkID != chain.ID:
+		return nil, nil, fmt.Errorf("network_id is %s, but the genesis has ID %s", e.NetworkID, chain.ID)
+	case e.BidSet.Round != e.Proof.Release.Round:
+		return nil, nil, fmt.Errorf("bid set is for round %d, but the proof is for round %d", e.BidSet.Round, e.Proof.Release.Round)
+	}
+	chain, entry, err := e.Schedule.Verify(chain)
+	if err != nil {
+		return nil, nil, err
+	}
+	opening, err := e.Proof.Verify(chain, entry)
+	if err == nil {
+		err = e.BidSet.Verify(chain)
+	}
+	if err == nil && opening.Anchored {
+		err = e.BidSet.checkEqual(*opening.BidSet, "the anchor")
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	opener, err := bid.NewOpener(bid.NewTarget(chain.ID, entry.Epoch, opening.Round), opening.Key)
+	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, Gateway: e.BidSet.Gateway, chain: chain}, opener, err
+}
+
+// readBatches passes the non-empty lines of input to handle, without their quotes.
+func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batch [][]byte) error) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, streamBufferSize), streamBufferSize)
+	var batch [][]byte
+	var batchBytes int
+	var bidCount uint64
+	for scanner.Scan() {
+		line := bytes.TrimSpace(scanner.Bytes())
+		if len(line) == 0 {
+			continue
+		}
+		if bidCount++; bidCount > a.BidCount {
+			return fmt.Errorf("the export was altered: round %d has more than the %d bids that its signed bid set states", a.Round, a.BidCount)
+		}
+		batch, batchBytes = append(batch, bytes.Clone(bytes.Trim(line, `"`))), batchBytes+len(line)
+		if len(batch) == auditBatchBids || (batchBytes >= auditBatchBytes && len(batch)%bid.BatchSize == 0) {
+			if err := handle(bidCount-uint64(len(batch)), batch); err != nil {
+				return err
+			}
+			batch, batchBytes = nil, 0
+		}
+	}
+	if err := scanner.Err(); err != nil {
+		return fmt.Errorf("read the bid at index %d: %w", bidCount, err)
+	}
+	return handle(bidCount-uint64(len(batch)), batch)
+}
+
+func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
+	bids := make([]*bid.Sealed, len(lines))
+	for offset, line := range lines {
+		data, err := base64.StdEncoding.AppendDecode(nil, line)
+		if err == nil {
+			bids[offset], err = bid.Parse(data)
+		}
+		if err == nil {
+			err = bids[offset].VerifySignature(a.chain.ID)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
+		}
+	}
+	points, _ := bid.DecodePoints(bids)
+	results, err := opener.Open(bids, points)
+	audited := make([]AuditedBid, len(results))
+	for offset, result := range results {
+		audited[offset] = AuditedBid{Sealed: bids[offset], Hash: bids[offset].ComputeHash(), Result: result}
+	}
+	return audited, err
+}

@@ -1,0 +1,68 @@
+package proof
+
+import (
+	"bufio"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// ExportFormatVersion is the version of the round exports that this package writes.
+const ExportFormatVersion = 1
+
+// streamBufferSize holds many bids, and any one in base64.
+const streamBufferSize = 256 << 10
+
+// exportHeader is the first line of an export. Each further line is a JSON
+// string with one sealed bid in base64, in commit order.
+type exportHeader struct {
+	Round *exportedRound `json:"round_export"`
+}
+
+type exportedRound struct {
+	FormatVersion int             `json:"format_version"`
+	NetworkID     network.Hash    `json:"network_id"`
+	BidSet        SignedBidSet    `json:"bid_set"`
+	Proof         Proof           `json:"proof"`
+	Schedule      ScheduleRecords `json:"schedule"`
+}
+
+// RoundExport is everything that settles a dispute about one round.
+type RoundExport struct {
+	// Entry covers the round, and Chain has verified it and BidSet.
+	Chain *network.Chain
+	Entry *network.ScheduleEntry
+	// Proof holds the round key and, if the round has one, the anchor.
+	Proof  Proof
+	BidSet SignedBidSet
+	// GetBid returns the sealed bid at an index of the commit order.
+	GetBid func(index int) (*bid.Sealed, error)
+}
+
+// ExportRound streams the file that AuditRound reads. It verifies nothing.
+func ExportRound(output io.Writer, round RoundExport) error {
+	buffered := bufio.NewWriterSize(output, streamBufferSize)
+	err := json.NewEncoder(buffered).Encode(exportHeader{&exportedRound{
+		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID,
+		BidSet: round.BidSet, Proof: round.Proof, Schedule: *NewScheduleRecords(round.Chain, round.Entry),
+	}})
+	var line []byte
+	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {
+		var sealed *bid.Sealed
+		if sealed, err = round.GetBid(index); err == nil {
+			line = append(base64.StdEncoding.AppendEncode(append(line[:0], '"'), sealed.Bytes()), '"', '\n')
+			_, err = buffered.Write(line)
+		}
+	}
+	if err == nil {
+		err = buffered.Flush()
+	}
+	if err != nil {
+		return fmt.Errorf("export round %d: %w", round.BidSet.Round, err)
+	}
+	return nil
+}
