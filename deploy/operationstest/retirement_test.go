@@ -2,7 +2,10 @@ package operationstest_test
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -42,4 +45,32 @@ func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 	}
 	d.runCommand("proof export %d --output proof.json %s", unarchived.Round, networkFlags)
 	d.runCommand("proof verify proof.json --network network.json")
+}
+
+// By the time it returns, no node accepts its peer connections.
+func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T) {
+	d := newDeployment(t)
+	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 4, network.RoleGateway: 1})
+	removed, remaining := founders[network.RoleKeyper][0], founders[network.RoleKeyper][1:]
+	listShareFiles := func() []string {
+		paths, err := filepath.Glob(removed.join("data/secret-shares/*.share"))
+		require.NoError(t, err)
+		return paths
+	}
+	removed.Kill()
+	require.NotEmpty(t, listShareFiles())
+
+	added := d.createNode(network.RoleKeyper, "acme", "")
+	d.startNodes(added)
+	d.changeRoster(formatReplacement([]*operatedNode{removed}, []*operatedNode{added}), listKeyDirectories(remaining...)...)
+	wait.Until(d, wait.NewCheck("the new committee to be in effect", func() bool {
+		d.runCommand("round get +1 %s", networkFlags)
+		return d.fetchTakeoverStatus().InEffect
+	}))
+	// Six seconds are longer than an erasure and the disconnection that follows it.
+	d.runCommand("round get +24 %s", networkFlags)
+
+	d.startNodes(removed)
+	d.waitForReadiness("the node is retired", removed)
+	wait.Until(d, wait.NewCheck("no secret share file", func() bool { return len(listShareFiles()) == 0 }))
 }

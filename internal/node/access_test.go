@@ -42,6 +42,7 @@ type routeRule struct {
 var serviceRules = map[string]routeRule{
 	"NodeService":          {anyone, network.Roles},
 	"ScheduleService":      {anyone, network.Roles},
+	"RetirementService":    {anyone, network.Roles},
 	"RoundService":         {anyone, []network.Role{network.RoleKeyper, network.RoleGateway}},
 	"RosterService":        {anyone, []network.Role{network.RoleRegistry}},
 	"AnchorService":        {anyone, []network.Role{network.RoleRegistry}},

@@ -70,7 +70,7 @@ func startNetwork(t testing.TB) *testNetwork {
 
 // listProcedures returns every call of the public schema, in ascending order of name.
 func listProcedures() (procedures []protoreflect.MethodDescriptor) {
-	protoregistry.GlobalFiles.RangeFilesByPackage("tuvalo.v1", func(file protoreflect.FileDescriptor) bool {
+	protoregistry.GlobalFiles.RangeFiles(func(file protoreflect.FileDescriptor) bool {
 		for serviceIndex := range file.Services().Len() {
 			methods := file.Services().Get(serviceIndex).Methods()
 			for index := range methods.Len() {

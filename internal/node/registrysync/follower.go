@@ -28,6 +28,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -100,6 +101,8 @@ func New(runtime *node.Runtime) (*Follower, error) {
 
 	runtime.Mesh.HandleCall(transport.KindScheduleFetch, f.serveFetch)
 	runtime.Public.Handle(tuvalov1connect.NewScheduleServiceHandler(scheduleService{f}, node.HandlerOptions))
+	runtime.Public.Handle(peerpbconnect.NewRetirementServiceHandler(retirementService{f}, node.HandlerOptions))
+	runtime.Go("retirement check", f.runRetirementCheck)
 	runtime.Go("schedule fetch", f.runFetch)
 	runtime.Go("schedule lookup", f.runDemands)
 	runtime.Go("schedule store", f.runStore)

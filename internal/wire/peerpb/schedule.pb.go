@@ -490,7 +490,10 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x12!\n" +
 	"\fstored_count\x18\x02 \x01(\x04R\vstoredCount\x129\n" +
 	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x122\n" +
-	"\x15oldest_roster_version\x18\x04 \x01(\x04R\x13oldestRosterVersionB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\x15oldest_roster_version\x18\x04 \x01(\x04R\x13oldestRosterVersion2_\n" +
+	"\x11RetirementService\x12J\n" +
+	"\n" +
+	"GetErasure\x12\x1c.tuvalo.peer.v1.ScheduleHead\x1a\x1e.tuvalo.peer.v1.ScheduleUpdateB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_schedule_proto_rawDescOnce sync.Once
@@ -529,8 +532,10 @@ var file_tuvalo_peer_v1_schedule_proto_depIdxs = []int32{
 	10, // 7: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
 	7,  // 8: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
 	4,  // 9: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
+	0,  // 10: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
+	2,  // 11: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -553,7 +558,7 @@ func file_tuvalo_peer_v1_schedule_proto_init() {
 			NumEnums:      0,
 			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_tuvalo_peer_v1_schedule_proto_goTypes,
 		DependencyIndexes: file_tuvalo_peer_v1_schedule_proto_depIdxs,

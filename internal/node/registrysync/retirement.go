@@ -1,0 +1,89 @@
+package registrysync
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The mesh refuses a retired node, whose keys may be in anyone's hands. One that was down when it was
+// retired still has to learn of the erasure, or it would keep its secret shares for good. So a node
+// that gets no triggers asks the public listeners of the nodes that it knows, one at a time.
+
+const (
+	retirementCheckInterval = time.Second
+	retirementCheckTimeout  = 5 * time.Second
+	maxRetirementUpdateSize = 16 << 20
+)
+
+type retirementService struct{ follower *Follower }
+
+// GetErasure returns the latest erasure with the roster changes and the entries that verify it.
+func (s retirementService) GetErasure(
+	ctx context.Context, request *connect.Request[peerpb.ScheduleHead],
+) (*connect.Response[peerpb.ScheduleUpdate], error) {
+	f, head := s.follower, request.Msg
+	current := f.view.Load()
+	update := &peerpb.ScheduleUpdate{RosterChanges: encodeChangesAfter(current.chain, head.GetRosterVersion())}
+	if lastRound := current.erasure.LastRound; uint64(lastRound) > head.GetErasedRound() {
+		firstRound, _ := current.getRange()
+		for _, round := range []network.Round{firstRound, lastRound, lastRound + 1} {
+			entry, err := f.lookUpInTurn(ctx, round, f.GetEntry)
+			if err != nil {
+				return nil, connect.NewError(connect.CodeUnavailable, err)
+			}
+			update.Entries = append(update.Entries, encodeEntry(entry))
+		}
+		update.Erasure = current.erasure.Encode()
+	}
+	return connect.NewResponse(update), nil
+}
+
+func (f *Follower) runRetirementCheck(ctx context.Context) error {
+	client := &http.Client{
+		Timeout:       retirementCheckTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return errors.New("a node must not redirect") },
+		Transport: &http.Transport{
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return f.runtime.Env.Dial(ctx, address)
+			},
+			// The request is public and the response is verified against the genesis. Checking the
+			// certificate would only make the erasure depend on this host's list of authorities.
+			TLSClientConfig:   &tls.Config{InsecureSkipVerify: true},
+			DisableKeepAlives: true,
+		},
+	}
+	startedAt, attemptCount := time.Now(), 0
+	for wakeup.Sleep(ctx, retirementCheckInterval) && !f.isRetired() {
+		_, receivedAt := f.GetTrigger()
+		if min(time.Since(startedAt), time.Since(receivedAt)-f.GetChain().Genesis.GetPeriod()) < triggerTimeout {
+			continue
+		}
+		// Gateways come first, because a firewall may close the other public listeners.
+		roster := f.GetChain().GetLatestRoster()
+		members := slices.Concat(roster.Gateways, roster.Registries, roster.Keypers)
+		member := members[attemptCount%len(members)]
+		attemptCount++
+		service := peerpbconnect.NewRetirementServiceClient(client, member.URL, protolimit.ClientOption, connect.WithReadMaxBytes(maxRetirementUpdateSize))
+		response, err := service.GetErasure(ctx, connect.NewRequest(f.GetHead()))
+		if err == nil {
+			err = f.Import(response.Msg)
+		}
+		if err != nil {
+			f.runtime.Log.Debug("fetch the latest erasure from a public listener", "node", member.Name, "error", err)
+		}
+	}
+	return nil
+}
