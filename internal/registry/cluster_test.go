@@ -29,6 +29,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -68,6 +69,8 @@ type testNode struct {
 	fs      vfs.FS
 	// isPassive makes a keyper run no manager.
 	isPassive bool
+	// isBadDealer makes a keyper cheat those that are away.
+	isBadDealer bool
 	// clockOffset is added to the wall clock, and durableLimit bounds the rounds that a keyper reports as durable.
 	clockOffset  atomic.Int64
 	durableLimit atomic.Uint64
@@ -144,8 +147,11 @@ func (n *testNode) dial(ctx context.Context, address string) (net.Conn, error) {
 	c := n.cluster
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.listeners[address] == "" {
+		return nil, errors.New("no listener")
+	}
 	to := c.nodes[slices.IndexFunc(c.nodes, func(other *testNode) bool { return other.member.PeerAddress == address })]
-	if c.listeners[address] == "" || (c.isBlocked != nil && c.isBlocked(n, to)) {
+	if c.isBlocked != nil && c.isBlocked(n, to) {
 		return nil, errors.New("unreachable")
 	}
 	conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.listeners[address])
@@ -178,6 +184,9 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 		return err
 	}
 	n.manager, err = epochkeys.New(runtime, n.follower, n)
+	if err == nil && n.isBadDealer {
+		faultnode.AddBadDealer(runtime, func() bool { return true })
+	}
 	return err
 }
 

@@ -2,10 +2,8 @@ package registry
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -18,30 +16,23 @@ const (
 	boardBurstBytes     = 24 << 20
 )
 
-// pacer limits the bytes of the responses that a node sends. Keypers take turns, so
-// that any number of requests by one of them delays another by one response.
+// pacer limits the bytes of the responses that a node sends.
 type pacer struct {
 	bytes *rate.Limiter
-	turn  *semaphore.Weighted
-	// keyperTurns maps a keyper's network.Identity to its *semaphore.Weighted.
-	keyperTurns sync.Map
+	queue *fairQueue
 }
 
 func newPacer() *pacer {
-	return &pacer{bytes: rate.NewLimiter(boardBytesPerSecond, boardBurstBytes), turn: semaphore.NewWeighted(1)}
+	return &pacer{bytes: rate.NewLimiter(boardBytesPerSecond, boardBurstBytes), queue: newFairQueue(1)}
 }
 
-// paceResponse calls buildResponse in the keyper's turn, and returns its result once the budget covers it.
-func (p *pacer) paceResponse(ctx context.Context, keyper network.Identity, buildResponse func() ([]byte, error)) ([]byte, error) {
-	keyperTurn, _ := p.keyperTurns.LoadOrStore(keyper, semaphore.NewWeighted(1))
-	for _, turn := range []*semaphore.Weighted{keyperTurn.(*semaphore.Weighted), p.turn} {
-		if err := turn.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer turn.Release(1)
-	}
-	response, err := buildResponse()
-	// This wait is under 0.1 s. If ctx could end it, cancelled requests would run up a debt.
-	time.Sleep(p.bytes.ReserveN(time.Now(), min(len(response), boardBurstBytes)).Delay())
+// paceResponse queues buildResponse, and returns its result once the budget covers it.
+func (p *pacer) paceResponse(ctx context.Context, keyper network.Identity, buildResponse func() ([]byte, error)) (response []byte, err error) {
+	err = p.queue.runQueued(ctx, keyper, func() (err error) {
+		response, err = buildResponse()
+		// This wait is under 0.2 s. If ctx could end it, cancelled requests would run up a debt.
+		time.Sleep(p.bytes.ReserveN(time.Now(), min(len(response), boardBurstBytes)).Delay())
+		return err
+	})
 	return response, err
 }

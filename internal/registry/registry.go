@@ -43,8 +43,9 @@ type server struct {
 	// boardHead is the last head that was announced, or nil.
 	boardHead atomic.Pointer[peerpb.BoardHead]
 	// postBudgets maps a keyper's network.Identity to its *rate.Limiter.
-	postBudgets sync.Map
-	boardPacer  *pacer
+	postBudgets   sync.Map
+	boardPacer    *pacer
+	coverageQueue *fairQueue
 }
 
 // Setup builds a registry node on runtime.
@@ -59,7 +60,7 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
-	s := &server{runtime: runtime, follower: source, boardPacer: newPacer()}
+	s := &server{runtime: runtime, follower: source, boardPacer: newPacer(), coverageQueue: newCoverageQueue()}
 	if s.machine, err = newMachine(runtime.Chain); err != nil {
 		return err
 	}
@@ -111,12 +112,12 @@ func (s *server) propose(ctx context.Context, command *peerpb.RegistryCommand) e
 // already refuses it. That keeps invalid and repeated requests out of the log.
 func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, verify func() error) error {
 	err := readState(s.machine, func(state *schedule.State) error { return state.Check(command) })
-	if errors.Is(err, schedule.ErrRedundant) {
-		return nil
-	} else if err == nil && verify != nil {
+	if err == nil && verify != nil {
 		err = verify()
 	}
-	if err != nil {
+	if errors.Is(err, schedule.ErrRedundant) {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errRefused, err)
 	}
 	return s.propose(ctx, command)

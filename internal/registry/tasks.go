@@ -42,7 +42,7 @@ func (s *server) runPlanner(ctx context.Context, epochsAhead uint64) error {
 		}
 		idle := readState(s.machine, func(state *schedule.State) time.Duration { return planner.GetIdleDuration(state, now) })
 		wait = min(max(idle, planInterval), idleInterval)
-		observation := schedule.Observation{Now: now, Uptime: s.clock.getUptime(), IsConnected: s.runtime.Mesh.IsConnected}
+		observation := schedule.Observation{Now: now, Uptime: s.clock.getUptime(), IsConnected: s.runtime.Mesh.IsConnected, SupportsCoverage: s.runtime.Mesh.IsConnected}
 		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
 			if err := s.propose(ctx, command); err != nil {
 				s.runtime.Log.Debug("propose a planned command", "error", err)

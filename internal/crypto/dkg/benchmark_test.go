@@ -86,3 +86,27 @@ func BenchmarkStep(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkCoverage measures the work for one dealing with 21 of 64 members covered.
+func BenchmarkCoverage(b *testing.B) {
+	h := newCoverageHarness(b, 64, 43, listRange(43, 63)...)
+	d := h.buildCoveredDealing(0, func(*dealing) {})
+	proof, key := d.prove(), deriveDecryptionKey(getSeed(63))
+	b.Run("prove", func(b *testing.B) {
+		for b.Loop() {
+			d.prove()
+		}
+		b.ReportMetric(float64(len(proof.encode())), "proof-bytes")
+	})
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, h.session.VerifyCoverage(d.entry, proof.encode(), func() {}))
+		}
+	})
+	b.Run("decrypt", func(b *testing.B) {
+		for b.Loop() {
+			_, err := d.statement.decrypt(proof, 63, &key)
+			require.NoError(b, err)
+		}
+	})
+}

@@ -51,6 +51,8 @@ var (
 	ErrWrongPhase = errors.New("wrong phase")
 	// ErrBelowThreshold means that too few dealers or endorsements exist to end the phase.
 	ErrBelowThreshold = errors.New("below the threshold")
+	// ErrMissingReview means that the complaint phase cannot end, because a dealer may have cheated a member.
+	ErrMissingReview = errors.New("neither covered nor reviewed")
 )
 
 // dealerState is what the board knows of one member as a dealer.
@@ -118,6 +120,20 @@ func (b *Board) GetQualifiedDealers() (dealers []network.KeyperIndex) {
 	return dealers
 }
 
+// ListMissingReviews returns the members without whose reviews the complaint phase cannot end.
+// It is empty in other phases and on a board of VersionRepair.
+func (b *Board) ListMissingReviews() (members []network.KeyperIndex) {
+	if b.phase != PhaseComplaints || b.session.version == VersionRepair {
+		return nil
+	}
+	for i, hasReviewed := range b.answered {
+		if member := network.KeyperIndex(i); !hasReviewed && !b.session.IsCovered(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
 // GetRecord returns the epoch record and its hash. They exist in PhaseEndorsing and PhaseActive.
 func (b *Board) GetRecord() (record network.EpochRecord, hash network.Hash, exists bool) {
 	return b.outcome.Record, b.epochHash, b.phase == PhaseEndorsing || b.phase == PhaseActive
@@ -160,7 +176,12 @@ func (b *Board) checkEntry(entry *Entry) error {
 	}
 	switch entry.Kind {
 	case KindCloseDealing, KindCloseComplaints:
-		return b.checkThreshold(len(b.GetQualifiedDealers()), "qualified dealers")
+		if err := b.checkThreshold(len(b.GetQualifiedDealers()), "qualified dealers"); err != nil {
+			return err
+		}
+		if missing := b.ListMissingReviews(); len(missing) > 0 {
+			return fmt.Errorf("the shares of keypers %v are %w", missing, ErrMissingReview)
+		}
 	case KindActivate:
 		return b.checkThreshold(len(b.outcome.Endorsements), "endorsements")
 	case KindEndorsement:

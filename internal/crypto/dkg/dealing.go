@@ -42,6 +42,13 @@ func (s *Session) readDealerSecrets(random io.Reader) (*dealerSecrets, error) {
 	return &dealerSecrets{ephemeral: scalars[0], constantNonce: scalars[1], ephemeralNonce: scalars[2], coefficients: scalars[3:]}, nil
 }
 
+func (d *dealerSecrets) computeShares(recipients []recipient) (shares []fr.Element) {
+	for i := range recipients {
+		shares = append(shares, d.coefficients.Eval(new(getEvaluationPoint(recipients[i].index))))
+	}
+	return shares
+}
+
 // newDealing returns a dealing that still lacks its proof.
 func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets) *dealing {
 	d := &dealing{ephemeralKey: curve.MultiplyGenerator(&secrets.ephemeral), ciphertexts: make([]fr.Element, len(s.roster.Keypers))}

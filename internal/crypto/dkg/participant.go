@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 
@@ -19,6 +20,11 @@ type Step struct {
 	SecretShare *threshold.SecretShare
 	// Entry is the encoded entry to post, or nil if there is none.
 	Entry []byte
+	// CoverageProof is posted with Entry, if that is a dealing and the session has covered members.
+	CoverageProof []byte
+	// BadDealers have given this covered member a bad share. Pass the coverage proof
+	// of each to RecoverShare, then compute the step again.
+	BadDealers []network.KeyperIndex
 }
 
 // receivedShare is the participant's share from one dealer.
@@ -37,9 +43,12 @@ type Participant struct {
 	decryptionKey fr.Element
 	random        io.Reader
 
-	dealingEntry []byte
-	received     []receivedShare
-	secretShare  *threshold.SecretShare
+	// Yield is called between the parts of a long computation, and may block. The default does nothing.
+	Yield func()
+
+	dealingStep Step
+	received    []receivedShare
+	secretShare *threshold.SecretShare
 }
 
 // NewParticipant returns the participant for the committee member that has
@@ -55,7 +64,7 @@ func NewParticipant(board *Board, identity ed25519.PrivateKey, decryptionSeed [3
 	}
 	return &Participant{
 		board: board, index: network.KeyperIndex(index), identity: identity, decryptionKey: deriveDecryptionKey(decryptionSeed),
-		random: random, received: make([]receivedShare, len(board.dealers)),
+		random: random, Yield: func() {}, received: make([]receivedShare, len(board.dealers)),
 	}, nil
 }
 
@@ -70,8 +79,7 @@ func (p *Participant) ComputeStep() (Step, error) {
 	case board.phase == PhaseAborted:
 		return Step{}, nil
 	case board.phase == PhaseDealing && !board.answered[p.index]:
-		entry, err := p.getDealingEntry()
-		return Step{Entry: entry}, err
+		return p.getDealingStep()
 	}
 	p.decryptShares()
 	switch {
@@ -83,6 +91,9 @@ func (p *Participant) ComputeStep() (Step, error) {
 	if err := p.deriveSecretShare(); err != nil {
 		return Step{}, err
 	}
+	if p.secretShare == nil && board.session.IsCovered(p.index) {
+		return Step{BadDealers: p.listBadDealers()}, nil
+	}
 	return Step{SecretShare: p.secretShare, Entry: p.getEntryAfterComplaints()}, nil
 }
 
@@ -90,18 +101,24 @@ func (p *Participant) signEntry(kind Kind, body []byte) []byte {
 	return p.board.session.signEntry(p.identity, p.index, kind, body)
 }
 
-func (p *Participant) getDealingEntry() ([]byte, error) {
-	if p.dealingEntry == nil {
-		session := p.board.session
-		secrets, err := session.readDealerSecrets(p.random)
-		if err != nil {
-			return nil, fmt.Errorf("epoch %d: deal: %w", session.epoch, err)
-		}
-		d := session.newDealing(p.index, secrets)
-		session.proveDealing(p.index, d, secrets)
-		p.dealingEntry = p.signEntry(KindDealing, d.encode())
+func (p *Participant) getDealingStep() (Step, error) {
+	if p.dealingStep.Entry != nil {
+		return p.dealingStep, nil
 	}
-	return p.dealingEntry, nil
+	session := p.board.session
+	secrets, err := session.readDealerSecrets(p.random)
+	if err != nil {
+		return Step{}, fmt.Errorf("epoch %d: deal: %w", session.epoch, err)
+	}
+	d := session.newDealing(p.index, secrets)
+	session.proveDealing(p.index, d, secrets)
+	p.dealingStep.Entry = p.signEntry(KindDealing, d.encode())
+	if session.GetCoveredCount() > 0 {
+		statement := session.newCoverageStatement(p.index, d)
+		shares := secrets.computeShares(statement.recipients)
+		p.dealingStep.CoverageProof = statement.prove(shares, &secrets.ephemeral, p.Yield).encode()
+	}
+	return p.dealingStep, nil
 }
 
 // decryptShares checks each dealer's share by itself. A check of only their sum
@@ -120,10 +137,33 @@ func (p *Participant) decryptShares() {
 	}
 }
 
+func (p *Participant) listBadDealers() []network.KeyperIndex {
+	return slices.DeleteFunc(p.board.GetQualifiedDealers(), func(dealer network.KeyperIndex) bool {
+		return p.received[dealer].valid
+	})
+}
+
+// RecoverShare decrypts the participant's share from the coverage proof of one of Step.BadDealers.
+// It checks the share against the dealing, so the proof may come from anyone, unverified.
+func (p *Participant) RecoverShare(dealer network.KeyperIndex, coverageProof []byte) error {
+	session := p.board.session
+	statement := session.newCoverageStatement(dealer, p.board.dealers[dealer].dealing)
+	var share fr.Element
+	proof, err := statement.parseProof(coverageProof)
+	if err == nil {
+		share, err = statement.decrypt(proof, p.index, &p.decryptionKey)
+	}
+	if err != nil {
+		return fmt.Errorf("epoch %d: recover the share from %s: %w", session.epoch, session.roster.Keypers[dealer].Name, err)
+	}
+	p.received[dealer] = receivedShare{decrypted: true, valid: true, value: share}
+	return nil
+}
+
 // listComplaints returns a complaint for each bad share whose dealer is neither excluded nor exposed.
 func (p *Participant) listComplaints() (items [][]byte) {
-	for _, dealer := range p.board.GetQualifiedDealers() {
-		if state := &p.board.dealers[dealer]; !p.received[dealer].valid && state.repairs == nil {
+	for _, dealer := range p.listBadDealers() {
+		if state := &p.board.dealers[dealer]; state.repairs == nil {
 			items = append(items, p.board.session.newComplaint(p.index, dealer, state.dealing, &p.decryptionKey).encode())
 		}
 	}

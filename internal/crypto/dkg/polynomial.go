@@ -56,6 +56,13 @@ var inverseCofactor = func() fr.Element {
 	return *cofactor.Inverse(&cofactor)
 }()
 
+// evaluateScaled returns factor times the subgroup component of the commitment to the share of keyper index.
+func (c commitments) evaluateScaled(index network.KeyperIndex, factor *fr.Element) (product bls12381.G1Affine) {
+	value, scale := c.evaluate(index), new(fr.Element).Mul(factor, &inverseCofactor)
+	product.FromJacobian(value.ScalarMultiplication(value.ClearCofactor(&value), curve.ToInteger(scale)))
+	return product
+}
+
 // sumCommitments returns the commitments, in the subgroup, to the sum of the polynomials.
 func sumCommitments(polynomials []commitments) commitments {
 	sums := make(commitments, len(polynomials[0]))

@@ -1,5 +1,6 @@
 // Package dkg implements one epoch's distributed key generation: joint Feldman
-// over a totally ordered board, with verifiable complaints and repair.
+// over a totally ordered board, with verifiable complaints and, for absent
+// members, verifiable encryption.
 //
 // A Session verifies entries without state. A Board applies them in log order,
 // and its outcome is a pure function of the accepted entries. A Participant
@@ -11,6 +12,13 @@
 //	endorsing    endorsement, late complaint, repair   activate, abort
 //	active       late complaint, repair
 //
+// A board of version 2 names its covered members when it starts. Each dealing then
+// comes with a coverage proof, from which they can decrypt their shares, and the
+// complaint phase closes only once every other member has reviewed. So every member
+// can derive its secret share. The proofs are kept beside the entries, which are the
+// same in both versions. On a board of version 1, a member that missed the complaint
+// phase depends on a late complaint and on repairs by a threshold of the others.
+//
 // Whoever orders the entries can stall a DKG, but cannot learn a share: a
 // Participant acts only on entries that its own Session has verified. No share
 // of an honest dealer is ever published. The package performs no I/O and starts
@@ -19,6 +27,8 @@ package dkg
 
 import (
 	"crypto/sha512"
+	"fmt"
+	"slices"
 	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -27,6 +37,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The versions of a board.
+const (
+	// VersionRepair boards are started only until the registry and a threshold of keypers support VersionCoverage.
+	VersionRepair   = 1
+	VersionCoverage = 2
 )
 
 // Session holds the parameters of one DKG. It is safe for concurrent use.
@@ -38,18 +55,60 @@ type Session struct {
 	// id is part of every signature, proof and pad, so none is valid in another DKG.
 	id             network.Hash
 	encryptionKeys []func() (bls12381.G1Affine, error)
+
+	version       int
+	covered       []network.KeyperIndex
+	getRecipients func() []recipient
 }
 
-// NewSession returns the session in which the keypers of a validated roster generate the key of epoch.
+// NewSession returns the session of VersionRepair in which the keypers of a validated roster generate the key of epoch.
 func NewSession(networkID network.Hash, epoch network.Epoch, roster *network.Roster) *Session {
 	s := &Session{networkID: networkID, epoch: epoch, roster: roster, rosterHash: roster.ComputeHash()}
 	s.id = digest.New("tuvalo/dkg-session/v1").AddFixed(networkID[:]).AddUint64(uint64(epoch)).AddFixed(s.rosterHash[:]).Sum()
+	s.version, s.getRecipients = VersionRepair, func() []recipient { return nil }
 	for i := range roster.Keypers {
 		s.encryptionKeys = append(s.encryptionKeys, sync.OnceValues(func() (bls12381.G1Affine, error) {
 			return curve.ParseG1(roster.Keypers[i].EncryptionKey)
 		}))
 	}
 	return s
+}
+
+// NewCoverageSession returns a session of VersionCoverage. covered must be ascending, and may be empty.
+func NewCoverageSession(
+	networkID network.Hash, epoch network.Epoch, roster *network.Roster, covered []network.KeyperIndex,
+) (*Session, error) {
+	keys := make([]network.G1, len(covered))
+	for i, index := range covered {
+		if int(index) >= len(roster.Keypers) || (i > 0 && index <= covered[i-1]) {
+			return nil, fmt.Errorf("epoch %d: covered keyper %d: expected ascending indexes below %d", epoch, index, len(roster.Keypers))
+		}
+		keys[i] = roster.Keypers[index].EncryptionKey
+	}
+	s := NewSession(networkID, epoch, roster)
+	s.version, s.covered = VersionCoverage, slices.Clone(covered)
+	s.getRecipients = sync.OnceValue(func() (recipients []recipient) {
+		for i, index := range s.covered {
+			// A member with an invalid key gets no share, and must not block the others.
+			if key, err := curve.ParseG1(keys[i]); err == nil {
+				recipients = append(recipients, recipient{index, key})
+			}
+		}
+		return recipients
+	})
+	return s, nil
+}
+
+// GetVersion returns VersionRepair or VersionCoverage.
+func (s *Session) GetVersion() int { return s.version }
+
+// GetCoveredCount returns the number of covered members. Dealings have coverage proofs unless it is 0.
+func (s *Session) GetCoveredCount() int { return len(s.covered) }
+
+// IsCovered reports whether the coverage proofs hold the shares of member.
+func (s *Session) IsCovered(member network.KeyperIndex) bool {
+	_, found := slices.BinarySearch(s.covered, member)
+	return found
 }
 
 // GetEpoch returns the epoch whose key is generated.

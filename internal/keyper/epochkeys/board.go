@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -17,6 +21,7 @@ var ErrBoardDiverged = errors.New("board diverged")
 // Verify is safe for concurrent use.
 type BoardCopy struct {
 	board       *dkg.Board
+	coverage    *peerpb.BoardCoverage
 	participant *dkg.Participant
 	// finished is the state for which the last step was executed.
 	finished *stepInput
@@ -35,13 +40,19 @@ type Step struct {
 
 // NewBoardCopy returns an empty copy of the board of task.
 func NewBoardCopy(networkID network.Hash, task Task, identity ed25519.PrivateKey, decryptionSeed [32]byte, random io.Reader) (*BoardCopy, error) {
-	board := dkg.NewBoard(dkg.NewSession(networkID, task.Epoch, task.Roster))
+	session, err := schedule.NewSession(networkID, task.Epoch, task.Roster, task.Coverage)
+	if err != nil {
+		return nil, err
+	}
+	board := dkg.NewBoard(session)
 	participant, err := dkg.NewParticipant(board, identity, decryptionSeed, random)
-	return &BoardCopy{board: board, participant: participant}, err
+	return &BoardCopy{board: board, coverage: task.Coverage, participant: participant}, err
 }
 
-// GetRoster returns the roster of the board's committee.
-func (c *BoardCopy) GetRoster() *network.Roster { return c.board.GetSession().GetRoster() }
+// MatchesTask reports whether the copy has the parameters of task. A rebuilt registry can reuse an epoch with others.
+func (c *BoardCopy) MatchesTask(task Task) bool {
+	return c.board.GetSession().GetRoster().Version == task.Roster.Version && proto.Equal(c.coverage, task.Coverage)
+}
 
 // GetEntryCount returns the index of the next entry to apply.
 func (c *BoardCopy) GetEntryCount() uint64 { return uint64(len(c.board.GetEntries())) }
@@ -68,13 +79,20 @@ func (c *BoardCopy) HasStep(task Task) bool {
 }
 
 // ComputeStep returns what the keyper saves and then posts. The copy must have task.RelevantCount entries or more.
-func (c *BoardCopy) ComputeStep(task Task) (Step, error) {
+// yield is called between the parts of a coverage proof.
+func (c *BoardCopy) ComputeStep(task Task, yield func()) (Step, error) {
 	_, hash, exists := c.board.GetRecord()
 	if task.ScheduledHash != (network.Hash{}) && exists && hash != task.ScheduledHash {
 		return Step{}, markDiverged(fmt.Errorf("epoch %d has hash %s on the board and %s in the schedule", task.Epoch, hash, task.ScheduledHash))
 	}
+	c.participant.Yield = yield
 	step, err := c.participant.ComputeStep()
 	return Step{Step: step, EpochHash: hash}, err
+}
+
+// RecoverShare decrypts the keyper's share from the coverage proof of one of Step.BadDealers.
+func (c *BoardCopy) RecoverShare(dealer network.KeyperIndex, coverageProof []byte) error {
+	return markDiverged(c.participant.RecoverShare(dealer, coverageProof))
 }
 
 // FinishStep records that the last step has been saved and posted.

@@ -117,6 +117,8 @@ func (l *Ledger) RecordErasureVote(epoch network.Epoch) { l.voted = max(l.voted,
 type Task struct {
 	Epoch  network.Epoch
 	Roster *network.Roster
+	// Coverage is nil for a board of dkg.VersionRepair.
+	Coverage *peerpb.BoardCoverage
 	// RelevantCount is the number of entries to apply before the next step.
 	RelevantCount uint64
 	// ScheduledHash is the hash of the scheduled record, or zero.
@@ -131,7 +133,9 @@ type Task struct {
 func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current network.Epoch) (tasks []Task) {
 	for _, summary := range head.GetBoards() {
 		roster, err := chain.GetRoster(summary.GetRosterVersion())
-		task := Task{Epoch: network.Epoch(summary.GetEpoch()), Roster: roster, RelevantCount: summary.GetRelevantCount()}
+		task := Task{
+			Epoch: network.Epoch(summary.GetEpoch()), Roster: roster, Coverage: summary.GetCoverage(), RelevantCount: summary.GetRelevantCount(),
+		}
 		if err != nil || task.Epoch <= l.erased {
 			continue
 		}

@@ -96,11 +96,11 @@ func TestBoardWithAnotherRecordThanTheScheduleYieldsNoShare(t *testing.T) {
 			t.Fatalf("%s is refused: %v", posted.Kind, err)
 		}
 	}
-	if step, err := board.ComputeStep(task); !errors.Is(err, epochkeys.ErrBoardDiverged) || step.SecretShare != nil {
+	if step, err := board.ComputeStep(task, func() {}); !errors.Is(err, epochkeys.ErrBoardDiverged) || step.SecretShare != nil {
 		t.Fatalf("error %v, expected a diverged board and no share", err)
 	}
 	task.ScheduledHash = epoch.Verified.Hash
-	if step, err := board.ComputeStep(task); err != nil || step.SecretShare.ComputeVerificationKey() != epoch.Verified.Record.VerificationKeys[0] {
+	if step, err := board.ComputeStep(task, func() {}); err != nil || step.SecretShare.ComputeVerificationKey() != epoch.Verified.Record.VerificationKeys[0] {
 		t.Fatalf("the scheduled record yields no correct share: %v", err)
 	}
 }

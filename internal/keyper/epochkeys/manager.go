@@ -1,6 +1,5 @@
 // Package epochkeys obtains, stores and erases a keyper's secret shares. It takes
-// part in DKGs, derives a missed or lost share from the registry's board, and
-// helps to repair the shares of others.
+// part in DKGs, and derives a missed or lost share from the registry's board.
 //
 // Invariants:
 //   - A secret share is synced to disk before it is endorsed or handed out.
@@ -41,12 +40,13 @@ const (
 
 // Manager is safe for concurrent use.
 type Manager struct {
-	runtime    *node.Runtime
-	follower   *registrysync.Follower
-	store      *keystore.SecretStore
-	registry   *registryClient
-	releases   Releases
-	savedCount prometheus.Counter
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	store    *keystore.SecretStore
+	registry *registryClient
+	releases Releases
+
+	savedCount, recoveredCount prometheus.Counter
 
 	// mutex guards ledger. It is never held during I/O or curve operations.
 	mutex  sync.Mutex
@@ -83,6 +83,9 @@ func New(runtime *node.Runtime, source *registrysync.Follower, releases Releases
 	}
 	factory := promauto.With(runtime.Metrics)
 	m.savedCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."})
+	m.recoveredCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_dkg_shares_recovered_total", Help: "Bad shares from dealers that were replaced from coverage proofs.",
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_secret_shares_missing", Help: "Scheduled epochs of this keyper's committees for which it has no secret share."},
 		func() float64 { return float64(len(m.listMissing())) })
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
@@ -230,7 +233,7 @@ func (m *Manager) runTasks(ctx context.Context) (err error) {
 	copies := map[network.Epoch]*BoardCopy{}
 	for _, task := range readLedger(m, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
 		board := m.copies[task.Epoch]
-		if board == nil || board.GetRoster().Version != task.Roster.Version {
+		if board == nil || !board.MatchesTask(task) {
 			var copyErr error
 			if board, copyErr = NewBoardCopy(chain.ID, task, m.runtime.Keys.Identity, m.runtime.Keys.DecryptionSeed, rand.Reader); copyErr != nil {
 				m.runtime.Log.Error("the keyper cannot take part in a DKG", "error", copyErr)

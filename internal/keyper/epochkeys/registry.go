@@ -73,10 +73,13 @@ func (c *registryClient) getHead() *peerpb.BoardHead {
 
 // getHedgeDelay allows for the queue at a registry node, where n keypers fetch n dealings at once.
 // It is 0.2 s for 64 keypers and 3.3 s for 256, whose earlier hedges would only lengthen that queue.
-func (c *registryClient) getHedgeDelay() time.Duration {
-	const delayPerDealing, maxDelay = 50 * time.Microsecond, 4 * time.Second
-	keyperCount := time.Duration(len(c.follower.GetChain().GetLatestRoster().Keypers))
-	return min(max(registrysync.HedgeDelay, keyperCount*keyperCount*delayPerDealing), maxDelay)
+// A post with a coverage proof of proofSize bytes also waits for the node's part of all n proofs.
+func (c *registryClient) getHedgeDelay(proofSize int) time.Duration {
+	const delayPerDealing, delayPerProofByte, maxDelay = 50 * time.Microsecond, time.Microsecond, 4 * time.Second
+	roster := c.follower.GetChain().GetLatestRoster()
+	keyperCount := time.Duration(len(roster.Keypers))
+	proofDelay := keyperCount * time.Duration(proofSize/len(roster.Registries)) * delayPerProofByte
+	return min(max(registrysync.HedgeDelay, keyperCount*keyperCount*delayPerDealing)+proofDelay, maxDelay)
 }
 
 // fetchEntries returns at least one unverified entry of a board, from index first on.
@@ -84,7 +87,7 @@ func (c *registryClient) fetchEntries(ctx context.Context, epoch network.Epoch, 
 	nodes, _ := c.rankNodes()
 	var response peerpb.BoardResponse
 	request := &peerpb.BoardRequest{Epoch: uint64(epoch), FirstIndex: first}
-	err := registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardFetch, request, c.getHedgeDelay(), func(_ network.Identity, encoded []byte) error {
+	err := registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardFetch, request, c.getHedgeDelay(0), func(_ network.Identity, encoded []byte) error {
 		if err := protolimit.Unmarshal(encoded, &response); err != nil || len(response.GetEntries()) > 0 {
 			return err
 		}
@@ -93,8 +96,19 @@ func (c *registryClient) fetchEntries(ctx context.Context, epoch network.Epoch, 
 	return response.GetEntries(), err
 }
 
+// fetchCoverageProof returns a dealer's unverified coverage proof.
+func (c *registryClient) fetchCoverageProof(ctx context.Context, epoch network.Epoch, dealer network.KeyperIndex) ([]byte, error) {
+	nodes, _ := c.rankNodes()
+	var response peerpb.BoardResponse
+	request := &peerpb.BoardRequest{Epoch: uint64(epoch), CoverageDealer: new(uint32(dealer))}
+	accept := func(_ network.Identity, encoded []byte) error { return protolimit.Unmarshal(encoded, &response) }
+	err := registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardFetch, request, c.getHedgeDelay(0), accept)
+	return response.GetCoverageProof(), err
+}
+
 // post returns nil once the command is committed or redundant.
 func (c *registryClient) post(ctx context.Context, request *command) error {
 	nodes, _ := c.rankNodes()
-	return registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardPost, request, c.getHedgeDelay(), func(network.Identity, []byte) error { return nil })
+	hedgeDelay := c.getHedgeDelay(len(request.GetCoveredDealing().GetCoverageProof()))
+	return registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardPost, request, hedgeDelay, func(network.Identity, []byte) error { return nil })
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // quietBefore is how long before a trigger DKG work pauses, so that its last unit ends in time.
@@ -20,6 +20,9 @@ const quietBefore = 40 * time.Millisecond
 
 // maxReleaseWait bounds the pause for an unreleased round when the period is long.
 const maxReleaseWait = time.Second
+
+// maxProofFetchCount stays below the mesh's limit on concurrent calls to one peer.
+const maxProofFetchCount = 8
 
 // GetQuietDelay returns how long DKG work should pause when the last trigger arrived sinceTrigger ago.
 func GetQuietDelay(period, sinceTrigger time.Duration) time.Duration {
@@ -77,8 +80,14 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) erro
 		return nil
 	}
 	var step Step
-	if err := m.runUnits(ctx, 1, 1, yield, func(int) (err error) { step, err = board.ComputeStep(task); return err }); err != nil {
+	if err := m.runUnits(ctx, 1, 1, yield, func(int) (err error) { step, err = board.ComputeStep(task, yield); return err }); err != nil {
 		return err
+	}
+	if len(step.BadDealers) > 0 {
+		if err := m.recoverShares(ctx, task, board, step.BadDealers); err != nil {
+			return err
+		}
+		return m.runTask(ctx, task, board)
 	}
 	if step.SecretShare != nil && readLedger(m, func(ledger *Ledger) bool { return ledger.NeedsShare(task.Epoch, step.EpochHash) }) {
 		// Sync before endorsing: an endorsement promises that the share survives power loss.
@@ -90,11 +99,36 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) erro
 		m.runtime.Log.Info("secret share saved", "epoch", task.Epoch)
 	}
 	if step.Entry != nil {
-		if err := m.registry.post(ctx, &command{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: step.Entry}}); err != nil {
+		if err := m.registry.post(ctx, schedule.NewEntryCommand(step.Entry, step.CoverageProof)); err != nil {
 			return err
 		}
 	}
 	board.FinishStep(task)
+	return nil
+}
+
+// recoverShares fetches the coverage proofs of dealers at once, because a due round may be waiting for them.
+func (m *Manager) recoverShares(ctx context.Context, task Task, board *BoardCopy, dealers []network.KeyperIndex) error {
+	proofs := make([][]byte, len(dealers))
+	var fetches errgroup.Group
+	fetches.SetLimit(maxProofFetchCount)
+	for i, dealer := range dealers {
+		fetches.Go(func() (err error) {
+			proofs[i], err = m.registry.fetchCoverageProof(ctx, task.Epoch, dealer)
+			return err
+		})
+	}
+	if err := fetches.Wait(); err != nil {
+		return err
+	}
+	for i, dealer := range dealers {
+		if err := board.RecoverShare(dealer, proofs[i]); err != nil {
+			return err
+		}
+		m.recoveredCount.Inc()
+		m.runtime.Log.Warn("a dealer gave this keyper a bad share, which was replaced from its coverage proof",
+			"epoch", task.Epoch, "dealer", task.Roster.Keypers[dealer].Name)
+	}
 	return nil
 }
 

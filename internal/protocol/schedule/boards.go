@@ -21,16 +21,15 @@ const (
 	maxResponseSize = 1 << 20
 )
 
-func (s *State) addBoard(epoch network.Epoch, roster *network.Roster) *dkg.Board {
-	s.boards[epoch] = dkg.NewBoard(dkg.NewSession(s.chain.ID, epoch, roster))
-	return s.boards[epoch]
-}
-
 // pruneBoards removes header.Epochs[first:end] with their boards.
 func (s *State) pruneBoards(changes *transaction, first, end int) {
 	for _, open := range s.header.GetEpochs()[first:end] {
-		for index := range open.GetBoardEntryCount() {
-			changes.delete(formatBoardKey(open.GetEpoch(), index))
+		board := s.boards[network.Epoch(open.GetEpoch())]
+		for index, entry := range board.GetEntries() {
+			changes.delete(formatBoardKey(open.GetEpoch(), uint64(index)))
+			if needsCoverageProof(board.GetSession(), entry) {
+				changes.delete(formatCoverageKey(open.GetEpoch(), uint64(entry.Author)))
+			}
 		}
 		delete(s.boards, network.Epoch(open.GetEpoch()))
 	}
@@ -40,7 +39,7 @@ func (s *State) pruneBoards(changes *transaction, first, end int) {
 // GetNextEpoch returns the epoch of the next DKG to start.
 func (s *State) GetNextEpoch() network.Epoch { return network.Epoch(s.header.GetLastEpoch() + 1) }
 
-func (s *State) prepareStart(epoch uint64) (mutation, error) {
+func (s *State) prepareStart(epoch uint64, coverage *peerpb.BoardCoverage) (mutation, error) {
 	switch {
 	case epoch <= s.header.GetLastEpoch():
 		return nil, ErrRedundant
@@ -48,12 +47,21 @@ func (s *State) prepareStart(epoch uint64) (mutation, error) {
 		return nil, fmt.Errorf("start epoch %d: the preceding epoch is neither scheduled nor aborted", epoch)
 	case len(s.boards) >= MaxBoardCount:
 		return nil, fmt.Errorf("start epoch %d: %d epochs are not erased, limit %d", epoch, len(s.boards), MaxBoardCount)
+	case coverage == nil && s.GetBoardVersion() > dkg.VersionRepair:
+		return nil, fmt.Errorf("start epoch %d: board version %d is required", epoch, s.GetBoardVersion())
+	}
+	roster := s.chain.GetLatestRoster()
+	session, err := NewSession(s.chain.ID, network.Epoch(epoch), roster, coverage)
+	if err != nil {
+		return nil, err
 	}
 	return func(*transaction) {
-		roster := s.chain.GetLatestRoster()
-		s.addBoard(network.Epoch(epoch), roster)
+		s.boards[session.GetEpoch()] = dkg.NewBoard(session)
+		if coverage != nil {
+			s.header.BoardVersion = dkg.VersionCoverage
+		}
 		s.header.LastEpoch = epoch
-		s.header.Epochs = append(s.header.Epochs, &peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version})
+		s.header.Epochs = append(s.header.Epochs, &peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage})
 	}, nil
 }
 
@@ -67,7 +75,7 @@ func (s *State) prepareRequest(epoch uint64) (mutation, error) {
 	return func(*transaction) { s.header.RequestedEpoch = epoch }, nil
 }
 
-func (s *State) prepareBoardEntry(data []byte) (mutation, error) {
+func (s *State) prepareBoardEntry(data, coverageProof []byte) (mutation, error) {
 	epoch, _, err := dkg.ParseHeader(data)
 	if err != nil {
 		return nil, err
@@ -85,12 +93,18 @@ func (s *State) prepareBoardEntry(data []byte) (mutation, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := checkCoveragePresence(board.GetSession(), entry, coverageProof); err != nil {
+		return nil, err
+	}
 	return func(changes *transaction) {
 		changes.err = board.Apply(entry)
 		index := s.findEpoch(epoch)
 		open := s.header.GetEpochs()[index]
 		changes.set(formatBoardKey(open.GetEpoch(), open.GetBoardEntryCount()), data)
 		open.BoardEntryCount++
+		if len(coverageProof) > 0 {
+			changes.set(formatCoverageKey(open.GetEpoch(), uint64(entry.Author)), coverageProof)
+		}
 		switch entry.Kind {
 		case dkg.KindActivate:
 			s.header.FailureCount = 0
@@ -120,7 +134,9 @@ func (s *State) GetBoardHead() *peerpb.BoardHead {
 	head := &peerpb.BoardHead{Revision: s.GetRevision()}
 	for _, open := range s.header.GetEpochs() {
 		board := s.boards[network.Epoch(open.GetEpoch())]
-		summary := &peerpb.BoardSummary{Epoch: open.GetEpoch(), RosterVersion: open.GetRosterVersion(), Phase: uint32(board.GetPhase())}
+		summary := &peerpb.BoardSummary{
+			Epoch: open.GetEpoch(), RosterVersion: open.GetRosterVersion(), Phase: uint32(board.GetPhase()), Coverage: open.GetCoverage(),
+		}
 		for index, entry := range board.GetEntries() {
 			summary.HasLateComplaint = summary.HasLateComplaint || entry.Kind == dkg.KindLateComplaint
 			// After a late complaint every entry counts: a keyper posts its repair only once it has seen its own endorsement.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // The leader's memory is lost before every step, so also between the activation
@@ -21,7 +22,13 @@ func TestLeaderCrashAtEveryStepStillSchedulesTheEpoch(t *testing.T) {
 }
 
 func TestReviewOfAConnectedKeyperIsAwaitedUntilTheTimeout(t *testing.T) {
+	t.Run("version 1 closes", func(t *testing.T) { requireReviewIsAwaited(t, true, 0) })
+	t.Run("version 2 retries with coverage", func(t *testing.T) { requireReviewIsAwaited(t, false, 1) })
+}
+
+func requireReviewIsAwaited(t *testing.T, hasOldRegistry bool, retryCount network.Epoch) {
 	d := newDriver(t, 2, 1)
+	d.hasOldRegistry = hasOldRegistry
 	d.run(4*time.Second, nil)
 	next := d.state.GetNextEpoch()
 	d.answeringCount = 3
@@ -31,7 +38,7 @@ func TestReviewOfAConnectedKeyperIsAwaitedUntilTheTimeout(t *testing.T) {
 		t.Fatalf("epoch %d is in phase %s, expected epoch %d to await the last review", epoch, phase, next)
 	}
 	d.run(3*time.Second, d.requireHorizon(2, 6))
-	if epoch, _ := d.state.GetScheduleEnd(); epoch != next || d.state.GetFailureCount() != 0 {
-		t.Fatalf("epoch %d is the last scheduled one after %d failures, expected %d and none", epoch, d.state.GetFailureCount(), next)
+	if epoch, _ := d.state.GetScheduleEnd(); epoch != next+retryCount || d.state.GetFailureCount() != 0 {
+		t.Fatalf("epoch %d is the last scheduled one after %d failures, expected %d and none", epoch, d.state.GetFailureCount(), next+retryCount)
 	}
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
@@ -39,10 +40,14 @@ type Observation struct {
 	// Uptime is the leader's monotonic time, by which phases time out.
 	Uptime      time.Duration
 	IsConnected func(keyper network.Identity) bool
+	// SupportsCoverage reports whether a connected keyper can make coverage proofs, and
+	// IsRegistryUpgraded whether every registry node can apply them.
+	SupportsCoverage   func(keyper network.Identity) bool
+	IsRegistryUpgraded bool
 }
 
-// Planner decides what the leader proposes. It holds only the times at which it
-// first saw the current phase, so a new leader starts with a new Planner. Every
+// Planner decides what the leader proposes. It holds only what it has seen of
+// the current DKG and its retries, so a new leader starts with a new Planner. Every
 // command names the state that it expects, so a stale one is refused.
 type Planner struct {
 	// EpochsAhead is the number of epoch durations that the schedule keeps ahead of the due round.
@@ -54,6 +59,11 @@ type Planner struct {
 	// closableAt is when a threshold had answered, if isClosable.
 	closableAt time.Duration
 	isClosable bool
+	// missedReview holds the keypers whose missing reviews have aborted a DKG since the last successful one.
+	missedReview map[network.Identity]bool
+	// peakConnectedCount is the most keypers that were connected while the next DKG was due.
+	peakConnectedCount int
+	peakReachedAt      time.Duration
 }
 
 // Plan returns the commands to propose now.
@@ -68,12 +78,17 @@ func (p *Planner) Plan(s *State, observation Observation) (commands []*peerpb.Re
 	if p.epoch != s.GetNextEpoch() || p.phase != phase {
 		p.epoch, p.phase, p.startedAt, p.isClosable = s.GetNextEpoch(), phase, observation.Uptime, false
 	}
-	if board == nil && p.shouldStart(s, observation) {
-		commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_StartDkg{StartDkg: uint64(s.GetNextEpoch())}})
+	if p.missedReview == nil || phase == dkg.PhaseActive {
+		p.missedReview = map[network.Identity]bool{}
+	}
+	if board == nil {
+		if start := p.planStart(s, observation); start != nil {
+			commands = append(commands, start)
+		}
 	}
 	if phase < dkg.PhaseActive {
 		if entry := p.planPhaseEnd(s, board, observation); entry != nil {
-			commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: entry.Bytes()}})
+			commands = append(commands, NewEntryCommand(entry.Bytes(), nil))
 		}
 	}
 	return commands
@@ -122,54 +137,15 @@ func scaleByFailures(s *State, duration time.Duration) time.Duration {
 	return duration << min(s.GetFailureCount(), maxDoublingCount)
 }
 
-// GetIdleDuration returns the time until the next DKG is due. Until then, Plan
-// returns nothing for an unchanged state. It is not positive while there is work.
-func (p *Planner) GetIdleDuration(s *State, now time.Time) time.Duration {
-	epoch, _ := s.GetScheduleEnd()
-	if epoch == 0 || s.getUnscheduled() != nil {
-		return 0
-	}
-	epochCount := p.EpochsAhead
-	if s.header.GetRequestedEpoch() > uint64(epoch) {
-		// A request brings the DKG forward by one epoch, so repeated requests do not lengthen the schedule.
-		epochCount++
-	}
-	// The lead time exceeds an extension step, so extending does not postpone a retry.
-	duration := getEpochDuration(s.chain.Genesis)
-	return getSlack(s, now, epochCount) - max(min(duration/4*3, 5*time.Minute), duration/5)
-}
-
-func (p *Planner) shouldStart(s *State, observation Observation) bool {
-	genesis, roster := s.chain.Genesis, s.chain.GetLatestRoster()
-	epoch, _ := s.GetScheduleEnd()
-	if len(s.boards) >= MaxBoardCount || p.GetIdleDuration(s, observation.Now) > 0 {
-		return false
-	}
-	if s.GetFailureCount() > 0 && observation.Uptime-p.startedAt < scaleByFailures(s, minRetryDelay) {
-		return false
-	}
-	// A DKG must not compete with a release, so it starts just after one.
-	period, untilTrigger := genesis.GetPeriod(), genesis.GetTriggerTime(genesis.GetDueRound(observation.Now)+1).Sub(observation.Now)
-	if epoch != 0 && period >= MinQuietPeriod && (period-untilTrigger < GetReleaseDuration(period) || untilTrigger < min(period/4*3, time.Second)) {
-		return false
-	}
-	connectedCount := 0
-	for _, member := range roster.Keypers {
-		if observation.IsConnected(member.Identity) {
-			connectedCount++
-		}
-	}
-	return connectedCount >= roster.Threshold
-}
-
 // planPhaseEnd returns the entry that ends the board's phase, or nil while the phase goes on.
 func (p *Planner) planPhaseEnd(s *State, board *dkg.Board, observation Observation) *dkg.Entry {
 	session := board.GetSession()
-	roster, closing := session.GetRoster(), board.GetClosingEntry()
+	roster, isReviewing := session.GetRoster(), board.GetPhase() == dkg.PhaseComplaints
 	// A keyper's work grows with the square of the committee size.
 	timeout := 5*time.Second + time.Duration(len(roster.Keypers)*len(roster.Keypers))*time.Millisecond
-	if closing == nil || board.GetAnswerCount() < roster.Threshold {
-		if (closing == nil && board.GetPhase() == dkg.PhaseComplaints) || observation.Uptime-p.startedAt >= scaleByFailures(s, timeout) {
+	hasTooFewDealers := errors.Is(board.Check(session.NewLeaderEntry(dkg.KindCloseComplaints)), dkg.ErrBelowThreshold)
+	if hasTooFewDealers || board.GetAnswerCount() < roster.Threshold {
+		if hasTooFewDealers || observation.Uptime-p.startedAt >= scaleByFailures(s, timeout) {
 			return session.NewLeaderEntry(dkg.KindAbort)
 		}
 		return nil
@@ -177,20 +153,20 @@ func (p *Planner) planPhaseEnd(s *State, board *dkg.Board, observation Observati
 	if !p.isClosable {
 		p.isClosable, p.closableAt = true, observation.Uptime
 	}
-	// A member loses nothing by missing its dealing or endorsement, so a paused one is not
-	// awaited for long. Its review is awaited for the whole timeout: a bad share that it
-	// reports later needs a threshold of other keypers to repair, which liars can withhold.
 	stragglerTimeout := max(scaleByFailures(s, minStragglerTimeout), min((p.closableAt-p.startedAt)/2, maxStragglerTimeout))
-	if board.GetPhase() == dkg.PhaseComplaints {
-		stragglerTimeout = max(stragglerTimeout, timeout)
-	}
-	if observation.Uptime-p.closableAt >= stragglerTimeout {
-		return closing
-	}
-	for index, member := range roster.Keypers {
-		if !board.HasAnswered(network.KeyperIndex(index)) && observation.IsConnected(member.Identity) {
+	for i, member := range roster.Keypers {
+		// A missing answer normally costs nothing, so a paused member is not awaited for long.
+		// But without the review of an uncovered member the whole DKG has to be repeated.
+		index, memberTimeout := network.KeyperIndex(i), stragglerTimeout
+		if isReviewing && !session.IsCovered(index) {
+			memberTimeout = max(stragglerTimeout, timeout)
+		}
+		if !board.HasAnswered(index) && observation.Uptime-p.closableAt < memberTimeout && observation.IsConnected(member.Identity) {
 			return nil
 		}
 	}
-	return closing
+	if len(board.ListMissingReviews()) > 0 {
+		return p.abortForMissingReviews(board)
+	}
+	return board.GetClosingEntry()
 }

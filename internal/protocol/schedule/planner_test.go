@@ -24,9 +24,12 @@ type driver struct {
 	uptime  time.Duration
 	// The first connectedCount keypers are connected, and the first answeringCount answer.
 	connectedCount, answeringCount int
-	board                          *dkg.Board
-	participants                   []*dkg.Participant
-	startTimes                     []time.Duration
+	// The first oldKeyperCount keypers cannot make coverage proofs.
+	oldKeyperCount int
+	hasOldRegistry bool
+	board          *dkg.Board
+	participants   []*dkg.Participant
+	startTimes     []time.Duration
 }
 
 func newDriver(t *testing.T, epochRounds, epochsAhead uint64) *driver {
@@ -44,13 +47,15 @@ func (d *driver) applyOnce(request *command) {
 	refusal, err := d.state.Apply(d.store, request)
 	require.NoError(d.t, refusal)
 	require.NoError(d.t, err)
-	if data := request.GetBoardEntry(); data != nil {
+	if data, _ := schedule.GetPostedEntry(request); data != nil {
 		entry, err := d.board.GetSession().Verify(data)
 		require.NoError(d.t, err)
 		require.NoError(d.t, d.board.Apply(entry))
 	}
-	if epoch := network.Epoch(request.GetStartDkg()); epoch != 0 {
-		d.board, d.participants = dkg.NewBoard(dkg.NewSession(d.Chain.ID, epoch, d.Chain.GetLatestRoster())), nil
+	if epoch := network.Epoch(max(request.GetStartDkg(), request.GetCoveredStart().GetEpoch())); epoch != 0 {
+		started, err := d.state.GetBoard(epoch)
+		require.NoError(d.t, err)
+		d.board, d.participants = dkg.NewBoard(started.GetSession()), nil
 		d.startTimes = append(d.startTimes, d.uptime)
 		for index, keyper := range d.Keypers {
 			participant, err := dkg.NewParticipant(d.board, keyper.Key, keyper.DecryptionSeed, d.NewRandom(fmt.Sprint(epoch, index)))
@@ -62,20 +67,25 @@ func (d *driver) applyOnce(request *command) {
 
 // run calls check, if it is not nil, before each step.
 func (d *driver) run(duration time.Duration, check func()) {
-	isConnected := func(identity network.Identity) bool {
-		return slices.ContainsFunc(d.Keypers[:d.connectedCount], func(keyper networktest.Node) bool { return keyper.Member.Identity == identity })
+	findIndex := func(identity network.Identity) int {
+		return slices.IndexFunc(d.Keypers, func(keyper networktest.Node) bool { return keyper.Member.Identity == identity })
 	}
 	for end := d.uptime + duration; d.uptime < end; d.uptime += stepDuration {
 		if check != nil {
 			check()
 		}
-		for _, request := range d.planner.Plan(d.state, schedule.Observation{Now: d.getNow(), Uptime: d.uptime, IsConnected: isConnected}) {
+		observation := schedule.Observation{
+			Now: d.getNow(), Uptime: d.uptime, IsRegistryUpgraded: !d.hasOldRegistry,
+			IsConnected:      func(keyper network.Identity) bool { return findIndex(keyper) < d.connectedCount },
+			SupportsCoverage: func(keyper network.Identity) bool { return findIndex(keyper) >= d.oldKeyperCount },
+		}
+		for _, request := range d.planner.Plan(d.state, observation) {
 			d.applyOnce(request)
 		}
-		for _, participant := range d.participants[:min(len(d.participants), d.answeringCount)] {
+		for index, participant := range d.participants[:min(len(d.participants), d.answeringCount)] {
 			step, err := participant.ComputeStep()
-			if require.NoError(d.t, err); step.Entry != nil {
-				d.applyOnce(&command{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: step.Entry}})
+			if require.NoError(d.t, err); step.Entry != nil && (step.CoverageProof == nil || index >= d.oldKeyperCount) {
+				d.applyOnce(schedule.NewEntryCommand(step.Entry, step.CoverageProof))
 			}
 		}
 		for _, signer := range d.Registries {

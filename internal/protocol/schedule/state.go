@@ -50,7 +50,7 @@ func (s *State) Check(command *peerpb.RegistryCommand) error {
 // the state is unchanged. After err, a failure of writer, the state is unusable.
 //
 // Apply does not verify the signatures and proofs of DKG entries. The node that
-// proposes one does that, and so does every keyper.
+// proposes one calls VerifyPostedEntry.
 func (s *State) Apply(writer Writer, command *peerpb.RegistryCommand) (refusal, err error) {
 	mutate, refusal := s.prepare(command)
 	if refusal != nil {
@@ -65,12 +65,14 @@ func (s *State) Apply(writer Writer, command *peerpb.RegistryCommand) (refusal, 
 
 func (s *State) prepare(command *peerpb.RegistryCommand) (mutation, error) {
 	switch kind := command.GetKind().(type) {
-	case *peerpb.RegistryCommand_BoardEntry:
-		return s.prepareBoardEntry(kind.BoardEntry)
+	case *peerpb.RegistryCommand_BoardEntry, *peerpb.RegistryCommand_CoveredDealing:
+		return s.prepareBoardEntry(GetPostedEntry(command))
 	case *peerpb.RegistryCommand_ErasureVote:
 		return s.prepareErasureVote(kind.ErasureVote)
 	case *peerpb.RegistryCommand_StartDkg:
-		return s.prepareStart(kind.StartDkg)
+		return s.prepareStart(kind.StartDkg, nil)
+	case *peerpb.RegistryCommand_CoveredStart:
+		return s.prepareCoveredStart(kind.CoveredStart)
 	case *peerpb.RegistryCommand_RequestDkg:
 		return s.prepareRequest(kind.RequestDkg)
 	case *peerpb.RegistryCommand_Assign:

@@ -19,6 +19,7 @@ import (
 //	roster/VERSION          RosterChange
 //	proposal/HASH           RegistryProposal
 //	board/EPOCH/INDEX       DKG entry
+//	coverage/EPOCH/DEALER   coverage proof
 //	entry/INDEX             ScheduleEntry
 const (
 	formatVersion = 1
@@ -29,6 +30,9 @@ func formatRosterKey(version uint64) string { return fmt.Sprintf("roster/%016x",
 func formatProposalKey(hash []byte) string  { return fmt.Sprintf("proposal/%x", hash) }
 func formatBoardKey(epoch, index uint64) string {
 	return fmt.Sprintf("board/%016x/%016x", epoch, index)
+}
+func formatCoverageKey(epoch, dealer uint64) string {
+	return fmt.Sprintf("coverage/%016x/%016x", epoch, dealer)
 }
 func formatScheduleEntryKey(index uint64) string { return fmt.Sprintf("entry/%016x", index) }
 
@@ -118,7 +122,12 @@ func (s *State) loadBoard(reader Reader, open *peerpb.RegistryEpoch) error {
 	if err != nil {
 		return err
 	}
-	board := s.addBoard(network.Epoch(open.GetEpoch()), roster)
+	session, err := NewSession(s.chain.ID, network.Epoch(open.GetEpoch()), roster, open.GetCoverage())
+	if err != nil {
+		return err
+	}
+	board := dkg.NewBoard(session)
+	s.boards[session.GetEpoch()] = board
 	for index := range open.GetBoardEntryCount() {
 		data, err := reader.Get(formatBoardKey(open.GetEpoch(), index))
 		if err != nil {

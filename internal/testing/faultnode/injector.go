@@ -39,6 +39,8 @@ type Faults struct {
 	// Unreachable lists peer addresses to which nothing gets through.
 	Unreachable []string
 	Replay      Replay
+	// CheatsAbsentKeypers makes a keyper deal bad shares to those that it is not connected to.
+	CheatsAbsentKeypers bool
 }
 
 // Replay makes the node send old triggers to its peers.
@@ -95,7 +97,11 @@ func Run(ctx context.Context, role network.Role, config node.Config, setup func(
 	}
 	return node.Run(ctx, role, config, env, func(runtime *node.Runtime) error {
 		runtime.Go("fault injector", func(ctx context.Context) error { return injector.run(ctx, runtime.Mesh, reload) })
-		return setup(runtime)
+		err := setup(runtime)
+		if err == nil && role == network.RoleKeyper {
+			AddBadDealer(runtime, func() bool { return injector.current.Load().CheatsAbsentKeypers })
+		}
+		return err
 	})
 }
 

@@ -21,6 +21,7 @@ const (
 	actionClockStep = "clock_step"
 	actionReplay    = "trigger_replay"
 	actionBackup    = "backup"
+	actionBadDealer = "bad_dealer"
 )
 
 // What happens to the data directory of a node while it is down.
@@ -38,7 +39,7 @@ const (
 
 var (
 	stoppingActions = []string{actionKill, actionStop, actionPowerLoss}
-	actions         = append([]string{actionPause, actionPartition, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup}, stoppingActions...)
+	actions         = append([]string{actionPause, actionPartition, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup, actionBadDealer}, stoppingActions...)
 	targetPattern   = regexp.MustCompile(`^(registry|keyper|gateway):(all|leader|follower|(\d{1,4})(?:-(\d{1,4}))?)$`)
 )
 

@@ -129,6 +129,7 @@ func (t *timeline) addFault(faults *faultnode.Faults, member *devnet.Node, fault
 		faults.SyncDelay += fault.SyncDelay.Duration
 		faults.ClockOffset += fault.clockOffset
 		faults.DiskFull = faults.DiskFull || fault.Action == actionFullDisk
+		faults.CheatsAbsentKeypers = faults.CheatsAbsentKeypers || fault.Action == actionBadDealer
 	}
 	return err
 }

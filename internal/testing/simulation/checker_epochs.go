@@ -8,6 +8,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -37,7 +38,7 @@ func (c *checker) requireCheater(board *dkg.Board, index int, kind dkg.Kind) epo
 
 // checkPost checks a command as a keyper sends it.
 func (c *checker) checkPost(n *node, command *peerpb.RegistryCommand) {
-	data := command.GetBoardEntry()
+	data, _ := schedule.GetPostedEntry(command)
 	c.recordTrace(n, command.GetErasureVote().GetEpoch(), data)
 	if c.hasLied[n] {
 		return
@@ -73,7 +74,10 @@ func (c *checker) checkCommand(command *peerpb.RegistryCommand) {
 			}
 		}
 	}
-	data := command.GetBoardEntry()
+	data, coverageProof := schedule.GetPostedEntry(command)
+	if coverageProof != nil {
+		c.countEvent("DKG coverage proof")
+	}
 	if data == nil {
 		return
 	}

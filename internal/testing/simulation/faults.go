@@ -36,7 +36,11 @@ func listFaults() []fault {
 // fault. A run has only some kinds, so that none always masks another.
 func (s *simulation) selectFaultyNodes() {
 	strategy := s.drawLies()
-	for _, n := range s.shuffleNodes(s.keypers)[:s.plan.LiarCount] {
+	keypers := s.shuffleNodes(s.keypers)
+	for _, n := range keypers[s.plan.LiarCount:][:s.plan.AbsentCount] {
+		n.staysDown, strategy.isVictim = true, func(member *node) bool { return !member.isUp }
+	}
+	for _, n := range keypers[:s.plan.LiarCount] {
 		n.setLies(strategy)
 		s.checker.hasLied[n] = true
 	}

@@ -60,7 +60,7 @@ func (s *simulation) heal() {
 			if n.fsyncDelay = normalFsyncDelay; !n.isUp {
 				n.start()
 			}
-		case n.lies == nil && s.drawChance(stopRate):
+		case n.lies == nil && s.drawChance(stopRate), n.lies != nil && s.plan.AbsentCount > 0:
 			if n.staysDown = true; n.isUp {
 				n.losePower()
 			}
@@ -85,9 +85,12 @@ func (s *simulation) listCommittees() (rosters []*network.Roster) {
 }
 
 // listCheatedKeypers returns the keypers that have, or may yet get, a bad share
-// that the board cannot repair without further keypers.
+// that the board cannot repair without further keypers. Only a board from before the upgrade excuses that.
 func (s *simulation) listCheatedKeypers() (cheated []*node) {
 	for _, summary := range s.log.state.GetBoardHead().GetBoards() {
+		if s.plan.UpgradeDelay == 0 || summary.GetCoverage() != nil {
+			continue
+		}
 		for _, dealer := range s.keypers {
 			key := epochOfNode{network.Epoch(summary.GetEpoch()), dealer}
 			if !s.checker.isExcluded[key] && s.checker.repairCounts[key] < s.plan.Threshold {

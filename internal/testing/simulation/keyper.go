@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -188,10 +189,6 @@ func (k *epochKeys) postCommand(command *peerpb.RegistryCommand, done func(succe
 	}, done)
 }
 
-func (k *epochKeys) postEntry(data []byte, done func(succeeded bool)) {
-	k.postCommand(&peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: data}}, done)
-}
-
 func (k *epochKeys) runWorker() {
 	if k.plan.Cryptography == ModelOnly {
 		return
@@ -261,8 +258,12 @@ func (k *epochKeys) runTask(task epochkeys.Task, work *boardWork) {
 		return
 	}
 	work.isBusy = true
-	step, err := work.ComputeStep(task)
+	step, err := work.ComputeStep(task, func() {})
 	k.checker.requireNoError("compute a DKG step", err)
+	if len(step.BadDealers) > 0 {
+		k.recoverShare(task, work, step.BadDealers[0], resume)
+		return
+	}
 	finish := func(succeeded bool) {
 		if succeeded {
 			work.FinishStep(task)
@@ -271,12 +272,15 @@ func (k *epochKeys) runTask(task epochkeys.Task, work *boardWork) {
 	}
 	post := func() {
 		if step.Entry != nil {
-			step.Entry = k.editEntry(task, work, step.Entry)
+			step.Step = k.editStep(task, work, step.Step)
+		}
+		if !k.isUpgraded() {
+			step.CoverageProof = nil
 		}
 		if step.Entry == nil {
 			finish(true)
 		} else {
-			k.postEntry(step.Entry, finish)
+			k.postCommand(schedule.NewEntryCommand(step.Entry, step.CoverageProof), finish)
 		}
 	}
 	if step.SecretShare == nil || !k.ledger.NeedsShare(task.Epoch, step.EpochHash) {
@@ -310,16 +314,33 @@ func (k *epochKeys) fetchEntries(task epochkeys.Task, work *boardWork, done func
 	}, done)
 }
 
+func (k *epochKeys) recoverShare(task epochkeys.Task, work *boardWork, dealer network.KeyperIndex, done func(succeeded bool)) {
+	request := &peerpb.BoardRequest{Epoch: uint64(task.Epoch), CoverageDealer: new(uint32(dealer))}
+	k.callRegistry(func(server *registryNode, answer func(func())) {
+		response, err := schedule.ReadCoverageProof(server.disk.replica, request)
+		if err != nil {
+			answer(nil)
+			return
+		}
+		answer(func() {
+			k.checker.requireNoError("recover a share", work.RecoverShare(dealer, response.GetCoverageProof()))
+			k.countEvent("share recovered from a coverage proof")
+		})
+	}, done)
+}
+
 // dealingCache holds what the simulation knows about DKG entries.
 type dealingCache struct {
 	verified map[string]*dkg.Entry
+	// postResults holds the verdict on each pair of an entry and a coverage proof.
+	postResults map[[2]string]error
 	// randomLabels names the randomness of each dealing, and victims lists those whom it cheats.
 	randomLabels map[string]string
 	victims      map[epochOfNode][]*node
 }
 
 func newDealingCache() dealingCache {
-	return dealingCache{map[string]*dkg.Entry{}, map[string]string{}, map[epochOfNode][]*node{}}
+	return dealingCache{map[string]*dkg.Entry{}, map[[2]string]error{}, map[string]string{}, map[epochOfNode][]*node{}}
 }
 
 // verifyEntry verifies each entry once for all nodes, because the result is a pure function of data.
@@ -329,4 +350,18 @@ func (c dealingCache) verifyEntry(verify func([]byte) (*dkg.Entry, error), data 
 		c.verified[string(data)] = entry
 	}
 	return entry, err
+}
+
+// verifyPost is the cached form of schedule.VerifyPostedEntry.
+func (c dealingCache) verifyPost(session *dkg.Session, command *peerpb.RegistryCommand) error {
+	data, coverageProof := schedule.GetPostedEntry(command)
+	if coverageProof == nil {
+		_, err := c.verifyEntry(session.Verify, data)
+		return err
+	}
+	key := [2]string{string(data), string(coverageProof)}
+	if _, found := c.postResults[key]; !found {
+		c.postResults[key] = schedule.VerifyPostedEntry(session, command, func() {})
+	}
+	return c.postResults[key]
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/dkgtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -33,7 +35,8 @@ func (s *simulation) drawLies() *lies {
 		// These liars claim every round and deliver nothing that is valid.
 		return &lies{
 			corruptionRate: 1, falseRanges: func(network.Round) roundset.Set { return roundset.New(1, roundset.MaxRound) },
-			editResponse: func([]network.Release) []network.Release { return nil }, isVictim: s.makeAbsent, withholdsRepairs: true,
+			editResponse: func([]network.Release) []network.Release { return nil }, withholdsRepairs: true,
+			isVictim: func(member *node) bool { return s.makeAbsent(member) || !member.isUp },
 		}
 	}
 	return &lies{
@@ -122,51 +125,45 @@ func (n *node) sendForgeries() {
 	n.send(peer, func() { peer.receiveTicks(trigger.EncodeTicks(ticks...)) })
 }
 
-// editEntry returns what the keyper posts instead of the entry data, which may be nothing.
-func (k *epochKeys) editEntry(task epochkeys.Task, work *boardWork, data []byte) []byte {
-	_, kind, _ := dkg.ParseHeader(data)
+// editStep returns what the keyper posts instead of the entry of step, which may be nothing.
+func (k *epochKeys) editStep(task epochkeys.Task, work *boardWork, step dkg.Step) dkg.Step {
+	_, kind, _ := dkg.ParseHeader(step.Entry)
 	if k.lies != nil && k.lies.complainsFalsely && (kind == dkg.KindReview || kind == dkg.KindEndorsement) {
 		k.postFalseComplaint(task, kind == dkg.KindEndorsement)
 	}
 	if k.lies != nil && k.lies.withholdsRepairs && kind == dkg.KindRepair {
-		return nil
+		return dkg.Step{}
 	}
 	if kind != dkg.KindDealing {
-		return data
+		return step
 	}
 	victims := filterNodes(k.getNodes(task.Roster.Keypers), func(member *node) bool {
 		return k.lies != nil && k.lies.isVictim != nil && member.lies == nil && k.lies.isVictim(member)
 	})
 	if len(victims) == 0 {
-		k.dealings.randomLabels[string(data)] = work.randomLabel
-		return data
+		k.dealings.randomLabels[string(step.Entry)] = work.randomLabel
+		return step
 	}
 	key := epochOfNode{task.Epoch, k.node}
 	k.dealings.victims[key] = append(k.dealings.victims[key], victims...)
-	return k.buildBadDealing(task, work.randomLabel, victims)
-}
-
-// buildBadDealing returns a dealing of n with valid proofs in which the shares of victims are wrong.
-// A Session hashes its roster at once and parses the encryption keys on first use,
-// so replacing them in between needs no fault switch in package dkg.
-func (n *node) buildBadDealing(task epochkeys.Task, randomLabel string, victims []*node) []byte {
-	roster := *task.Roster
-	roster.Keypers = slices.Clone(roster.Keypers)
-	board := dkg.NewBoard(dkg.NewSession(n.fixture.Chain.ID, task.Epoch, &roster))
-	for index, member := range n.getNodes(roster.Keypers) {
-		if slices.Contains(victims, member) {
-			roster.Keypers[index].EncryptionKey = n.Member.EncryptionKey
-		}
+	bad := k.buildBadDealing(task, work.randomLabel, victims)
+	if bad.CoverageProof != nil && k.drawChance(0.3) {
+		// The victims could not decrypt the proof of another dealing.
+		k.countEvent("false coverage proof")
+		bad.CoverageProof = step.CoverageProof
 	}
-	return n.computeEntry(board, randomLabel)
+	return bad
 }
 
-func (n *node) computeEntry(board *dkg.Board, randomLabel string) []byte {
-	participant, err := dkg.NewParticipant(board, n.Key, n.DecryptionSeed, n.fixture.NewRandom(randomLabel))
-	n.checker.requireNoError("create a participant", err)
-	step, err := participant.ComputeStep()
-	n.checker.requireNoError("compute a liar's entry", err)
-	return step.Entry
+func (n *node) buildBadDealing(task epochkeys.Task, randomLabel string, victims []*node) dkg.Step {
+	step, err := dkgtest.Dealer{
+		NetworkID: n.fixture.Chain.ID, Epoch: task.Epoch, Roster: task.Roster, Coverage: task.Coverage,
+		Identity: n.Key, DecryptionSeed: n.DecryptionSeed,
+	}.BuildBadDealing(n.fixture.NewRandom(randomLabel), func(member network.Identity) bool {
+		return slices.Contains(victims, n.nodesByIdentity[member])
+	})
+	n.checker.requireNoError("build a bad dealing", err)
+	return step
 }
 
 // postFalseComplaint complains, with a valid proof, about a valid share. It runs a
@@ -177,7 +174,9 @@ func (k *epochKeys) postFalseComplaint(task epochkeys.Task, isLate bool) {
 	if err != nil {
 		return
 	}
-	session := source.GetSession()
+	// A board without coverage has the same entries, and closes without reviews.
+	task.Coverage = nil
+	session := dkg.NewSession(k.fixture.Chain.ID, task.Epoch, task.Roster)
 	board, isForged := dkg.NewBoard(session), false
 	for _, entry := range source.GetEntries() {
 		if entry.Kind != dkg.KindDealing {
@@ -185,7 +184,7 @@ func (k *epochKeys) postFalseComplaint(task epochkeys.Task, isLate bool) {
 		}
 		data, dealer := entry.Bytes(), k.nodesByIdentity[task.Roster.Keypers[entry.Author].Identity]
 		if !isForged && !k.checker.hasLied[dealer] {
-			data, isForged = dealer.buildBadDealing(task, k.dealings.randomLabels[string(data)], []*node{k.node}), true
+			data, isForged = dealer.buildBadDealing(task, k.dealings.randomLabels[string(data)], []*node{k.node}).Entry, true
 		}
 		verified, err := k.dealings.verifyEntry(session.Verify, data)
 		k.checker.requireNoError("verify a dealing", err)
@@ -196,5 +195,9 @@ func (k *epochKeys) postFalseComplaint(task epochkeys.Task, isLate bool) {
 		k.checker.requireNoError("close the complaints", board.Apply(board.GetClosingEntry()))
 	}
 	k.countEvent("false complaint")
-	k.postEntry(k.computeEntry(board, ""), func(bool) {})
+	participant, err := dkg.NewParticipant(board, k.Key, k.DecryptionSeed, nil)
+	k.checker.requireNoError("create a participant", err)
+	step, err := participant.ComputeStep()
+	k.checker.requireNoError("compute a false complaint", err)
+	k.postCommand(schedule.NewEntryCommand(step.Entry, nil), func(bool) {})
 }

@@ -34,6 +34,10 @@ type Plan struct {
 	// MaxDelay bounds the one-way delay of a healthy link.
 	MaxDelay      time.Duration
 	FaultDuration time.Duration
+	// UpgradeDelay is the time from the genesis during which the nodes act as a version without coverage proofs.
+	UpgradeDelay time.Duration
+	// AbsentCount honest keypers are down until the healing. The liars cheat them in every DKG, and stop when they return.
+	AbsentCount int
 }
 
 // NewPlan returns the plan of seed. Its remainders select the committee size, so
@@ -78,7 +82,25 @@ func NewSizedPlan(seed uint64, keyperCount int, cryptography Cryptography) Plan 
 		plan.FaultDuration = plan.FaultDuration.Truncate(plan.Period) + time.Duration(random.Int64N(int64(3*plan.MaxDelay+8*time.Millisecond)))
 	}
 	plan.EpochRounds = network.Round(time.Duration(3+random.IntN(4)) * time.Second / plan.Period)
+	switch seed % 8 {
+	case 3:
+		plan.UpgradeDelay = plan.FaultDuration + maxHealedDuration
+	case 5:
+		plan.AbsentCount, plan.LiarCount, plan.ReplacedCount = spareCount, max(plan.LiarCount, 1), 0
+	case 7:
+		plan.UpgradeDelay = plan.FaultDuration / 2
+	}
 	return plan
+}
+
+// isUpgraded lets the registry nodes go first, and then the keypers one by one.
+func (n *node) isUpgraded() bool {
+	const keyperInterval = 300 * time.Millisecond
+	upgradeTime := n.genesis.Time.Add(n.plan.UpgradeDelay)
+	if n.role == network.RoleKeyper {
+		upgradeTime = upgradeTime.Add(time.Duration(n.index) * keyperInterval)
+	}
+	return n.plan.UpgradeDelay == 0 || n.getNow().After(upgradeTime)
 }
 
 // getModelCommittee replaces keypers from the second epoch on, under ModelOnly.

@@ -173,8 +173,12 @@ func (r *registryNode) runPlanner() {
 		return
 	}
 	r.planner.EpochsAhead = schedule.DefaultEpochsAhead
-	isConnected := func(keyper network.Identity) bool { return r.isConnected(r.node, r.nodesByIdentity[keyper]) }
-	for _, command := range r.planner.Plan(r.state, schedule.Observation{Now: now, Uptime: reading.Uptime, IsConnected: isConnected}) {
+	observation := schedule.Observation{
+		Now: now, Uptime: reading.Uptime, IsRegistryUpgraded: r.isUpgraded(),
+		IsConnected:      func(keyper network.Identity) bool { return r.isConnected(r.node, r.nodesByIdentity[keyper]) },
+		SupportsCoverage: func(keyper network.Identity) bool { return r.nodesByIdentity[keyper].isUpgraded() },
+	}
+	for _, command := range r.planner.Plan(r.state, observation) {
 		r.log.propose(r.node, command, func() {})
 	}
 }
@@ -182,10 +186,10 @@ func (r *registryNode) runPlanner() {
 // servePost calls done with nil once a keyper's command is committed or redundant.
 func (r *registryNode) servePost(command *peerpb.RegistryCommand, done func(error)) {
 	err := r.state.Check(command)
-	if data := command.GetBoardEntry(); err == nil && data != nil {
+	if data, _ := schedule.GetPostedEntry(command); err == nil && data != nil {
 		epoch, _, _ := dkg.ParseHeader(data)
 		board, _ := r.state.GetBoard(epoch)
-		_, err = r.dealings.verifyEntry(board.GetSession().Verify, data)
+		err = r.dealings.verifyPost(board.GetSession(), command)
 	}
 	switch {
 	case errors.Is(err, schedule.ErrRedundant):

@@ -76,7 +76,7 @@ func Run(t testing.TB, plan Plan) Result {
 	s.log = newRegistryLog(s)
 	s.selectFaultyNodes()
 	for _, n := range s.nodes {
-		if !n.isSpare {
+		if !n.isSpare && !n.staysDown {
 			n.start()
 		}
 	}

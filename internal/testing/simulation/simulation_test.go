@@ -24,6 +24,7 @@ var requiredEvents = []string{
 	"power loss", "wipe", "stale restore", "partition", "clock step", "unsynced release lost", "flood", "range request", "probe answered", "attestation delayed",
 	"keypers replaced", "registry node replaced", "DKG abort", "DKG complaint", "DKG late_complaint", "false complaint",
 	"secret share repaired", "secret share derived again", "epoch extended", "erasure",
+	"DKG coverage proof", "false coverage proof", "share recovered from a coverage proof",
 }
 
 func TestSeeds(t *testing.T) {

@@ -85,8 +85,9 @@ type BoardSummary struct {
 	// A dkg.Phase.
 	Phase uint32 `protobuf:"varint,3,opt,name=phase,proto3" json:"phase,omitempty"`
 	// The length of the board's prefix that ends with the last entry to which a keyper may have to react.
-	RelevantCount    uint64 `protobuf:"varint,4,opt,name=relevant_count,json=relevantCount,proto3" json:"relevant_count,omitempty"`
-	HasLateComplaint bool   `protobuf:"varint,5,opt,name=has_late_complaint,json=hasLateComplaint,proto3" json:"has_late_complaint,omitempty"`
+	RelevantCount    uint64         `protobuf:"varint,4,opt,name=relevant_count,json=relevantCount,proto3" json:"relevant_count,omitempty"`
+	HasLateComplaint bool           `protobuf:"varint,5,opt,name=has_late_complaint,json=hasLateComplaint,proto3" json:"has_late_complaint,omitempty"`
+	Coverage         *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -156,17 +157,72 @@ func (x *BoardSummary) GetHasLateComplaint() bool {
 	return false
 }
 
-type BoardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+func (x *BoardSummary) GetCoverage() *BoardCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+// The keypers that need not review a board of version 2. A board of version 1 has no such message.
+type BoardCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending.
+	KeyperIndexes []uint32 `protobuf:"varint,1,rep,packed,name=keyper_indexes,json=keyperIndexes,proto3" json:"keyper_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *BoardCoverage) Reset() {
+	*x = BoardCoverage{}
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BoardCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BoardCoverage) ProtoMessage() {}
+
+func (x *BoardCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BoardCoverage.ProtoReflect.Descriptor instead.
+func (*BoardCoverage) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BoardCoverage) GetKeyperIndexes() []uint32 {
+	if x != nil {
+		return x.KeyperIndexes
+	}
+	return nil
+}
+
+type BoardRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Asks for this dealer's coverage proof instead of entries.
+	CoverageDealer *uint32 `protobuf:"varint,3,opt,name=coverage_dealer,json=coverageDealer,proto3,oneof" json:"coverage_dealer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *BoardRequest) Reset() {
 	*x = BoardRequest{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +234,7 @@ func (x *BoardRequest) String() string {
 func (*BoardRequest) ProtoMessage() {}
 
 func (x *BoardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +247,7 @@ func (x *BoardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardRequest.ProtoReflect.Descriptor instead.
 func (*BoardRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BoardRequest) GetEpoch() uint64 {
@@ -208,17 +264,25 @@ func (x *BoardRequest) GetFirstIndex() uint64 {
 	return 0
 }
 
+func (x *BoardRequest) GetCoverageDealer() uint32 {
+	if x != nil && x.CoverageDealer != nil {
+		return *x.CoverageDealer
+	}
+	return 0
+}
+
 type BoardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Consecutive DKG entries.
 	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	CoverageProof []byte   `protobuf:"bytes,2,opt,name=coverage_proof,json=coverageProof,proto3" json:"coverage_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BoardResponse) Reset() {
 	*x = BoardResponse{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +294,7 @@ func (x *BoardResponse) String() string {
 func (*BoardResponse) ProtoMessage() {}
 
 func (x *BoardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +307,7 @@ func (x *BoardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BoardResponse.ProtoReflect.Descriptor instead.
 func (*BoardResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BoardResponse) GetEntries() [][]byte {
@@ -253,7 +317,14 @@ func (x *BoardResponse) GetEntries() [][]byte {
 	return nil
 }
 
-// One entry of the registry's log. A keyper's post is a command too, of the first two kinds.
+func (x *BoardResponse) GetCoverageProof() []byte {
+	if x != nil {
+		return x.CoverageProof
+	}
+	return nil
+}
+
+// One entry of the registry's log. Keypers post board entries, covered dealings and erasure votes.
 type RegistryCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -266,6 +337,8 @@ type RegistryCommand struct {
 	//	*RegistryCommand_AssignmentVote
 	//	*RegistryCommand_ProposeRoster
 	//	*RegistryCommand_ApproveRoster
+	//	*RegistryCommand_CoveredStart
+	//	*RegistryCommand_CoveredDealing
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -273,7 +346,7 @@ type RegistryCommand struct {
 
 func (x *RegistryCommand) Reset() {
 	*x = RegistryCommand{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +358,7 @@ func (x *RegistryCommand) String() string {
 func (*RegistryCommand) ProtoMessage() {}
 
 func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +371,7 @@ func (x *RegistryCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCommand.ProtoReflect.Descriptor instead.
 func (*RegistryCommand) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegistryCommand) GetKind() isRegistryCommand_Kind {
@@ -380,6 +453,24 @@ func (x *RegistryCommand) GetApproveRoster() *v1.ApproveRosterRequest {
 	return nil
 }
 
+func (x *RegistryCommand) GetCoveredStart() *RegistryCoveredStart {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_CoveredStart); ok {
+			return x.CoveredStart
+		}
+	}
+	return nil
+}
+
+func (x *RegistryCommand) GetCoveredDealing() *RegistryCoveredDealing {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_CoveredDealing); ok {
+			return x.CoveredDealing
+		}
+	}
+	return nil
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -393,7 +484,7 @@ type RegistryCommand_ErasureVote struct {
 }
 
 type RegistryCommand_StartDkg struct {
-	// The epoch of the DKG to start.
+	// The epoch of the DKG to start, with a board of version 1.
 	StartDkg uint64 `protobuf:"varint,3,opt,name=start_dkg,json=startDkg,proto3,oneof"`
 }
 
@@ -419,6 +510,14 @@ type RegistryCommand_ApproveRoster struct {
 	ApproveRoster *v1.ApproveRosterRequest `protobuf:"bytes,8,opt,name=approve_roster,json=approveRoster,proto3,oneof"`
 }
 
+type RegistryCommand_CoveredStart struct {
+	CoveredStart *RegistryCoveredStart `protobuf:"bytes,9,opt,name=covered_start,json=coveredStart,proto3,oneof"`
+}
+
+type RegistryCommand_CoveredDealing struct {
+	CoveredDealing *RegistryCoveredDealing `protobuf:"bytes,10,opt,name=covered_dealing,json=coveredDealing,proto3,oneof"`
+}
+
 func (*RegistryCommand_BoardEntry) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ErasureVote) isRegistryCommand_Kind() {}
@@ -435,6 +534,123 @@ func (*RegistryCommand_ProposeRoster) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ApproveRoster) isRegistryCommand_Kind() {}
 
+func (*RegistryCommand_CoveredStart) isRegistryCommand_Kind() {}
+
+func (*RegistryCommand_CoveredDealing) isRegistryCommand_Kind() {}
+
+// Starts a DKG with a board of version 2.
+type RegistryCoveredStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Coverage      *BoardCoverage         `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryCoveredStart) Reset() {
+	*x = RegistryCoveredStart{}
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryCoveredStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryCoveredStart) ProtoMessage() {}
+
+func (x *RegistryCoveredStart) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryCoveredStart.ProtoReflect.Descriptor instead.
+func (*RegistryCoveredStart) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegistryCoveredStart) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegistryCoveredStart) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *RegistryCoveredStart) GetCoverage() *BoardCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+type RegistryCoveredDealing struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         []byte                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	CoverageProof []byte                 `protobuf:"bytes,2,opt,name=coverage_proof,json=coverageProof,proto3" json:"coverage_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryCoveredDealing) Reset() {
+	*x = RegistryCoveredDealing{}
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryCoveredDealing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryCoveredDealing) ProtoMessage() {}
+
+func (x *RegistryCoveredDealing) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryCoveredDealing.ProtoReflect.Descriptor instead.
+func (*RegistryCoveredDealing) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RegistryCoveredDealing) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *RegistryCoveredDealing) GetCoverageProof() []byte {
+	if x != nil {
+		return x.CoverageProof
+	}
+	return nil
+}
+
 type RegistryErasureVote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -445,7 +661,7 @@ type RegistryErasureVote struct {
 
 func (x *RegistryErasureVote) Reset() {
 	*x = RegistryErasureVote{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +673,7 @@ func (x *RegistryErasureVote) String() string {
 func (*RegistryErasureVote) ProtoMessage() {}
 
 func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +686,7 @@ func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryErasureVote.ProtoReflect.Descriptor instead.
 func (*RegistryErasureVote) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistryErasureVote) GetEpoch() uint64 {
@@ -498,7 +714,7 @@ type RegistryAssign struct {
 
 func (x *RegistryAssign) Reset() {
 	*x = RegistryAssign{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +726,7 @@ func (x *RegistryAssign) String() string {
 func (*RegistryAssign) ProtoMessage() {}
 
 func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +739,7 @@ func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryAssign.ProtoReflect.Descriptor instead.
 func (*RegistryAssign) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryAssign) GetEpoch() uint64 {
@@ -567,13 +783,15 @@ type RegistryHeader struct {
 	Erasure *ScheduleErasure     `protobuf:"bytes,10,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The hashes of the pending roster proposals, oldest first.
 	ProposalHashes [][]byte `protobuf:"bytes,11,rep,name=proposal_hashes,json=proposalHashes,proto3" json:"proposal_hashes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest version of any board so far. 0 stands for 1.
+	BoardVersion  uint32 `protobuf:"varint,12,opt,name=board_version,json=boardVersion,proto3" json:"board_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryHeader) Reset() {
 	*x = RegistryHeader{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +803,7 @@ func (x *RegistryHeader) String() string {
 func (*RegistryHeader) ProtoMessage() {}
 
 func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +816,7 @@ func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryHeader.ProtoReflect.Descriptor instead.
 func (*RegistryHeader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistryHeader) GetFormatVersion() uint32 {
@@ -678,21 +896,29 @@ func (x *RegistryHeader) GetProposalHashes() [][]byte {
 	return nil
 }
 
+func (x *RegistryHeader) GetBoardVersion() uint32 {
+	if x != nil {
+		return x.BoardVersion
+	}
+	return 0
+}
+
 type RegistryEpoch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RosterVersion   uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	BoardEntryCount uint64                 `protobuf:"varint,3,opt,name=board_entry_count,json=boardEntryCount,proto3" json:"board_entry_count,omitempty"`
 	// The last round of the epoch's signed assignments, or 0.
-	LastRound     uint64     `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	ErasureVotes  []*v1.Vote `protobuf:"bytes,5,rep,name=erasure_votes,json=erasureVotes,proto3" json:"erasure_votes,omitempty"`
+	LastRound     uint64         `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	ErasureVotes  []*v1.Vote     `protobuf:"bytes,5,rep,name=erasure_votes,json=erasureVotes,proto3" json:"erasure_votes,omitempty"`
+	Coverage      *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryEpoch) Reset() {
 	*x = RegistryEpoch{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +930,7 @@ func (x *RegistryEpoch) String() string {
 func (*RegistryEpoch) ProtoMessage() {}
 
 func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +943,7 @@ func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryEpoch.ProtoReflect.Descriptor instead.
 func (*RegistryEpoch) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegistryEpoch) GetEpoch() uint64 {
@@ -755,6 +981,13 @@ func (x *RegistryEpoch) GetErasureVotes() []*v1.Vote {
 	return nil
 }
 
+func (x *RegistryEpoch) GetCoverage() *BoardCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
 type RegistryProposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposer      []byte                 `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -765,7 +998,7 @@ type RegistryProposal struct {
 
 func (x *RegistryProposal) Reset() {
 	*x = RegistryProposal{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1010,7 @@ func (x *RegistryProposal) String() string {
 func (*RegistryProposal) ProtoMessage() {}
 
 func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1023,7 @@ func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryProposal.ProtoReflect.Descriptor instead.
 func (*RegistryProposal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistryProposal) GetProposer() []byte {
@@ -814,19 +1047,25 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\x1atuvalo/peer/v1/board.proto\x12\x0etuvalo.peer.v1\x1a\x1dtuvalo/peer/v1/schedule.proto\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/registry.proto\"]\n" +
 	"\tBoardHead\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
-	"\x06boards\x18\x02 \x03(\v2\x1c.tuvalo.peer.v1.BoardSummaryR\x06boards\"\xb6\x01\n" +
+	"\x06boards\x18\x02 \x03(\v2\x1c.tuvalo.peer.v1.BoardSummaryR\x06boards\"\xf1\x01\n" +
 	"\fBoardSummary\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12\x14\n" +
 	"\x05phase\x18\x03 \x01(\rR\x05phase\x12%\n" +
 	"\x0erelevant_count\x18\x04 \x01(\x04R\rrelevantCount\x12,\n" +
-	"\x12has_late_complaint\x18\x05 \x01(\bR\x10hasLateComplaint\"E\n" +
+	"\x12has_late_complaint\x18\x05 \x01(\bR\x10hasLateComplaint\x129\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"6\n" +
+	"\rBoardCoverage\x12%\n" +
+	"\x0ekeyper_indexes\x18\x01 \x03(\rR\rkeyperIndexes\"\x87\x01\n" +
 	"\fBoardRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\")\n" +
+	"firstIndex\x12,\n" +
+	"\x0fcoverage_dealer\x18\x03 \x01(\rH\x00R\x0ecoverageDealer\x88\x01\x01B\x12\n" +
+	"\x10_coverage_dealer\"P\n" +
 	"\rBoardResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xd2\x03\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\x12%\n" +
+	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\"\xf2\x04\n" +
 	"\x0fRegistryCommand\x12!\n" +
 	"\vboard_entry\x18\x01 \x01(\fH\x00R\n" +
 	"boardEntry\x12H\n" +
@@ -837,8 +1076,18 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\x06assign\x18\x05 \x01(\v2\x1e.tuvalo.peer.v1.RegistryAssignH\x00R\x06assign\x12:\n" +
 	"\x0fassignment_vote\x18\x06 \x01(\v2\x0f.tuvalo.v1.VoteH\x00R\x0eassignmentVote\x12H\n" +
 	"\x0epropose_roster\x18\a \x01(\v2\x1f.tuvalo.v1.ProposeRosterRequestH\x00R\rproposeRoster\x12H\n" +
-	"\x0eapprove_roster\x18\b \x01(\v2\x1f.tuvalo.v1.ApproveRosterRequestH\x00R\rapproveRosterB\x06\n" +
-	"\x04kind\"P\n" +
+	"\x0eapprove_roster\x18\b \x01(\v2\x1f.tuvalo.v1.ApproveRosterRequestH\x00R\rapproveRoster\x12K\n" +
+	"\rcovered_start\x18\t \x01(\v2$.tuvalo.peer.v1.RegistryCoveredStartH\x00R\fcoveredStart\x12Q\n" +
+	"\x0fcovered_dealing\x18\n" +
+	" \x01(\v2&.tuvalo.peer.v1.RegistryCoveredDealingH\x00R\x0ecoveredDealingB\x06\n" +
+	"\x04kind\"\x8e\x01\n" +
+	"\x14RegistryCoveredStart\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x129\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"U\n" +
+	"\x16RegistryCoveredDealing\x12\x14\n" +
+	"\x05entry\x18\x01 \x01(\fR\x05entry\x12%\n" +
+	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\"P\n" +
 	"\x13RegistryErasureVote\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x04vote\x18\x02 \x01(\v2\x0f.tuvalo.v1.VoteR\x04vote\"f\n" +
@@ -847,7 +1096,7 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xda\x03\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xff\x03\n" +
 	"\x0eRegistryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -862,14 +1111,16 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\apending\x18\t \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\apending\x129\n" +
 	"\aerasure\x18\n" +
 	" \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x12'\n" +
-	"\x0fproposal_hashes\x18\v \x03(\fR\x0eproposalHashes\"\xcd\x01\n" +
+	"\x0fproposal_hashes\x18\v \x03(\fR\x0eproposalHashes\x12#\n" +
+	"\rboard_version\x18\f \x01(\rR\fboardVersion\"\x88\x02\n" +
 	"\rRegistryEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12*\n" +
 	"\x11board_entry_count\x18\x03 \x01(\x04R\x0fboardEntryCount\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x124\n" +
-	"\rerasure_votes\x18\x05 \x03(\v2\x0f.tuvalo.v1.VoteR\ferasureVotes\"_\n" +
+	"\rerasure_votes\x18\x05 \x03(\v2\x0f.tuvalo.v1.VoteR\ferasureVotes\x129\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"_\n" +
 	"\x10RegistryProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\fR\bproposer\x12/\n" +
 	"\x06change\x18\x02 \x01(\v2\x17.tuvalo.v1.RosterChangeR\x06changeB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -886,43 +1137,51 @@ func file_tuvalo_peer_v1_board_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_board_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 	(*BoardHead)(nil),               // 0: tuvalo.peer.v1.BoardHead
 	(*BoardSummary)(nil),            // 1: tuvalo.peer.v1.BoardSummary
-	(*BoardRequest)(nil),            // 2: tuvalo.peer.v1.BoardRequest
-	(*BoardResponse)(nil),           // 3: tuvalo.peer.v1.BoardResponse
-	(*RegistryCommand)(nil),         // 4: tuvalo.peer.v1.RegistryCommand
-	(*RegistryErasureVote)(nil),     // 5: tuvalo.peer.v1.RegistryErasureVote
-	(*RegistryAssign)(nil),          // 6: tuvalo.peer.v1.RegistryAssign
-	(*RegistryHeader)(nil),          // 7: tuvalo.peer.v1.RegistryHeader
-	(*RegistryEpoch)(nil),           // 8: tuvalo.peer.v1.RegistryEpoch
-	(*RegistryProposal)(nil),        // 9: tuvalo.peer.v1.RegistryProposal
-	(*v1.Vote)(nil),                 // 10: tuvalo.v1.Vote
-	(*v1.ProposeRosterRequest)(nil), // 11: tuvalo.v1.ProposeRosterRequest
-	(*v1.ApproveRosterRequest)(nil), // 12: tuvalo.v1.ApproveRosterRequest
-	(*v1.SignedAssignment)(nil),     // 13: tuvalo.v1.SignedAssignment
-	(*ScheduleErasure)(nil),         // 14: tuvalo.peer.v1.ScheduleErasure
-	(*v1.RosterChange)(nil),         // 15: tuvalo.v1.RosterChange
+	(*BoardCoverage)(nil),           // 2: tuvalo.peer.v1.BoardCoverage
+	(*BoardRequest)(nil),            // 3: tuvalo.peer.v1.BoardRequest
+	(*BoardResponse)(nil),           // 4: tuvalo.peer.v1.BoardResponse
+	(*RegistryCommand)(nil),         // 5: tuvalo.peer.v1.RegistryCommand
+	(*RegistryCoveredStart)(nil),    // 6: tuvalo.peer.v1.RegistryCoveredStart
+	(*RegistryCoveredDealing)(nil),  // 7: tuvalo.peer.v1.RegistryCoveredDealing
+	(*RegistryErasureVote)(nil),     // 8: tuvalo.peer.v1.RegistryErasureVote
+	(*RegistryAssign)(nil),          // 9: tuvalo.peer.v1.RegistryAssign
+	(*RegistryHeader)(nil),          // 10: tuvalo.peer.v1.RegistryHeader
+	(*RegistryEpoch)(nil),           // 11: tuvalo.peer.v1.RegistryEpoch
+	(*RegistryProposal)(nil),        // 12: tuvalo.peer.v1.RegistryProposal
+	(*v1.Vote)(nil),                 // 13: tuvalo.v1.Vote
+	(*v1.ProposeRosterRequest)(nil), // 14: tuvalo.v1.ProposeRosterRequest
+	(*v1.ApproveRosterRequest)(nil), // 15: tuvalo.v1.ApproveRosterRequest
+	(*v1.SignedAssignment)(nil),     // 16: tuvalo.v1.SignedAssignment
+	(*ScheduleErasure)(nil),         // 17: tuvalo.peer.v1.ScheduleErasure
+	(*v1.RosterChange)(nil),         // 18: tuvalo.v1.RosterChange
 }
 var file_tuvalo_peer_v1_board_proto_depIdxs = []int32{
 	1,  // 0: tuvalo.peer.v1.BoardHead.boards:type_name -> tuvalo.peer.v1.BoardSummary
-	5,  // 1: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
-	6,  // 2: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
-	10, // 3: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
-	11, // 4: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
-	12, // 5: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
-	10, // 6: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
-	8,  // 7: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
-	13, // 8: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
-	14, // 9: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	10, // 10: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
-	15, // 11: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 1: tuvalo.peer.v1.BoardSummary.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	8,  // 2: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
+	9,  // 3: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
+	13, // 4: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
+	14, // 5: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
+	15, // 6: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
+	6,  // 7: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
+	7,  // 8: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
+	2,  // 9: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	13, // 10: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
+	11, // 11: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
+	16, // 12: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
+	17, // 13: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	13, // 14: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
+	2,  // 15: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	18, // 16: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_board_proto_init() }
@@ -931,7 +1190,8 @@ func file_tuvalo_peer_v1_board_proto_init() {
 		return
 	}
 	file_tuvalo_peer_v1_schedule_proto_init()
-	file_tuvalo_peer_v1_board_proto_msgTypes[4].OneofWrappers = []any{
+	file_tuvalo_peer_v1_board_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tuvalo_peer_v1_board_proto_msgTypes[5].OneofWrappers = []any{
 		(*RegistryCommand_BoardEntry)(nil),
 		(*RegistryCommand_ErasureVote)(nil),
 		(*RegistryCommand_StartDkg)(nil),
@@ -940,6 +1200,8 @@ func file_tuvalo_peer_v1_board_proto_init() {
 		(*RegistryCommand_AssignmentVote)(nil),
 		(*RegistryCommand_ProposeRoster)(nil),
 		(*RegistryCommand_ApproveRoster)(nil),
+		(*RegistryCommand_CoveredStart)(nil),
+		(*RegistryCommand_CoveredDealing)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -947,7 +1209,7 @@ func file_tuvalo_peer_v1_board_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_board_proto_rawDesc), len(file_tuvalo_peer_v1_board_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,11 @@
+package transport
+
+import "github.com/tuvalo-exchange/tuvalo/network"
+
+// GetHandler returns what Handle has set for kind, or nil, so that the caller can wrap it.
+func (m *Mesh) GetHandler(kind Kind) func(from network.Identity, payload []byte) {
+	if handler := m.messageHandlers[kind].Load(); handler != nil {
+		return *handler
+	}
+	return nil
+}
