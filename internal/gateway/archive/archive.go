@@ -8,7 +8,6 @@ package archive
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -22,8 +21,6 @@ const (
 	commitInterval = 100 * time.Millisecond
 	// maxInboxRounds bounds one keyper's unverified attestations.
 	maxInboxRounds = 1024
-	// maxCommandAttestations bounds the time for which one command delays acknowledgements.
-	maxCommandAttestations = 1024
 	// maxLeadRounds is how far beyond the local releases an attestation is kept.
 	maxLeadRounds = 1024
 	// releaseTimeout bounds the wait for a release or schedule entry that the node has to fetch.
@@ -139,74 +136,6 @@ func (a *Archive) takeInbox(releasedThrough network.Round) map[network.Round]map
 		}
 	}
 	return rounds
-}
-
-func (a *Archive) commitInbox(ctx context.Context, rounds map[network.Round]map[network.Identity]network.Attestation) error {
-	var verified []bidlog.RoundAttestation
-	// One invalid attestation discards the rest of its sender's batch, which bounds the work that a lying keyper causes.
-	rejected := map[network.Identity]bool{}
-	// Newest first, so that neither a backlog nor an old release that is still being fetched delays a live proof.
-	for i, round := range slices.Backward(slices.Sorted(maps.Keys(rounds))) {
-		if !a.IsLeader() || ctx.Err() != nil {
-			return nil
-		}
-		attestations, err := a.verifyRound(ctx, round, rounds[round], rejected)
-		if err != nil {
-			a.Logger.Debug("attestations not verified", "round", round, "error", err)
-			for keyper := range rounds[round] {
-				rejected[keyper] = true
-			}
-		}
-		verified = append(verified, attestations...)
-		if len(verified) >= maxCommandAttestations || (len(verified) > 0 && i == 0) {
-			callCtx, cancel := context.WithTimeout(ctx, callTimeout)
-			err := a.Log.AddAttestations(callCtx, verified)
-			cancel()
-			if err != nil {
-				return err
-			}
-			verified = nil
-		}
-	}
-	return nil
-}
-
-// verifyRound returns the valid attestations that the archive lacks, earliest first.
-func (a *Archive) verifyRound(ctx context.Context, round network.Round, queued map[network.Identity]network.Attestation, rejected map[network.Identity]bool) ([]bidlog.RoundAttestation, error) {
-	maps.DeleteFunc(queued, func(keyper network.Identity, _ network.Attestation) bool { return rejected[keyper] })
-	if len(queued) == 0 {
-		return nil, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
-	defer cancel()
-	entry, err := a.Schedule.FetchEntry(ctx, round)
-	if err != nil {
-		return nil, err
-	}
-	release, err := a.Releases.WaitRelease(ctx, round)
-	if err != nil {
-		return nil, err
-	}
-	archived, err := a.Log.ReadAttestations(round, 1)
-	if err != nil {
-		return nil, err
-	}
-	var verified []bidlog.RoundAttestation
-	committee, networkID := entry.Epoch.Roster, a.Schedule.GetChain().ID
-	for keyper, attestation := range queued {
-		index, member := committee.FindMember(network.RoleKeyper, keyper)
-		switch {
-		case member && containsKeyper(archived[0], index):
-		case member && index == int(attestation.Keyper) && attestation.VerifyCofactorless(networkID, committee, &release):
-			verified = append(verified, bidlog.RoundAttestation{Round: round, Attestation: attestation})
-		default:
-			rejected[keyper] = true
-		}
-	}
-	slices.SortFunc(verified, func(left, right bidlog.RoundAttestation) int {
-		return left.Attestation.GetHeldAt().Compare(right.Attestation.GetHeldAt())
-	})
-	return verified, nil
 }
 
 func containsKeyper(attestations []network.Attestation, index int) bool {

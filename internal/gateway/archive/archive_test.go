@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -93,6 +94,32 @@ func TestProofIsTheFirstThresholdOfValidAttestations(t *testing.T) {
 		if err != nil || len(proofs) != 1 || !slices.Equal(proofs[0].Attestations, expected) || !slices.Equal(proofs[0].LaterAttestations, []network.Attestation{later}) {
 			t.Fatalf("got %+v, %v, expected one proof with %+v", proofs, err, expected)
 		}
+	})
+}
+
+func TestBacklogIsProvenOldestFirstInFewCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// These need two commands for their thresholds.
+		const roundCount, threshold = maxCommandAttestations/3 + 10, 3
+		f := startFixture(t, 0, func(int, network.Round) bool { return false })
+		f.CommitLatency = 10 * time.Millisecond
+		inbox := map[network.Round]map[network.Identity]network.Attestation{}
+		for round := network.Round(1); round <= roundCount; round++ {
+			inbox[round] = map[network.Identity]network.Attestation{}
+			for keyper := range f.Keypers {
+				inbox[round][f.Keypers[keyper].Member.Identity] = f.makeAttestation(keyper, round, 1)
+			}
+		}
+		var commit errgroup.Group
+		commit.Go(func() error { return f.archive.commitInbox(t.Context(), inbox) })
+		for _, expected := range [][2]int{{threshold, 0}, {threshold, threshold}, {4, 4}} {
+			time.Sleep(f.CommitLatency)
+			synctest.Wait()
+			rounds, err := f.Leader.ReadAttestations(1, roundCount)
+			require.NoError(t, err)
+			require.Equal(t, expected, [2]int{len(rounds[0]), len(rounds[roundCount-1])}, "oldest and newest round")
+		}
+		require.NoError(t, commit.Wait())
 	})
 }
 

@@ -1,0 +1,141 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxCommandAttestations take 330 kB. The backlog of ten minutes at 64 keypers then needs seven
+// commits for its proofs, which fit into a second also between regions.
+const maxCommandAttestations = 4096
+
+// pendingRound holds the unverified attestations of one round that the archive lacks.
+type pendingRound struct {
+	release   network.Release
+	committee *network.Roster
+	// queued is sorted by time, so that a proof gets the earliest. Each is from the keyper that it names.
+	queued []network.Attestation
+	// validCount counts the attestations that are archived or verified.
+	validCount int
+}
+
+// verifier checks the attestations of one pass over the inbox.
+type verifier struct {
+	networkID network.Hash
+	// One invalid attestation discards the rest of its sender's, which bounds the work that a lying keyper causes.
+	rejected sync.Map
+}
+
+// commitInbox completes the proofs oldest first, which is the order in which callers wait for them.
+// The attestations beyond each threshold follow, because no proof waits for those.
+func (a *Archive) commitInbox(ctx context.Context, inbox map[network.Round]map[network.Identity]network.Attestation) error {
+	var rounds []*pendingRound
+	// Loading starts at the newest, so that an old release that is still being fetched holds up no live proof.
+	for _, round := range slices.Backward(slices.Sorted(maps.Keys(inbox))) {
+		pending, err := a.loadRound(ctx, round, inbox[round])
+		if err != nil {
+			a.Logger.Debug("attestations not verified", "round", round, "error", err)
+			break
+		}
+		rounds = append(rounds, pending)
+	}
+	slices.Reverse(rounds)
+	v := &verifier{networkID: a.Schedule.GetChain().ID}
+	if err := a.commitRounds(ctx, v, rounds, func(committee *network.Roster) int { return committee.Threshold }); err != nil {
+		return err
+	}
+	return a.commitRounds(ctx, v, rounds, func(committee *network.Roster) int { return len(committee.Keypers) })
+}
+
+func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map[network.Identity]network.Attestation,
+) (*pendingRound, error) {
+	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
+	defer cancel()
+	entry, err := a.Schedule.FetchEntry(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	release, err := a.Releases.WaitRelease(ctx, round)
+	if err != nil {
+		return nil, err
+	}
+	archived, err := a.Log.ReadAttestations(round, 1)
+	if err != nil {
+		return nil, err
+	}
+	pending := &pendingRound{release: release, committee: entry.Epoch.Roster, validCount: len(archived[0])}
+	for index, member := range pending.committee.Keypers {
+		attestation, isQueued := queued[member.Identity]
+		if isQueued && int(attestation.Keyper) == index && !containsKeyper(archived[0], index) {
+			pending.queued = append(pending.queued, attestation)
+		}
+	}
+	slices.SortFunc(pending.queued, func(left, right network.Attestation) int {
+		return left.GetHeldAt().Compare(right.GetHeldAt())
+	})
+	return pending, nil
+}
+
+// commitRounds brings each round up to the count that getTarget returns. One command
+// is in flight while the next is verified, so that the commands keep their order.
+func (a *Archive) commitRounds(ctx context.Context, v *verifier, rounds []*pendingRound, getTarget func(*network.Roster) int) error {
+	commits, ctx := errgroup.WithContext(ctx)
+	commits.SetLimit(1)
+	for len(rounds) > 0 && a.IsLeader() && ctx.Err() == nil {
+		count := 0
+		for size := 0; count < len(rounds) && size < maxCommandAttestations; count++ {
+			pending := rounds[count]
+			size += max(0, min(len(pending.queued), getTarget(pending.committee)-pending.validCount))
+		}
+		if verified := v.verifyRounds(rounds[:count], getTarget); len(verified) > 0 {
+			commits.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, callTimeout)
+				defer cancel()
+				return a.Log.AddAttestations(ctx, verified)
+			})
+		}
+		rounds = rounds[count:]
+	}
+	return commits.Wait()
+}
+
+func (v *verifier) verifyRounds(rounds []*pendingRound, getTarget func(*network.Roster) int) []bidlog.RoundAttestation {
+	verified := make([][]bidlog.RoundAttestation, len(rounds))
+	var workers errgroup.Group
+	// Half of the Ps stay free for acknowledgements.
+	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for i, pending := range rounds {
+		workers.Go(func() error {
+			verified[i] = v.verifyRound(pending, getTarget(pending.committee))
+			return nil
+		})
+	}
+	_ = workers.Wait() // No task returns an error.
+	return slices.Concat(verified...)
+}
+
+// verifyRound takes attestations from the round's queue until it has targetCount valid ones.
+func (v *verifier) verifyRound(pending *pendingRound, targetCount int) (verified []bidlog.RoundAttestation) {
+	for ; len(pending.queued) > 0 && pending.validCount < targetCount; pending.queued = pending.queued[1:] {
+		attestation := pending.queued[0]
+		keyper := pending.committee.Keypers[attestation.Keyper].Identity
+		if _, isRejected := v.rejected.Load(keyper); isRejected {
+			continue
+		}
+		if !attestation.VerifyCofactorless(v.networkID, pending.committee, &pending.release) {
+			v.rejected.Store(keyper, true)
+			continue
+		}
+		pending.validCount++
+		verified = append(verified, bidlog.RoundAttestation{Round: pending.release.Round, Attestation: attestation})
+	}
+	return verified
+}
