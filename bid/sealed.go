@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -64,9 +65,11 @@ var (
 // ID identifies a bid among those of its trader.
 type ID [16]byte
 
-// NewID returns a random ID.
+// NewID returns a new ID: the Unix time in milliseconds (6 bytes), then 10 random bytes. Any other
+// ID works too, but gateways check time-ordered ones for reuse without reading their disks.
 func NewID() (id ID) {
-	_, _ = rand.Read(id[:]) // Read never returns an error.
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	_, _ = rand.Read(id[6:]) // Read never returns an error.
 	return id
 }
 
