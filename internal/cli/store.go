@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
@@ -19,7 +20,7 @@ import (
 
 // storeVerifiers check every kind of store. An absent store has no damage.
 var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
-	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, replication.Verify, registry.Verify,
+	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, replication.Verify, registry.Verify, gateway.Verify,
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, registrysync.Subdirectory)
 	},

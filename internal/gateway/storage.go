@@ -6,7 +6,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -21,12 +25,35 @@ func (g *gateway) openStore() (err error) {
 	}
 	g.runtime.OnClose(g.store.Close)
 	g.runtime.Go("segment store", g.store.Run)
+	g.runtime.Go("disk space", g.runtime.Data.RetryWhileFull)
+	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if g.runtime.Data.IsFull() {
+			status.Problems = append(status.Problems, "the disk is full; this gateway serves only what it holds until space is freed")
+		}
+	})
 	g.startLeaderTask("settlement", func(ctx context.Context) (bool, error) { return g.trees.SettleNext(ctx) })
 	g.startLeaderTask("migration", func(ctx context.Context) (bool, error) {
 		// A copy takes space until the state database has compacted the original away.
 		return g.trees.MigrateNext(ctx, !g.group.GetStatus().IsLowOnSpace)
 	})
 	return nil
+}
+
+// Verify reads a stopped gateway's segments and ID index, and reports what is damaged.
+func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
+	if directory.Role != network.RoleGateway {
+		return nil, nil
+	}
+	var view bidstore.View
+	err := replication.ViewStopped(directory, func(state pebble.Reader) (err error) {
+		view, err = bidlog.ReadView(state)
+		return err
+	})
+	// replication.Verify reports a damaged state. The segments that it still names can be checked.
+	if err != nil && !datadir.IsLost(err) && !pebble.IsCorruptionError(err) {
+		return nil, err
+	}
+	return bidstore.Verify(directory, view)
 }
 
 // startLeaderTask makes the leader call runPass every settlementInterval, and again at once while it has more work.

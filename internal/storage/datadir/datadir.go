@@ -51,6 +51,7 @@ type Directory struct {
 	Path string
 	Binding
 
+	space          retryingFS
 	lock           io.Closer
 	bindingDamage  []Damage
 	checksumSeed   uint32
@@ -93,7 +94,8 @@ func OpenStopped(fileSystem vfs.FS, path string) (*Directory, error) {
 
 func newDirectory(fileSystem vfs.FS, path string) *Directory {
 	d := &Directory{Path: fileSystem.PathJoin(path), failed: make(chan struct{})}
-	d.FS = &countingFS{FS: fileSystem, syncCount: &d.syncCount}
+	d.space.FS = fileSystem
+	d.FS = &countingFS{FS: &d.space, syncCount: &d.syncCount}
 	return d
 }
 
@@ -158,7 +160,7 @@ func (d *Directory) RecordFailure(err error) error {
 	}
 	d.failOnce.Do(func() {
 		d.failure = err
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if isOutOfSpace(err) {
 			d.failure = fmt.Errorf("the disk of %s is full; free some space and restart the node: %w", d.Path, err)
 		}
 		close(d.failed)

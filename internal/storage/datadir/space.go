@@ -1,0 +1,116 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const spaceRetryInterval = 100 * time.Millisecond
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// RetryWhileFull makes every write that finds the disk full wait for space, until ctx ends.
+// The stores then see a slow disk instead of a failure, so the node keeps answering from what it has.
+// A failed fsync is never retried, because the kernel may have dropped its pages.
+func (d *Directory) RetryWhileFull(ctx context.Context) error {
+	d.space.isRetrying.Store(true)
+	defer d.space.isRetrying.Store(false)
+	<-ctx.Done()
+	return nil
+}
+
+// IsFull reports whether a write is waiting for space.
+func (d *Directory) IsFull() bool { return d.space.waiterCount.Load() > 0 }
+
+// retryingFS repeats the operations that can run out of space.
+type retryingFS struct {
+	vfs.FS
+	isRetrying  atomic.Bool
+	waiterCount atomic.Int64
+}
+
+func (r *retryingFS) retry(operation func() error) error {
+	err := operation()
+	if !isOutOfSpace(err) {
+		return err
+	}
+	r.waiterCount.Add(1)
+	defer r.waiterCount.Add(-1)
+	for ; isOutOfSpace(err) && r.isRetrying.Load(); err = operation() {
+		time.Sleep(spaceRetryInterval)
+	}
+	return err
+}
+
+func (r *retryingFS) retryOpen(open func() (vfs.File, error)) (vfs.File, error) {
+	file := &retryingFile{fileSystem: r}
+	err := r.retry(func() (err error) {
+		file.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (r *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return r.retryOpen(func() (vfs.File, error) { return r.FS.Create(name, category) })
+}
+
+func (r *retryingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return r.retryOpen(func() (vfs.File, error) { return r.FS.OpenReadWrite(name, category, options...) })
+}
+
+func (r *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return r.retryOpen(func() (vfs.File, error) { return r.FS.ReuseForWrite(oldName, newName, category) })
+}
+
+func (r *retryingFS) Rename(oldName, newName string) error {
+	return r.retry(func() error { return r.FS.Rename(oldName, newName) })
+}
+
+func (r *retryingFS) Link(oldName, newName string) error {
+	return r.retry(func() error { return r.FS.Link(oldName, newName) })
+}
+
+func (r *retryingFS) MkdirAll(name string, mode os.FileMode) error {
+	return r.retry(func() error { return r.FS.MkdirAll(name, mode) })
+}
+
+func (r *retryingFS) Unwrap() vfs.FS { return r.FS }
+
+type retryingFile struct {
+	vfs.File
+	fileSystem *retryingFS
+}
+
+// Write continues after the part that fitted.
+func (f *retryingFile) Write(data []byte) (total int, err error) {
+	err = f.fileSystem.retry(func() error {
+		count, err := f.File.Write(data[total:])
+		total += count
+		return err
+	})
+	return total, err
+}
+
+func (f *retryingFile) WriteAt(data []byte, offset int64) (count int, err error) {
+	err = f.fileSystem.retry(func() (err error) {
+		count, err = f.File.WriteAt(data, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *retryingFile) Preallocate(offset, length int64) error {
+	return f.fileSystem.retry(func() error { return f.File.Preallocate(offset, length) })
+}
