@@ -851,7 +851,9 @@ type GetInclusionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *BidRoot               `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The bid's own leaf or, if it is absent, its at most two neighbours.
-	Leaves        []*MerkleLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	Leaves []*MerkleLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
+	// Unset if the round is unanchored.
+	Anchor        *Anchor `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +898,13 @@ func (x *GetInclusionResponse) GetRoot() *BidRoot {
 func (x *GetInclusionResponse) GetLeaves() []*MerkleLeaf {
 	if x != nil {
 		return x.Leaves
+	}
+	return nil
+}
+
+func (x *GetInclusionResponse) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
 	}
 	return nil
 }
@@ -1012,8 +1021,10 @@ type Proof struct {
 	// The first threshold attestations that the gateways committed. They never change.
 	Attestations      []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	LaterAttestations []*Attestation `protobuf:"bytes,3,rep,name=later_attestations,json=laterAttestations,proto3" json:"later_attestations,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unset if the round is unanchored.
+	Anchor        *Anchor `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
@@ -1063,6 +1074,13 @@ func (x *Proof) GetAttestations() []*Attestation {
 func (x *Proof) GetLaterAttestations() []*Attestation {
 	if x != nil {
 		return x.LaterAttestations
+	}
+	return nil
+}
+
+func (x *Proof) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
 	}
 	return nil
 }
@@ -2035,6 +2053,114 @@ func (x *ListTradersResponse) GetTraders() []*Trader {
 	return nil
 }
 
+type SetCutoffMarginRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,000. 0 turns anchors off.
+	MarginMs uint32 `protobuf:"varint,1,opt,name=margin_ms,json=marginMs,proto3" json:"margin_ms,omitempty"`
+	// The current revision plus 1. With any other value the call only reads the
+	// setting, so a delayed request cannot undo a later one.
+	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCutoffMarginRequest) Reset() {
+	*x = SetCutoffMarginRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCutoffMarginRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCutoffMarginRequest) ProtoMessage() {}
+
+func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
+func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
+	if x != nil {
+		return x.MarginMs
+	}
+	return 0
+}
+
+func (x *SetCutoffMarginRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// The setting after the call.
+type SetCutoffMarginResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MarginMs      uint32                 `protobuf:"varint,1,opt,name=margin_ms,json=marginMs,proto3" json:"margin_ms,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCutoffMarginResponse) Reset() {
+	*x = SetCutoffMarginResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCutoffMarginResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCutoffMarginResponse) ProtoMessage() {}
+
+func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
+func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
+	if x != nil {
+		return x.MarginMs
+	}
+	return 0
+}
+
+func (x *SetCutoffMarginResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_tuvalo_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_gateway_proto_rawDesc = "" +
@@ -2087,21 +2213,23 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x03(\fR\x04path\"F\n" +
 	"\x13GetInclusionRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
-	"\bbid_hash\x18\x02 \x01(\fR\abidHash\"m\n" +
+	"\bbid_hash\x18\x02 \x01(\fR\abidHash\"\x98\x01\n" +
 	"\x14GetInclusionResponse\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
-	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\"\x87\x01\n" +
+	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
+	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"\x87\x01\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12<\n" +
 	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\"=\n" +
 	"\x11GetProofsResponse\x12(\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\"\xb8\x01\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\"\xe3\x01\n" +
 	"\x05Proof\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12:\n" +
 	"\fattestations\x18\x02 \x03(\v2\x16.tuvalo.v1.AttestationR\fattestations\x12E\n" +
-	"\x12later_attestations\x18\x03 \x03(\v2\x16.tuvalo.v1.AttestationR\x11laterAttestations\"c\n" +
+	"\x12later_attestations\x18\x03 \x03(\v2\x16.tuvalo.v1.AttestationR\x11laterAttestations\x12)\n" +
+	"\x06anchor\x18\x04 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"c\n" +
 	"\x10OpenRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
@@ -2162,7 +2290,13 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x12ListTradersRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\fR\x05after\"B\n" +
 	"\x13ListTradersResponse\x12+\n" +
-	"\atraders\x18\x01 \x03(\v2\x11.tuvalo.v1.TraderR\atraders*\x87\x03\n" +
+	"\atraders\x18\x01 \x03(\v2\x11.tuvalo.v1.TraderR\atraders\"Q\n" +
+	"\x16SetCutoffMarginRequest\x12\x1b\n" +
+	"\tmargin_ms\x18\x01 \x01(\rR\bmarginMs\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"R\n" +
+	"\x17SetCutoffMarginResponse\x12\x1b\n" +
+	"\tmargin_ms\x18\x01 \x01(\rR\bmarginMs\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*\x87\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2186,7 +2320,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x012[\n" +
 	"\fProofService\x12K\n" +
-	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xf2\x03\n" +
+	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xcc\x04\n" +
 	"\x0fExchangeService\x12H\n" +
 	"\tOpenRound\x12\x1b.tuvalo.v1.OpenRoundRequest\x1a\x1c.tuvalo.v1.OpenRoundResponse0\x01\x12T\n" +
 	"\rStreamBidKeys\x12\x1f.tuvalo.v1.StreamBidKeysRequest\x1a .tuvalo.v1.StreamBidKeysResponse0\x01\x12I\n" +
@@ -2194,7 +2328,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"GetBidKeys\x12\x1c.tuvalo.v1.GetBidKeysRequest\x1a\x1d.tuvalo.v1.GetBidKeysResponse\x12R\n" +
 	"\rEnrollTraders\x12\x1f.tuvalo.v1.EnrollTradersRequest\x1a .tuvalo.v1.EnrollTradersResponse\x12R\n" +
 	"\rRevokeTraders\x12\x1f.tuvalo.v1.RevokeTradersRequest\x1a .tuvalo.v1.RevokeTradersResponse\x12L\n" +
-	"\vListTraders\x12\x1d.tuvalo.v1.ListTradersRequest\x1a\x1e.tuvalo.v1.ListTradersResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
+	"\vListTraders\x12\x1d.tuvalo.v1.ListTradersRequest\x1a\x1e.tuvalo.v1.ListTradersResponse\x12X\n" +
+	"\x0fSetCutoffMargin\x12!.tuvalo.v1.SetCutoffMarginRequest\x1a\".tuvalo.v1.SetCutoffMarginResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
 	file_tuvalo_v1_gateway_proto_rawDescOnce sync.Once
@@ -2209,46 +2344,48 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
-	(RefusalReason)(0),            // 0: tuvalo.v1.RefusalReason
-	(*SubmitBidsRequest)(nil),     // 1: tuvalo.v1.SubmitBidsRequest
-	(*SubmitBidsResponse)(nil),    // 2: tuvalo.v1.SubmitBidsResponse
-	(*Verdict)(nil),               // 3: tuvalo.v1.Verdict
-	(*Receipt)(nil),               // 4: tuvalo.v1.Receipt
-	(*Refusal)(nil),               // 5: tuvalo.v1.Refusal
-	(*LookupBidRequest)(nil),      // 6: tuvalo.v1.LookupBidRequest
-	(*LookupBidResponse)(nil),     // 7: tuvalo.v1.LookupBidResponse
-	(*BidRoot)(nil),               // 8: tuvalo.v1.BidRoot
-	(*GetBidRootRequest)(nil),     // 9: tuvalo.v1.GetBidRootRequest
-	(*GetBidRootResponse)(nil),    // 10: tuvalo.v1.GetBidRootResponse
-	(*MerkleLeaf)(nil),            // 11: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),   // 12: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),  // 13: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),      // 14: tuvalo.v1.GetProofsRequest
-	(*GetProofsResponse)(nil),     // 15: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                 // 16: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),      // 17: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),     // 18: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),             // 19: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),          // 20: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),  // 21: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil), // 22: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),     // 23: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),    // 24: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                // 25: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),  // 26: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil), // 27: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),           // 28: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),          // 29: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),  // 30: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil), // 31: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),    // 32: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),   // 33: tuvalo.v1.ListTradersResponse
-	(*Release)(nil),               // 34: tuvalo.v1.Release
-	(*Attestation)(nil),           // 35: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),          // 36: tuvalo.v1.SignedBidSet
-	(*Anchor)(nil),                // 37: tuvalo.v1.Anchor
+	(RefusalReason)(0),              // 0: tuvalo.v1.RefusalReason
+	(*SubmitBidsRequest)(nil),       // 1: tuvalo.v1.SubmitBidsRequest
+	(*SubmitBidsResponse)(nil),      // 2: tuvalo.v1.SubmitBidsResponse
+	(*Verdict)(nil),                 // 3: tuvalo.v1.Verdict
+	(*Receipt)(nil),                 // 4: tuvalo.v1.Receipt
+	(*Refusal)(nil),                 // 5: tuvalo.v1.Refusal
+	(*LookupBidRequest)(nil),        // 6: tuvalo.v1.LookupBidRequest
+	(*LookupBidResponse)(nil),       // 7: tuvalo.v1.LookupBidResponse
+	(*BidRoot)(nil),                 // 8: tuvalo.v1.BidRoot
+	(*GetBidRootRequest)(nil),       // 9: tuvalo.v1.GetBidRootRequest
+	(*GetBidRootResponse)(nil),      // 10: tuvalo.v1.GetBidRootResponse
+	(*MerkleLeaf)(nil),              // 11: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),     // 12: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),    // 13: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),        // 14: tuvalo.v1.GetProofsRequest
+	(*GetProofsResponse)(nil),       // 15: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                   // 16: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),        // 17: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),       // 18: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),               // 19: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),            // 20: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),    // 21: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),   // 22: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),       // 23: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),      // 24: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                  // 25: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),    // 26: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),   // 27: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),             // 28: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),            // 29: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),    // 30: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),   // 31: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),      // 32: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),     // 33: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),  // 34: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil), // 35: tuvalo.v1.SetCutoffMarginResponse
+	(*Anchor)(nil),                  // 36: tuvalo.v1.Anchor
+	(*Release)(nil),                 // 37: tuvalo.v1.Release
+	(*Attestation)(nil),             // 38: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 39: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2259,50 +2396,54 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	8,  // 5: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
 	8,  // 6: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
 	11, // 7: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	16, // 8: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	34, // 9: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	35, // 10: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	35, // 11: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	19, // 12: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	20, // 13: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	34, // 14: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	8,  // 15: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	36, // 16: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	37, // 17: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	20, // 18: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	25, // 19: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	28, // 20: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 21: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	28, // 22: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 23: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	25, // 24: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	1,  // 25: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	6,  // 26: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	12, // 27: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	9,  // 28: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	14, // 29: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	17, // 30: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	21, // 31: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	23, // 32: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	26, // 33: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	30, // 34: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	32, // 35: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	2,  // 36: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	7,  // 37: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	13, // 38: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	10, // 39: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	15, // 40: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	18, // 41: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	22, // 42: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	24, // 43: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	27, // 44: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	31, // 45: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	33, // 46: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	36, // [36:47] is the sub-list for method output_type
-	25, // [25:36] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	36, // 8: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	16, // 9: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	37, // 10: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	38, // 11: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	38, // 12: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	36, // 13: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	19, // 14: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	20, // 15: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	37, // 16: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	8,  // 17: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	39, // 18: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	36, // 19: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	20, // 20: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	25, // 21: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	28, // 22: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 23: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	28, // 24: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	29, // 25: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	25, // 26: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	1,  // 27: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	6,  // 28: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	12, // 29: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	9,  // 30: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	14, // 31: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	17, // 32: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	21, // 33: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	23, // 34: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	26, // 35: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	30, // 36: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	32, // 37: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	34, // 38: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	2,  // 39: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	7,  // 40: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	13, // 41: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	10, // 42: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	15, // 43: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	18, // 44: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	22, // 45: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	24, // 46: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	27, // 47: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	31, // 48: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	33, // 49: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	35, // 50: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	39, // [39:51] is the sub-list for method output_type
+	27, // [27:39] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2321,7 +2462,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -129,6 +129,9 @@ type NodeStatus struct {
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
+	// Gateways: how long before its trigger time a round closes, and the highest round that is past that cutoff.
+	CutoffMarginMs uint32 `protobuf:"varint,31,opt,name=cutoff_margin_ms,json=cutoffMarginMs,proto3" json:"cutoff_margin_ms,omitempty"`
+	CutoffRound    uint64 `protobuf:"varint,32,opt,name=cutoff_round,json=cutoffRound,proto3" json:"cutoff_round,omitempty"`
 	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
 	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -273,6 +276,20 @@ func (x *NodeStatus) GetRaftState() string {
 func (x *NodeStatus) GetMissingRoundCount() uint64 {
 	if x != nil {
 		return x.MissingRoundCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCutoffMarginMs() uint32 {
+	if x != nil {
+		return x.CutoffMarginMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCutoffRound() uint64 {
+	if x != nil {
+		return x.CutoffRound
 	}
 	return 0
 }
@@ -768,7 +785,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x80\x05\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xcd\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -789,7 +806,9 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
-	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12%\n" +
+	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12(\n" +
+	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
+	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernelB\x15\n" +
 	"\x13_spare_keyper_count\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +

@@ -45,6 +45,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandAppend:        (*Machine).applyAppend,
 	commandSettle:        handleItems((*Machine).applySettle),
 	commandMigrate:       handleItems((*Machine).applyMigrate),
+	commandSetCutoff:     handleItems((*Machine).applySetCutoff),
 	commandAnchor:        (*Machine).applyAnchors,
 }
 

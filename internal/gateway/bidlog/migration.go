@@ -40,6 +40,7 @@ func (m *Machine) ActivateFormat(batch *pebble.Batch, format uint32) error {
 		progress.LegacyThrough = decodeRound(iterator.Key()[1:])
 	}
 	progress.Format = SegmentFormat
+	m.initializeCutoff()
 	progress.LegacyAttestationsFrom, _, err = findRound(batch, prefixAttestations, 1)
 	clear(m.openRounds)
 	m.recentIDs = nil

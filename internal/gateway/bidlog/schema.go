@@ -91,6 +91,7 @@ type Progress struct {
 	CopiedThrough network.Round
 	// LegacyAttestationsFrom is the first round that may have attestations in the state database, or 0 if none has.
 	LegacyAttestationsFrom network.Round
+	Cutoff                 CutoffSetting
 }
 
 const legacyProgressSize = 6 * 8

@@ -13,6 +13,7 @@ func EncodeProof(value proof.Proof) *tuvalov1.Proof {
 		Release:           EncodeRelease(value.Release),
 		Attestations:      Map(value.Attestations, EncodeAttestation),
 		LaterAttestations: Map(value.LaterAttestations, EncodeAttestation),
+		Anchor:            EncodeAnchor(value.Anchor),
 	}
 }
 
@@ -22,6 +23,7 @@ func (r *Reader) ReadProof(message *tuvalov1.Proof) proof.Proof {
 		Release:           r.ReadRelease(message.GetRelease()),
 		Attestations:      Map(message.GetAttestations(), r.ReadAttestation),
 		LaterAttestations: Map(message.GetLaterAttestations(), r.ReadAttestation),
+		Anchor:            r.ReadAnchor(message.GetAnchor()),
 	}
 }
 
@@ -91,10 +93,14 @@ func (r *Reader) readLeaf(message *tuvalov1.MerkleLeaf) proof.Leaf {
 
 // EncodeInclusion converts an inclusion or non-inclusion proof.
 func EncodeInclusion(inclusion proof.Inclusion) *tuvalov1.GetInclusionResponse {
-	return &tuvalov1.GetInclusionResponse{Root: EncodeBidRoot(inclusion.Root), Leaves: Map(inclusion.Leaves, encodeLeaf)}
+	return &tuvalov1.GetInclusionResponse{
+		Root: EncodeBidRoot(inclusion.Root), Leaves: Map(inclusion.Leaves, encodeLeaf), Anchor: EncodeAnchor(inclusion.Anchor),
+	}
 }
 
 // ReadInclusion decodes an inclusion or non-inclusion proof.
 func (r *Reader) ReadInclusion(message *tuvalov1.GetInclusionResponse) proof.Inclusion {
-	return proof.Inclusion{Root: r.ReadBidRoot(message.GetRoot()), Leaves: Map(message.GetLeaves(), r.readLeaf)}
+	return proof.Inclusion{
+		Root: r.ReadBidRoot(message.GetRoot()), Leaves: Map(message.GetLeaves(), r.readLeaf), Anchor: r.ReadAnchor(message.GetAnchor()),
+	}
 }

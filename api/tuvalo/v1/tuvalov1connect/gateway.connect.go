@@ -67,6 +67,9 @@ const (
 	// ExchangeServiceListTradersProcedure is the fully-qualified name of the ExchangeService's
 	// ListTraders RPC.
 	ExchangeServiceListTradersProcedure = "/tuvalo.v1.ExchangeService/ListTraders"
+	// ExchangeServiceSetCutoffMarginProcedure is the fully-qualified name of the ExchangeService's
+	// SetCutoffMargin RPC.
+	ExchangeServiceSetCutoffMarginProcedure = "/tuvalo.v1.ExchangeService/SetCutoffMargin"
 )
 
 // BidServiceClient is a client for the tuvalo.v1.BidService service.
@@ -318,6 +321,8 @@ type ExchangeServiceClient interface {
 	// Idempotent. Bids that were acknowledged before stay in their rounds.
 	RevokeTraders(context.Context, *connect.Request[v1.RevokeTradersRequest]) (*connect.Response[v1.RevokeTradersResponse], error)
 	ListTraders(context.Context, *connect.Request[v1.ListTradersRequest]) (*connect.Response[v1.ListTradersResponse], error)
+	// Sets how long before its trigger time a round closes. Every gateway's status publishes it.
+	SetCutoffMargin(context.Context, *connect.Request[v1.SetCutoffMarginRequest]) (*connect.Response[v1.SetCutoffMarginResponse], error)
 }
 
 // NewExchangeServiceClient constructs a client for the tuvalo.v1.ExchangeService service. By
@@ -367,17 +372,24 @@ func NewExchangeServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(exchangeServiceMethods.ByName("ListTraders")),
 			connect.WithClientOptions(opts...),
 		),
+		setCutoffMargin: connect.NewClient[v1.SetCutoffMarginRequest, v1.SetCutoffMarginResponse](
+			httpClient,
+			baseURL+ExchangeServiceSetCutoffMarginProcedure,
+			connect.WithSchema(exchangeServiceMethods.ByName("SetCutoffMargin")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // exchangeServiceClient implements ExchangeServiceClient.
 type exchangeServiceClient struct {
-	openRound     *connect.Client[v1.OpenRoundRequest, v1.OpenRoundResponse]
-	streamBidKeys *connect.Client[v1.StreamBidKeysRequest, v1.StreamBidKeysResponse]
-	getBidKeys    *connect.Client[v1.GetBidKeysRequest, v1.GetBidKeysResponse]
-	enrollTraders *connect.Client[v1.EnrollTradersRequest, v1.EnrollTradersResponse]
-	revokeTraders *connect.Client[v1.RevokeTradersRequest, v1.RevokeTradersResponse]
-	listTraders   *connect.Client[v1.ListTradersRequest, v1.ListTradersResponse]
+	openRound       *connect.Client[v1.OpenRoundRequest, v1.OpenRoundResponse]
+	streamBidKeys   *connect.Client[v1.StreamBidKeysRequest, v1.StreamBidKeysResponse]
+	getBidKeys      *connect.Client[v1.GetBidKeysRequest, v1.GetBidKeysResponse]
+	enrollTraders   *connect.Client[v1.EnrollTradersRequest, v1.EnrollTradersResponse]
+	revokeTraders   *connect.Client[v1.RevokeTradersRequest, v1.RevokeTradersResponse]
+	listTraders     *connect.Client[v1.ListTradersRequest, v1.ListTradersResponse]
+	setCutoffMargin *connect.Client[v1.SetCutoffMarginRequest, v1.SetCutoffMarginResponse]
 }
 
 // OpenRound calls tuvalo.v1.ExchangeService.OpenRound.
@@ -410,6 +422,11 @@ func (c *exchangeServiceClient) ListTraders(ctx context.Context, req *connect.Re
 	return c.listTraders.CallUnary(ctx, req)
 }
 
+// SetCutoffMargin calls tuvalo.v1.ExchangeService.SetCutoffMargin.
+func (c *exchangeServiceClient) SetCutoffMargin(ctx context.Context, req *connect.Request[v1.SetCutoffMarginRequest]) (*connect.Response[v1.SetCutoffMarginResponse], error) {
+	return c.setCutoffMargin.CallUnary(ctx, req)
+}
+
 // ExchangeServiceHandler is an implementation of the tuvalo.v1.ExchangeService service.
 type ExchangeServiceHandler interface {
 	// Streams one stripe of a round. Call it before the trigger; it waits.
@@ -425,6 +442,8 @@ type ExchangeServiceHandler interface {
 	// Idempotent. Bids that were acknowledged before stay in their rounds.
 	RevokeTraders(context.Context, *connect.Request[v1.RevokeTradersRequest]) (*connect.Response[v1.RevokeTradersResponse], error)
 	ListTraders(context.Context, *connect.Request[v1.ListTradersRequest]) (*connect.Response[v1.ListTradersResponse], error)
+	// Sets how long before its trigger time a round closes. Every gateway's status publishes it.
+	SetCutoffMargin(context.Context, *connect.Request[v1.SetCutoffMarginRequest]) (*connect.Response[v1.SetCutoffMarginResponse], error)
 }
 
 // NewExchangeServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -470,6 +489,12 @@ func NewExchangeServiceHandler(svc ExchangeServiceHandler, opts ...connect.Handl
 		connect.WithSchema(exchangeServiceMethods.ByName("ListTraders")),
 		connect.WithHandlerOptions(opts...),
 	)
+	exchangeServiceSetCutoffMarginHandler := connect.NewUnaryHandler(
+		ExchangeServiceSetCutoffMarginProcedure,
+		svc.SetCutoffMargin,
+		connect.WithSchema(exchangeServiceMethods.ByName("SetCutoffMargin")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.v1.ExchangeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ExchangeServiceOpenRoundProcedure:
@@ -484,6 +509,8 @@ func NewExchangeServiceHandler(svc ExchangeServiceHandler, opts ...connect.Handl
 			exchangeServiceRevokeTradersHandler.ServeHTTP(w, r)
 		case ExchangeServiceListTradersProcedure:
 			exchangeServiceListTradersHandler.ServeHTTP(w, r)
+		case ExchangeServiceSetCutoffMarginProcedure:
+			exchangeServiceSetCutoffMarginHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -515,4 +542,8 @@ func (UnimplementedExchangeServiceHandler) RevokeTraders(context.Context, *conne
 
 func (UnimplementedExchangeServiceHandler) ListTraders(context.Context, *connect.Request[v1.ListTradersRequest]) (*connect.Response[v1.ListTradersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ExchangeService.ListTraders is not implemented"))
+}
+
+func (UnimplementedExchangeServiceHandler) SetCutoffMargin(context.Context, *connect.Request[v1.SetCutoffMarginRequest]) (*connect.Response[v1.SetCutoffMarginResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ExchangeService.SetCutoffMargin is not implemented"))
 }

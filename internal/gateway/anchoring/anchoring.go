@@ -1,0 +1,200 @@
+// Package anchoring gets the bid set of each closed round anchored. It offers the set to the
+// registry, assembles the anchor from the countersignatures and stores it in the bid log.
+//
+// Invariants:
+//   - Only a committed close is offered.
+//   - An anchor is returned or stored only if it is verified and is for this gateway's own bid set.
+//   - The opening of a round never waits for this package.
+package anchoring
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// keptRoundCount rounds have a collector. The anchors of older ones are in the log.
+	keptRoundCount = 512
+	// maxTransitTime is how long after a round's trigger time its countersignatures may still be on their way.
+	maxTransitTime = 250 * time.Millisecond
+	// liveDuration is how long after its trigger the latest round's anchor is expected in memory or not at all.
+	liveDuration = time.Second
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	log      *bidlog.Log
+	trees    *bidtree.Cache
+	isLeader func() bool
+
+	anchorCount, conflictCount prometheus.Counter
+	completed                  wakeup.Broadcast
+
+	mutex      sync.Mutex
+	collectors map[network.Round]*anchor.Collector
+	// unstored holds the anchors that are not known to be in the log, in the order of their completion.
+	unstored []completedAnchor
+}
+
+// New registers the service's handler, tasks and metrics.
+func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, isLeader func() bool) *Service {
+	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, isLeader: isLeader}
+	s.collectors = map[network.Round]*anchor.Collector{}
+	factory := promauto.With(runtime.Metrics)
+	s.anchorCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_gateway_anchors_total", Help: "Anchors that this gateway has assembled."})
+	s.conflictCount = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_gateway_conflicting_anchors_total", Help: "Anchors of a bid set that differs from this gateway's.",
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_gateway_cutoff_margin_seconds", Help: "The exchange's cutoff margin."},
+		func() float64 { return log.GetProgress().Cutoff.Margin.Seconds() })
+	runtime.Mesh.Handle(transport.KindCountersignature, s.handleCountersignature)
+	runtime.Go("bid set offers", s.runOffers)
+	runtime.Go("anchor commits", s.runCommitter)
+	return s
+}
+
+func (s *Service) getTriggeredRound() network.Round {
+	latest, _ := s.follower.GetTrigger()
+	return latest.GetRound()
+}
+
+// runOffers offers each round that closes ahead of its trigger. The leader applies the close
+// first. The other voters offer too, in case it does not reach every registry node.
+func (s *Service) runOffers(ctx context.Context) error {
+	for round := network.Round(0); ctx.Err() == nil; {
+		if changed := s.log.WatchProgress(); s.log.GetProgress().Cutoff.Margin == 0 || s.getTriggeredRound() == 0 {
+			wakeup.Wait(ctx, changed, maxTransitTime)
+			continue
+		}
+		round = max(round, s.getTriggeredRound()) + 1
+		set, err := s.trees.WaitBidSet(ctx, round)
+		if err != nil {
+			s.runtime.Log.Debug("bid set not offered", "round", round, "error", err)
+			continue
+		}
+		if roster := s.follower.GetChain().GetLatestRoster(); anchor.IsVoter(roster, s.runtime.Self) {
+			offer := anchor.EncodeMessage(proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.Chain.ID, roster.Version))
+			// The peers include a removed registry node for as long as an epoch names it.
+			for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
+				s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Service) handleCountersignature(from network.Identity, payload []byte) {
+	signed, err := anchor.ParseMessage[anchor.Countersignature](payload)
+	if err == nil {
+		err = s.addCountersignature(from, signed)
+	}
+	if err != nil {
+		s.runtime.Log.Debug("countersignature refused", "peer", from, "error", err)
+	}
+}
+
+func (s *Service) addCountersignature(from network.Identity, signed anchor.Countersignature) error {
+	// Without this limit, a liar's far rounds would displace the collectors of the near ones.
+	round := signed.Offer.Round
+	if round > s.getTriggeredRound()+keptRoundCount/2 {
+		return nil
+	}
+	entry, err := s.follower.GetEntry(round)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	collector := s.collectors[round]
+	if collector == nil {
+		collector = anchor.NewCollector(s.runtime.Chain.ID, entry.Epoch.Roster)
+		if s.collectors[round] = collector; len(s.collectors) > keptRoundCount {
+			delete(s.collectors, slices.Min(slices.Collect(maps.Keys(s.collectors))))
+		}
+	} else if collector.GetAnchor() != nil {
+		return nil
+	}
+	if err := collector.AddCountersignature(from, signed); err != nil || collector.GetAnchor() == nil {
+		return err
+	}
+	s.anchorCount.Inc()
+	s.unstored = append(s.unstored[max(len(s.unstored)-keptRoundCount, 0):], completedAnchor{collector.GetAnchor(), time.Now()})
+	s.completed.Notify()
+	return nil
+}
+
+// findCollected returns the anchor in memory, which may be for another bid set than this gateway's.
+func (s *Service) findCollected(round network.Round) *proof.Anchor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if collector := s.collectors[round]; collector != nil {
+		return collector.GetAnchor()
+	}
+	return nil
+}
+
+// FindAnchor returns the anchor of this gateway's bid set, or nil if its round is unanchored. It waits for no
+// countersignature: each was sent before the trigger time, so it normally arrives before the round key.
+func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
+	if collected := s.findCollected(set.Round); collected != nil && collected.BidSet == set {
+		return collected, nil
+	}
+	if latest, receivedAt := s.follower.GetTrigger(); set.Round == latest.GetRound() && time.Since(receivedAt) < liveDuration {
+		return nil, nil
+	}
+	stored, err := s.log.ReadAnchors(set.Round, 1)
+	if err != nil {
+		return nil, err
+	}
+	return stored[0], nil
+}
+
+// ListAnchors returns the anchors of count closed rounds from first, with nil for an unanchored one.
+func (s *Service) ListAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
+	anchors, err := s.log.ReadAnchors(first, count)
+	for offset := 0; offset < count && err == nil; offset++ {
+		if collected := s.findCollected(first + network.Round(offset)); collected != nil && anchors[offset] == nil {
+			var set proof.BidSet
+			if set, err = s.trees.WaitBidSet(ctx, collected.Round); set == collected.BidSet {
+				anchors[offset] = collected
+			}
+		}
+	}
+	return anchors, err
+}
+
+// WaitAnchor returns the anchor of a closed round, or nil. It waits while the round can still get one.
+func (s *Service) WaitAnchor(ctx context.Context, round network.Round) (*proof.Anchor, error) {
+	if progress := s.log.GetProgress(); progress.Cutoff.Margin > 0 && round > progress.OpenedThrough {
+		deadline := time.Now().Add(progress.Cutoff.Margin + maxTransitTime)
+		for {
+			completed := s.completed.GetChannel()
+			if s.findCollected(round) != nil || time.Now().After(deadline) || !wakeup.Wait(ctx, completed, time.Until(deadline)) {
+				break
+			}
+		}
+	}
+	anchors, err := s.ListAnchors(ctx, round, 1)
+	if err != nil {
+		return nil, err
+	}
+	return anchors[0], ctx.Err()
+}

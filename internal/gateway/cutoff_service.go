@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.Request[tuvalov1.SetCutoffMarginRequest],
+) (*connect.Response[tuvalov1.SetCutoffMarginResponse], error) {
+	setting := bidlog.CutoffSetting{Margin: time.Duration(request.Msg.GetMarginMs()) * time.Millisecond, Revision: request.Msg.GetRevision()}
+	if err := network.CheckCutoffMargin(setting.Margin); err != nil {
+		return nil, newArgumentError("%w", err)
+	}
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SetCutoffMarginResponse, error) {
+		if err := s.log.WaitCurrent(ctx); err != nil {
+			return nil, err
+		}
+		if progress := s.log.GetProgress(); setting.Revision == progress.Cutoff.Revision+1 {
+			if progress.Format < bidlog.SegmentFormat {
+				return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the cutoff margin stays 0 until every gateway is upgraded"))
+			}
+			if err := errors.Join(s.log.SetCutoff(ctx, setting), s.log.WaitCurrent(ctx)); err != nil {
+				return nil, err
+			}
+		}
+		current := s.log.GetProgress().Cutoff
+		return &tuvalov1.SetCutoffMarginResponse{MarginMs: uint32(current.Margin.Milliseconds()), Revision: current.Revision}, nil
+	})
+}
