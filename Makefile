@@ -70,6 +70,12 @@ test-typescript: build $(NODE_MODULES)
 test-browser: build $(NODE_MODULES)
 	$(NPM) run test:browser
 
+# Tests the CLI and both SDKs behind a forward proxy and nginx, which must be on PATH.
+.PHONY: test-proxies
+test-proxies: $(NODE_MODULES)
+	$(NPM) run build
+	go test ./deploy/operationstest -count 1 -run Proxies -proxies
+
 lint-typescript: $(NODE_MODULES)
 	$(NPM) run lint
 

@@ -15,6 +15,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 )
 
 // A bid is sent at once unless a request left less than batchSpacing ago or
@@ -30,8 +31,8 @@ const (
 	// fullBatchBids queued bids are worth a request without waiting for more.
 	fullBatchBids = 64
 	maxBatchBids  = 1024
-	// maxBatchBytes leaves room for one more bid below the gateway's limit of 4 MiB.
-	maxBatchBytes = 1 << 20
+	// maxBatchBytes leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request.
+	maxBatchBytes = 1<<20 - 32<<10
 	maxQueuedBids = 1 << 14
 	// Hedges may repeat hedgeBurstBids bids at once and hedgedBidsPerSecond on average. That covers a
 	// silent gateway, but not an overloaded log, where every hedge adds to the overload.
@@ -44,6 +45,8 @@ type submission struct {
 	ctx     context.Context
 	data    []byte
 	outcome chan batchOutcome // Capacity 1.
+	// copyCount is the number of requests with the bid that a gateway may have acted on.
+	copyCount atomic.Int32
 
 	mutex     sync.Mutex
 	batch     *batch
@@ -67,7 +70,6 @@ type batch struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	waitingCount atomic.Int32
-	copyCount    atomic.Int32
 	lastError    atomic.Pointer[error]
 }
 
@@ -138,15 +140,17 @@ func (s *submission) abandon(ended context.Context) batchOutcome {
 func (c *Client) dispatchBatches(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	latency := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
-	hedges := rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)
+	sender := &batchSender{client: c, hedges: rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)}
+	sender.latency.gateways = map[*endpoint]gatewayLatency{}
+	sender.maxBytes.Store(maxBatchBytes)
 	slots := make(chan struct{}, maxActiveBatches)
 	for {
 		slots <- struct{}{} // Every sender frees its slot when ctx ends.
 		next := &batch{}
 		next.ctx, next.cancel = context.WithCancel(ctx)
 		next.waitingCount.Add(1) // Held while the batch is being filled.
-		for len(next.submissions) == 0 || (len(c.submissions) > 0 && len(next.submissions) < maxBatchBids && next.byteCount < maxBatchBytes) {
+		maxBytes := int(sender.maxBytes.Load())
+		for len(next.submissions) == 0 || (len(c.submissions) > 0 && len(next.submissions) < maxBatchBids && next.byteCount < maxBytes) {
 			select {
 			case item := <-c.submissions:
 				next.add(item)
@@ -158,58 +162,97 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 		}
 		next.leave()
 		senders.Go(func() {
-			c.sendBatch(next, &latency, hedges)
+			sender.sendBids(next, next.submissions)
+			next.cancel()
 			<-slots
 		})
 		if len(c.submissions) < fullBatchBids {
-			wakeup.Sleep(ctx, min(max(batchSpacing, latency.getMean()/pacedBatchCount), maxBatchSpacing))
+			wakeup.Sleep(ctx, min(max(batchSpacing, sender.latency.getMean()/pacedBatchCount), maxBatchSpacing))
 		}
 	}
 }
 
-func (c *Client) sendBatch(b *batch, latency *submitLatencies, hedges *rate.Limiter) {
-	defer b.cancel()
-	request := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(b.submissions))}
-	for index, item := range b.submissions {
-		request.Bids[index] = item.data
+// batchSender holds what a client learns from its requests.
+type batchSender struct {
+	client  *Client
+	latency submitLatencies
+	hedges  *rate.Limiter
+	// maxBytes is maxBatchBytes until a proxy refuses a smaller request.
+	maxBytes atomic.Int64
+}
+
+// sendBids gives each of items, which belong to b, its outcome.
+func (s *batchSender) sendBids(b *batch, items []*submission) {
+	request, byteCount := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(items))}, 0
+	for index, item := range items {
+		request.Bids[index], byteCount = item.data, byteCount+len(item.data)
+	}
+	addCopies := func(count int32) {
+		for _, item := range items {
+			item.copyCount.Add(count)
+		}
 	}
 	type answer struct {
-		gateway  *endpoint
-		verdicts []*tuvalov1.Verdict
+		gateway    *endpoint
+		verdicts   []*tuvalov1.Verdict
+		isTooLarge bool
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
 	plan := callPlan{
-		listNodes:  func() []*endpoint { return latency.preferNear(c.nodes.listGateways()) },
-		extraDelay: 2 * latency.getMean(),
-		allowHedge: func() bool { return hedges.AllowN(time.Now(), len(request.Bids)) },
+		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
+		extraDelay: 2 * s.latency.getMean(),
+		allowHedge: func() bool { return s.hedges.AllowN(time.Now(), len(items)) },
 	}
-	result, err := callNodes(b.ctx, c, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
-		b.copyCount.Add(1)
-		gateway.pendingBidCount.Add(int64(len(request.Bids)))
-		defer gateway.pendingBidCount.Add(-int64(len(request.Bids)))
-		start := time.Now()
-		response, err := gateway.bids.SubmitBids(ctx, connect.NewRequest(request))
-		if err == nil && len(response.Msg.GetVerdicts()) != len(request.Bids) {
-			err = markInvalid(fmt.Errorf("%d verdicts for %d bids", len(response.Msg.GetVerdicts()), len(request.Bids)))
+	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
+		addCopies(1)
+		verdicts, err := s.sendRequest(ctx, gateway, request)
+		if hasStoredNothing(err) {
+			addCopies(-1)
 		}
-		if err != nil {
-			if dialError := (*net.OpError)(nil); errors.As(err, &dialError) && dialError.Op == "dial" {
-				b.copyCount.Add(-1)
-			}
-			if ctx.Err() == nil {
-				named := fmt.Errorf("%s: %w", gateway.member.Name, err)
-				b.lastError.Store(&named)
-			}
-			return answer{}, err
+		if errors.Is(err, errRequestTooLarge) && len(items) > 1 {
+			return answer{isTooLarge: true}, nil
 		}
-		latency.addSample(gateway, time.Since(start))
-		return answer{gateway, response.Msg.GetVerdicts()}, nil
+		if err != nil && ctx.Err() == nil {
+			b.lastError.Store(new(fmt.Errorf("%s: %w", gateway.member.Name, err)))
+		}
+		return answer{gateway: gateway, verdicts: verdicts}, err
 	})
-	for index, item := range b.submissions {
-		outcome := batchOutcome{gateway: result.gateway, err: err, copyCount: int(b.copyCount.Load())}
+	if result.isTooLarge {
+		s.maxBytes.Store(min(s.maxBytes.Load(), int64(byteCount/2)))
+		s.sendBids(b, items[:len(items)/2])
+		s.sendBids(b, items[len(items)/2:])
+		return
+	}
+	for index, item := range items {
+		outcome := batchOutcome{gateway: result.gateway, err: err, copyCount: int(item.copyCount.Load())}
 		if err == nil {
 			outcome.verdict = result.verdicts[index]
 		}
 		item.outcome <- outcome
 	}
+}
+
+func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, request *tuvalov1.SubmitBidsRequest) ([]*tuvalov1.Verdict, error) {
+	gateway.pendingBidCount.Add(int64(len(request.Bids)))
+	defer gateway.pendingBidCount.Add(-int64(len(request.Bids)))
+	start := time.Now()
+	response, err := gateway.bids.SubmitBids(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	verdicts := response.Msg.GetVerdicts()
+	if len(verdicts) != len(request.Bids) {
+		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))
+	}
+	s.latency.addSample(gateway, time.Since(start))
+	return verdicts, nil
+}
+
+// hasStoredNothing reports whether a SubmitBids request that failed with err certainly had no effect.
+func hasStoredNothing(err error) bool {
+	if failure, ok := errors.AsType[*net.OpError](err); ok {
+		return failure.Op == "dial" || failure.Op == "proxyconnect"
+	}
+	failure, ok := errors.AsType[*connect.Error](err)
+	return errors.Is(err, errRequestTooLarge) || (ok && failure.Meta().Get(convert.NothingStoredHeader) == "true")
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,6 +17,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -78,32 +78,8 @@ type endpointPool struct {
 }
 
 func newEndpointPool(getChain func() *network.Chain, options Options) *endpointPool {
-	if options.Dial == nil {
-		options.Dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
-	}
-	if options.Proxy == nil {
-		options.Proxy = http.ProxyFromEnvironment
-	}
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	pool := &endpointPool{getChain: getChain, endpoints: map[network.Member]*endpoint{}}
+	pool := &endpointPool{getChain: getChain, httpClient: newHTTPClient(options), endpoints: map[network.Member]*endpoint{}}
 	pool.rotation.Store(rand.Uint32())
-	pool.httpClient = &http.Client{
-		Transport: &http.Transport{
-			Protocols:           &protocols,
-			TLSClientConfig:     options.TLS.Clone(),
-			DialContext:         options.Dial,
-			Proxy:               options.Proxy,
-			TLSHandshakeTimeout: connectTimeout,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
-			// Pings only discard dead connections. Failover does not wait for them.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
-		},
-		// A node must not be able to send a request, or the exchange's token, elsewhere.
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
 	return pool
 }
 
@@ -139,14 +115,23 @@ func (p *endpointPool) getMembers(role network.Role) []*endpoint {
 	return endpoints
 }
 
-// listCandidates orders the nodes that have roles for one call: healthy ones by
-// role and in rotation, then failed ones, the oldest failure first.
+// listCandidates orders the latest roster's nodes that have roles for one call.
 func (p *endpointPool) listCandidates(roles ...network.Role) []*endpoint {
-	rotation := p.rotation.Add(1)
+	return p.orderGroups(convert.Map(roles, p.getChain().GetLatestRoster().GetMembers))
+}
+
+// orderGroups lists each member once: healthy ones by group and in rotation, then failed ones, the oldest failure first.
+func (p *endpointPool) orderGroups(groups [][]network.Member) []*endpoint {
+	rotation, isListed := p.rotation.Add(1), map[*endpoint]bool{}
 	var healthy, failed []*endpoint
-	for _, role := range roles {
+	for _, members := range groups {
 		first := len(healthy)
-		for _, node := range p.getMembers(role) {
+		for _, member := range members {
+			node := p.getEndpoint(member)
+			if isListed[node] {
+				continue
+			}
+			isListed[node] = true
 			if node.isHealthy() {
 				healthy = append(healthy, node)
 			} else {

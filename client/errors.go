@@ -26,13 +26,16 @@ var (
 	ErrIDConflict  = errors.New("bid ID used for other content")
 	// ErrRateLimited is not retried by the client. The same bid may be submitted again.
 	ErrRateLimited = errors.New("rate limit exceeded")
-	ErrRoundFull   = errors.New("round full")
+	// ErrOverloaded and ErrLowOnSpace are the kinds of ErrRateLimited that are no fault of the trader.
+	ErrOverloaded = fmt.Errorf("gateway's %w", ErrRateLimited)
+	ErrLowOnSpace = fmt.Errorf("storage %w", ErrRateLimited)
+	ErrRoundFull  = errors.New("round full")
 )
 
 var (
 	// ErrClosed ends the calls of a client that has been closed.
 	ErrClosed = errors.New("client closed")
-	// ErrNotSent marks a Submit that ended before any gateway could have received the bid.
+	// ErrNotSent marks a Submit that has stored nothing: no gateway received the bid, or each that did said so.
 	ErrNotSent = errors.New("bid not sent")
 	// ErrExpired marks a request about a round whose bids are past their retention.
 	ErrExpired = errors.New("bids past their retention")

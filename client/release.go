@@ -18,11 +18,27 @@ import (
 // node adds no latency.
 const releaseWidth = 2
 
-func (c *Client) listReleaseNodes() []*endpoint {
+// recentRosterCount rosters may have keypers that still release rounds.
+const recentRosterCount = 4
+
+// listReleaseNodes lists the gateways, then the committee of round if it is known, then all other recent keypers.
+// Removed keypers go on releasing their scheduled rounds, which their successors may not hold.
+func (c *Client) listReleaseNodes(round network.Round) []*endpoint {
 	if c.pinned != nil {
 		return []*endpoint{c.pinned}
 	}
-	return putNearFirst(c.nodes.listCandidates(network.RoleGateway, network.RoleKeyper), c.nodes.getMembers(network.RoleGateway))
+	chain := c.GetChain()
+	latest := chain.GetLatestRoster()
+	groups := [][]network.Member{latest.Gateways}
+	if entry := c.schedule.FindEntry(round); entry != nil && entry.Epoch.Roster.Version != latest.Version {
+		groups = append(groups, entry.Epoch.Roster.Keypers)
+	}
+	for age := range min(latest.Version+1, recentRosterCount) {
+		if roster, err := chain.GetRoster(latest.Version - age); err == nil {
+			groups = append(groups, roster.Keypers)
+		}
+	}
+	return putNearFirst(c.nodes.orderGroups(groups), c.nodes.getMembers(network.RoleGateway))
 }
 
 // GetRelease waits until round has been released and returns its verified key and signature.
@@ -35,7 +51,8 @@ func (c *Client) GetRelease(ctx context.Context, round network.Round) (network.R
 		c.measureDistances(ctx)
 	}
 	// The verified assignment shows that the round exists, so no subset of nodes may deny it.
-	plan := callPlan{listNodes: c.listReleaseNodes, width: releaseWidth, dueAt: c.genesis.GetTriggerTime(round), refusalCount: math.MaxInt}
+	listNodes := func() []*endpoint { return c.listReleaseNodes(round) }
+	plan := callPlan{listNodes: listNodes, width: releaseWidth, dueAt: c.genesis.GetTriggerTime(round), refusalCount: math.MaxInt}
 	release, err := callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (network.Release, error) {
 		release, err := fetchRelease(ctx, node, &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}})
 		if err != nil {
@@ -51,7 +68,8 @@ func (c *Client) GetRelease(ctx context.Context, round network.Round) (network.R
 
 // GetLatestRelease returns the newest release, verified. It waits if there is none yet.
 func (c *Client) GetLatestRelease(ctx context.Context) (network.Release, error) {
-	release, err := callForHighest(ctx, c, c.listReleaseNodes, func(ctx context.Context, node *endpoint) (network.Release, network.Round, error) {
+	listNodes := func() []*endpoint { return c.listReleaseNodes(c.genesis.GetDueRound(time.Now())) }
+	release, err := callForHighest(ctx, c, listNodes, func(ctx context.Context, node *endpoint) (network.Release, network.Round, error) {
 		release, err := fetchRelease(ctx, node, &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Latest{Latest: true}})
 		if err != nil {
 			return release, 0, err

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ const (
 	maxQueuedBatches = 32
 	// chunkSize releases share one pairing check, which is a tenth of their cost.
 	chunkSize = 6
+	// After minSilentStreams streams in a row have delivered nothing, a proxy may be buffering them.
+	minSilentStreams = 2
 )
 
 var errStreamStalled = errors.New("stream stalled")
@@ -72,7 +75,7 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 	c.measureDistances(ctx)
 	watch := &releaseWatch{client: c, batches: make(chan *releaseBatch, maxQueuedBatches)}
 	watch.next.Store(uint64(next))
-	for index := range min(releaseWidth, len(c.listReleaseNodes())) {
+	for index := range min(releaseWidth, len(c.listReleaseNodes(next))) {
 		streams.Go(func() { watch.maintainStream(ctx, index == 0 && c.pinned == nil) })
 	}
 	var pending []*releaseBatch
@@ -173,8 +176,9 @@ func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBa
 // gateways, which are the first to hold a backlog's releases.
 func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 	var retry backoff
+	var silentStreamCount int
 	for {
-		for _, node := range w.client.listReleaseNodes() {
+		for _, node := range w.client.listReleaseNodes(network.Round(w.next.Load())) {
 			if gatewaysOnly && !slices.Contains(w.client.nodes.getMembers(network.RoleGateway), node) {
 				continue
 			}
@@ -182,7 +186,12 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 				continue
 			}
 			first := w.next.Load()
-			err := fmt.Errorf("%s: %w", node.member.Name, w.readStream(ctx, node))
+			silentStreamCount++
+			err := w.readStream(ctx, node, func() { silentStreamCount = 0 })
+			if silentStreamCount >= minSilentStreams && errors.Is(err, errStreamStalled) {
+				w.pollIfBuffered(ctx, node, network.Round(first))
+			}
+			err = fmt.Errorf("%s: %w", node.member.Name, err)
 			w.streaming.Delete(node)
 			if isExpired(ctx) {
 				return
@@ -202,7 +211,7 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 }
 
 // readStream forwards one node's releases until the stream fails or stalls.
-func (w *releaseWatch) readStream(ctx context.Context, node *endpoint) error {
+func (w *releaseWatch) readStream(ctx context.Context, node *endpoint, onMessage func()) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	genesis, expected := w.client.genesis, network.Round(w.next.Load())
@@ -213,7 +222,7 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint) error {
 
 	stream, err := node.rounds.WatchRounds(ctx, connect.NewRequest(&tuvalov1.WatchRoundsRequest{FirstRound: uint64(expected)}))
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer closeStream(stream, func() { abort(nil) })
 	for stream.Receive() {
@@ -232,6 +241,7 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint) error {
 		if len(batch.releases) == 0 {
 			continue
 		}
+		onMessage()
 		stall.Stop() // A slow consumer is no fault of the node.
 		select {
 		case w.batches <- batch:
@@ -243,6 +253,34 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint) error {
 		return context.Cause(ctx)
 	}
 	return getStreamError(stream.Err())
+}
+
+// pollIfBuffered asks node for one release after another, until a request fails, if node holds the round that its
+// stream has not delivered. In an outage it does not, so a backlog still arrives through streams.
+func (w *releaseWatch) pollIfBuffered(ctx context.Context, node *endpoint, undelivered network.Round) {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	poll := func(request *tuvalov1.GetRoundRequest, timeout time.Duration) (network.Release, error) {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return fetchRelease(ctx, node, request)
+	}
+	latest, err := poll(&tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Latest{Latest: true}}, 2*hedgeDelay)
+	if err != nil || latest.Round < undelivered {
+		return
+	}
+	for round := undelivered; ctx.Err() == nil; round++ {
+		round = max(round, network.Round(w.next.Load()))
+		request := &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}}
+		release, err := poll(request, w.client.genesis.GetPeriod()+2*hedgeDelay)
+		if err != nil || release.Round != round {
+			return
+		}
+		select {
+		case w.batches <- &releaseBatch{releases: []network.Release{release}, abort: abort}:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // closeStream cancels first, because Close alone waits to drain the response.

@@ -1,12 +1,15 @@
 package operationstest_test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -40,4 +43,32 @@ func TestIdleConnectionsNeitherStopAGatewayNorLockOutClients(t *testing.T) {
 	log := gateway.ReadLogTail(1000)
 	require.Contains(t, log, "a listener is at its limit")
 	require.NotContains(t, log, "too many open files")
+}
+
+func TestClientReachesRemovedKeypersWhileTheGatewaysAreDown(t *testing.T) {
+	d := newDeployment(t)
+	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})
+	oldKeypers, neverStarted := founders[network.RoleKeyper], d.createNode(network.RoleKeyper, "acme", "")
+	d.changeRoster(formatReplacement(oldKeypers, []*operatedNode{neverStarted}), listKeyDirectories(oldKeypers...)...)
+	founders[network.RoleGateway][0].Stop()
+	genesis, err := network.LoadGenesis(d.join("network.json"))
+	require.NoError(t, err)
+	connection, err := client.New(genesis, d.getClientOptions())
+	require.NoError(t, err)
+	defer connection.Close()
+	chain, err := connection.UpdateChain(d.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, chain.GetLatestRoster().Version)
+
+	latest, err := connection.GetLatestRelease(d.ctx)
+	require.NoError(t, err)
+	release, err := connection.GetRelease(d.ctx, latest.Round)
+	require.NoError(t, err)
+	require.Equal(t, latest, release)
+}
+
+func (d *deployment) getClientOptions() client.Options {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(d.certificate)
+	return client.Options{TLS: &tls.Config{RootCAs: roots}}
 }

@@ -79,11 +79,15 @@ func (d *deployment) readFile(path string) []byte {
 	return data
 }
 
-// issueCertificate returns a self-signed certificate for 127.0.0.1 and its key.
+// testDomain has no addresses. Only a test's own proxy knows its hosts.
+const testDomain = "tuvalo.test"
+
+// issueCertificate returns a self-signed certificate for 127.0.0.1 and testDomain, and its key.
 func (d *deployment) issueCertificate(expiry time.Time) (certificate, key []byte) {
 	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(d, err)
 	template := &x509.Certificate{Subject: pkix.Name{CommonName: expiry.String()}, NotAfter: expiry, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template.DNSNames = []string{"*." + testDomain}
 	certificate, err = x509.CreateCertificate(rand.Reader, template, template, privateKey.Public(), privateKey)
 	require.NoError(d, err)
 	key, err = x509.MarshalPKCS8PrivateKey(privateKey)

@@ -6,6 +6,7 @@ import type { ScheduleEntry } from "./chain.js";
 import { type Bytes, decodeHex, Digest, encodeHex, encodeText, encodeUint64, G1_SIZE } from "./digest.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError } from "./errors.js";
+import type { SealedBid } from "./sealed.js";
 
 /** The largest payload, in bytes. */
 export const MAX_PAYLOAD_SIZE = 16384;
@@ -21,17 +22,6 @@ const OVERHEAD = POINT_OFFSET + G1_SIZE + NONCE_SIZE + LENGTH_SIZE + 16 + 64;
 
 /** A string is encoded as UTF-8. */
 export type Payload = Uint8Array | string;
-
-/** A sealed bid. Save `bytes` to submit it again after a restart. */
-export interface SealedBid {
-  readonly round: number;
-  readonly epoch: number;
-  readonly trader: string;
-  readonly id: string;
-  /** The SHA-256 of `bytes`, which receipts and bid roots refer to. */
-  readonly hash: string;
-  readonly bytes: Uint8Array;
-}
 
 /** The part of sealing that needs no payload. It seals any number of one trader's bids for one round. */
 export interface PreparedSeal {

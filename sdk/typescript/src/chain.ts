@@ -14,6 +14,7 @@ export interface ScheduleEntry {
   epoch: number;
   epochHash: Uint8Array;
   publicKey: Uint8Array;
+  keypers: Member[];
 }
 
 /** Requires at least `minimum` votes on `digest`, all valid and by distinct members. */
@@ -103,6 +104,8 @@ export class Chain {
     const digest = this.startDigest("tuvalo/assignment/v1").addUint64(assignment.index).addUint64(assignment.firstRound).addUint64(assignment.lastRound);
     digest.addUint64(assignment.epoch).addFixed(epochHash).addUint64(assignment.rosterVersion);
     await verifyVotes(subject, registries, assignment.signatures, digest.sum(), Math.floor(registries.length / 2) + 1);
-    return { firstRound: Number(assignment.firstRound), lastRound: Number(assignment.lastRound), epoch: Number(record.epoch), epochHash, publicKey: record.publicKey };
+    const rounds = { firstRound: Number(assignment.firstRound), lastRound: Number(assignment.lastRound) };
+    const { keypers } = this.getRoster(record.rosterVersion);
+    return { ...rounds, epoch: Number(record.epoch), epochHash, publicKey: record.publicKey, keypers };
   }
 }

@@ -1,6 +1,6 @@
 import { Code } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { BID_ID_SIZE, createSealFunction, padPayload, type Payload, type PreparedSeal, type SealedBid, type SealPlaintext } from "./bid.js";
+import { BID_ID_SIZE, createSealFunction, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
@@ -11,6 +11,7 @@ import { Genesis, readInteger } from "./genesis.js";
 import { ALL_ROLES, clampTimeUntil, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
 import { Schedule } from "./schedule.js";
+import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
 import { Submitter } from "./submit.js";
 
@@ -27,7 +28,7 @@ export interface CallOptions {
 }
 
 export interface ClientOptions {
-  /** Replaces the global `fetch`, for example to use a proxy. */
+  /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. */
   fetch?: typeof fetch;
 }
 

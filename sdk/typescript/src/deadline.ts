@@ -65,7 +65,7 @@ export class Scope {
   }
 }
 
-/** Returns an exponentially growing delay with jitter, from 10 to 500 ms. */
+/** Returns an exponentially growing delay with jitter, from 5 to 250 ms. */
 export function getBackoffMs(failureCount: number): number {
-  return Math.min(20 * 2 ** failureCount, 500) * (0.5 + Math.random() / 2);
+  return Math.min(10 * 2 ** failureCount, 250) * (0.5 + Math.random() / 2);
 }

@@ -1,4 +1,4 @@
-import type { SealedBid } from "./bid.js";
+import type { SealedBid } from "./sealed.js";
 
 /** Why a request was refused. Only `not_enrolled`, `unscheduled` and `rate_limited` can change with time. */
 export type RefusalReason =
@@ -15,6 +15,9 @@ export type RefusalReason =
   | "expired"
   | "unspecified";
 
+/** The limit behind a `rate_limited` refusal. */
+export type Limit = "trader" | "gateway_load" | "disk_space";
+
 /** An explicit refusal. The call that threw it has stored nothing. */
 export class RefusalError extends Error {
   override readonly name = "RefusalError";
@@ -24,6 +27,7 @@ export class RefusalError extends Error {
     message: string,
     /** Set for a round beyond the schedule. */
     readonly lastScheduledRound?: number,
+    readonly limit?: Limit,
   ) {
     super(`${reason}: ${message}`);
   }
@@ -41,7 +45,7 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
-/** No node gave a valid answer within the timeout. From `submit`, it means that no gateway received the bid. */
+/** No node gave a valid answer within the timeout. From `submit`, it means that the call has stored nothing. */
 export class TimeoutError extends Error {
   override readonly name = "TimeoutError";
 }
@@ -53,6 +57,18 @@ export class VerificationError extends Error {
 
 /** A value refers to a roster version that has not been fetched yet. */
 export class UnknownRosterError extends VerificationError {}
+
+/** An HTTP error that no node has written, such as a proxy's. */
+export class HttpStatusError extends Error {
+  constructor(readonly status: number) {
+    super(`HTTP ${status}`);
+  }
+}
+
+/** Reports whether `error` or one of its causes satisfies `isMatch`. */
+export function hasCause(error: unknown, isMatch: (cause: Error) => boolean): boolean {
+  return error instanceof Error && (isMatch(error) || hasCause(error.cause, isMatch));
+}
 
 export function getMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);

@@ -1,30 +1,32 @@
 // The nodes of the latest roster, and calls that retry, hedge and fail over among them.
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
+import { defaultFetch } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
-import { UnknownRosterError, VerificationError } from "./errors.js";
+import { HttpStatusError, UnknownRosterError, VerificationError } from "./errors.js";
 import { BidService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
 import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
-const HEDGE_DELAY_MS = 250;
+export const HEDGE_DELAY_MS = 150;
 /** Bounds how long a wrong local clock can postpone a hedge. */
 const MAX_HEDGE_WAIT_MS = 2000;
-const MAX_ACTIVE_ATTEMPTS = 6;
-const ATTEMPT_TIMEOUT_MS = 10_000;
+export const MAX_ACTIVE_ATTEMPTS = 8;
+export const ATTEMPT_TIMEOUT_MS = 10_000;
 const MAX_LONG_POLL_MS = 60_000;
 const ROSTER_REFRESH_INTERVAL_MS = 1000;
+const RECENT_ROSTER_COUNT = 4;
 const SIGNER_CHECK_INTERVAL_MS = 5000;
 const SIGNER_CHECK_TIMEOUT_MS = 1000;
-/**
- * The codes with which a node rejects the request itself. Connect derives none of them from an HTTP status. It does derive
- * Unauthenticated and PermissionDenied from a proxy's 401 and 403, so those count as failures of that one node.
- */
-const REFUSAL_CODES = new Set([Code.InvalidArgument, Code.NotFound, Code.OutOfRange, Code.FailedPrecondition]);
+/** The codes with which a node rejects the request itself. */
+const REFUSAL_CODES = new Set([
+  Code.InvalidArgument, Code.NotFound, Code.OutOfRange, Code.FailedPrecondition,
+  Code.Unauthenticated, Code.PermissionDenied, Code.Unimplemented,
+]);
 
 export const ALL_ROLES: Role[] = ["gateways", "registries", "keypers"];
 export const RELEASE_ROLES: Role[] = ["gateways", "keypers"];
@@ -43,6 +45,8 @@ export interface Endpoint {
 
 export interface CallPlan {
   roles: Role[];
+  /** The keypers of the round that the call is about. */
+  committee?: Member[];
   /** The Unix time in milliseconds before which a long poll is expected to be silent. */
   dueAtMs?: number;
   extraHedgeDelayMs?: number;
@@ -81,10 +85,17 @@ export class NodePool {
 
   constructor(
     readonly chain: Chain,
-    send: typeof fetch = (input, init) => fetch(input, init),
+    send: typeof fetch = defaultFetch,
   ) {
-    // A node must not be able to send a request elsewhere.
-    this.#fetch = (input, init) => send(input, { ...init, redirect: "error" });
+    this.#fetch = async (input, init) => {
+      // A node must not be able to send a request elsewhere.
+      const response = await send(input, { ...init, redirect: "error" });
+      if (response.ok) return response;
+      // Connect would derive a missing code from the status, which could then pass for the node's refusal.
+      const body: { code?: unknown } | undefined = await response.json().catch(() => undefined);
+      if (response.status !== 413 && typeof body?.code === "string") return Response.json(body, { status: response.status, headers: response.headers });
+      throw new HttpStatusError(response.status);
+    };
   }
 
   #getEndpoint({ name, url }: Member): Endpoint {
@@ -98,11 +109,19 @@ export class NodePool {
     return endpoint;
   }
 
-  /** Lists healthy nodes by role and rank, then failed ones, the oldest failure first. */
-  listCandidates(roles: Role[]): Endpoint[] {
+  /** Lists healthy nodes by role and rank, then failed ones, the oldest failure first. `committee` precedes the other keypers. */
+  listCandidates(roles: Role[], committee: Member[] = []): Endpoint[] {
     const roster = this.chain.getLatestRoster();
-    const endpoints = roles.flatMap((role) => roster[role].map((member) => this.#getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
-    return endpoints.toSorted((a, b) => a.lastFailure - b.lastFailure);
+    const groups = roles.flatMap((role) => (role === "keypers" ? [committee, this.#listRecentKeypers()] : [roster[role]]));
+    const endpoints = groups.flatMap((members) => members.map((member) => this.#getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
+    return [...new Set(endpoints)].toSorted((a, b) => a.lastFailure - b.lastFailure);
+  }
+
+  /** Removed keypers go on releasing their scheduled rounds, which their successors may not hold. */
+  #listRecentKeypers(): Member[] {
+    const latestVersion = Number(this.chain.getLatestRoster().version);
+    const ages = Array.from({ length: Math.min(latestVersion + 1, RECENT_ROSTER_COUNT) }, (_, age) => age);
+    return ages.flatMap((age) => this.chain.getRoster(latestVersion - age).keypers);
   }
 
   markFailed(endpoint: Endpoint): void {
@@ -114,7 +133,7 @@ export class NodePool {
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, dueAtMs = 0, extraHedgeDelayMs = 0, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, refusalCount } = plan;
     const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, ConnectError>()];
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -146,7 +165,7 @@ export class NodePool {
         if (!(error instanceof ConnectError && REFUSAL_CODES.has(error.code))) {
           this.markFailed(endpoint);
         } else {
-          const decision = findDecision([...refused.set(endpoint, error).values()], this.listCandidates(roles).length, refusalCount);
+          const decision = findDecision([...refused.set(endpoint, error).values()], this.listCandidates(roles, committee).length, refusalCount);
           if (decision) return call.end(decision);
         }
         startNext();
@@ -163,7 +182,7 @@ export class NodePool {
       const startNext = () => {
         clearTimeout(timer);
         if (active.size >= MAX_ACTIVE_ATTEMPTS) return; // The next failure resumes.
-        const endpoint = this.listCandidates(roles).find((candidate) => !tried.has(candidate) && !active.has(candidate));
+        const endpoint = this.listCandidates(roles, committee).find((candidate) => !tried.has(candidate) && !active.has(candidate));
         if (endpoint) {
           timer = setTimeout(startNext, HEDGE_DELAY_MS + extraHedgeDelayMs + clampTimeUntil(dueAtMs, MAX_HEDGE_WAIT_MS));
           startAttempt(endpoint);

@@ -11,9 +11,10 @@ const STALL_TIMEOUT_MS = 500;
 const MAX_FIRST_WAIT_MS = 10_000;
 
 export async function fetchRelease(nodes: NodePool, schedule: Schedule, scope: Scope, round: number): Promise<Release> {
-  const verifyRelease = prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
+  const entry = await schedule.waitEntry(scope, round);
+  const verifyRelease = prepareVerifier(nodes.chain, entry, round);
   // The verified assignment shows that the round exists, so no subset of the nodes may deny it.
-  const plan = { roles: RELEASE_ROLES, dueAtMs: nodes.chain.genesis.getTriggerTimeMs(round), refusalCount: Infinity };
+  const plan = { roles: RELEASE_ROLES, committee: entry.keypers, dueAtMs: nodes.chain.genesis.getTriggerTimeMs(round), refusalCount: Infinity };
   return nodes.call(scope, plan, async (endpoint, signal) => {
     const { release } = await endpoint.rounds.getRound({ selector: { case: "round", value: BigInt(round) } }, { signal });
     return verifyRelease(release);
@@ -39,7 +40,7 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
   const prepareRound = async () => prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
   for (let failureCount = 0; ; failureCount++) {
     let verifyRelease = await prepareRound();
-    const [endpoint] = nodes.listCandidates(RELEASE_ROLES);
+    const [endpoint] = nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers);
     const stream = new Scope(scope.signal);
     // The timeout grows, so that a link slower than STALL_TIMEOUT_MS still makes progress.
     stream.setTimeout(clampTimeUntil(genesis.getTriggerTimeMs(round), MAX_FIRST_WAIT_MS) + STALL_TIMEOUT_MS * Math.min(failureCount + 1, 10));
@@ -61,6 +62,22 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
       stream.end();
     }
     scope.signal.throwIfAborted();
+    // A node that holds the release, after two streams have delivered nothing, is behind a proxy that buffers them.
+    const poll = (selector: { case: "round"; value: bigint } | { case: "latest"; value: true }, timeoutMs: number) =>
+      new Scope(scope.signal).setTimeout(timeoutMs).run(({ signal }) => endpoint.rounds.getRound({ selector }, { signal }));
+    try {
+      if (failureCount > 0 && Number((await poll({ case: "latest", value: true }, STALL_TIMEOUT_MS)).release?.round) >= round) {
+        for (;;) {
+          const { release } = await poll({ case: "round", value: BigInt(round) }, genesis.periodMs + STALL_TIMEOUT_MS);
+          yield verifyRelease(release);
+          failureCount = 0;
+          round++;
+          verifyRelease = await prepareRound();
+        }
+      }
+    } catch {
+      // As above.
+    }
     nodes.markFailed(endpoint);
     nodes.refreshRoster(scope.signal);
     await scope.sleep(getBackoffMs(failureCount));

@@ -1,19 +1,21 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
-import type { SealedBid } from "./bid.js";
+import { ConnectError } from "@connectrpc/connect";
 import { Scope } from "./deadline.js";
-import { RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
+import { hasCause, HttpStatusError, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { type Refusal, RefusalReason as WireReason, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
+import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
 
 /** Below a browser's limit of 6 HTTP/1.1 connections to one host. */
 const MAX_ACTIVE_BATCHES = 4;
 const MAX_BATCH_BIDS = 1024;
-const MAX_BATCH_BYTES = 1 << 20;
+/** Leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request. */
+const MAX_BATCH_BYTES = (1 << 20) - (32 << 10);
 const MAX_QUEUED_BIDS = 1 << 16;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
-const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict"]);
+const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
 
 interface Submission {
   bid: SealedBid;
@@ -25,9 +27,14 @@ interface Submission {
   unansweredCount: number;
 }
 
-/** Only Node reveals that a request never left. In a browser, any failed request may have arrived. */
-function isConnectionRefused(error: unknown): boolean {
-  return error instanceof Error && (("code" in error && error.code === "ECONNREFUSED") || isConnectionRefused(error.cause));
+function isTooLarge(error: Error): boolean {
+  return error instanceof HttpStatusError && error.status === 413;
+}
+
+/** Reports whether a failed request certainly had no effect. Only Node reveals that a connection was refused. */
+function hasStoredNothing(error: Error): boolean {
+  const isDeclared = error instanceof ConnectError && error.metadata.get("Tuvalo-Nothing-Stored") === "true";
+  return isDeclared || isTooLarge(error) || ("code" in error && error.code === "ECONNREFUSED");
 }
 
 function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal): Error {
@@ -41,6 +48,8 @@ export class Submitter {
   #activeCount = 0;
   /** A moving average. The hedge delay grows with it, so that overload is not multiplied. */
   #meanLatencyMs = 0;
+  /** Falls when a proxy refuses a smaller request. */
+  #maxBatchBytes = MAX_BATCH_BYTES;
 
   constructor(private readonly nodes: NodePool) {}
 
@@ -64,7 +73,7 @@ export class Submitter {
       for (const submission of this.#queue) {
         this.#queue.delete(submission);
         byteCount += submission.bid.bytes.length;
-        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= MAX_BATCH_BYTES) break;
+        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= this.#maxBatchBytes) break;
       }
       this.#activeCount++;
       void this.#sendBatch(batch).finally(() => {
@@ -78,6 +87,7 @@ export class Submitter {
   async #sendBatch(batch: Submission[]): Promise<void> {
     const waiting = new Set(batch);
     const scope = new Scope();
+    let overloaded: Endpoint | undefined;
     for (const submission of batch) {
       submission.scope.signal.addEventListener("abort", () => {
         // The last verdict must not cancel its own attempt, whose success updates the nodes' health.
@@ -87,8 +97,10 @@ export class Submitter {
     try {
       await this.nodes.call(scope, { roles: ["gateways"], extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
-          await this.#sendRequest(gateway, signal, waiting);
+          const verdicts = await this.#sendRequest(gateway, signal, waiting);
+          if (verdicts.some(({ outcome }) => outcome.case === "refusal" && outcome.value.reason === WireReason.RATE_LIMITED)) overloaded = gateway;
         } catch (error) {
+          if (hasCause(error, isTooLarge) && waiting.size > 1) return;
           if (!signal.aborted) for (const submission of waiting) submission.scope.recordFailure(gateway.name, error);
           throw error;
         }
@@ -96,14 +108,24 @@ export class Submitter {
     } catch (error) {
       for (const submission of waiting) submission.scope.end(error);
     }
+    // This client keeps to one gateway, so later requests must move away from one that sheds load.
+    if (overloaded) this.nodes.markFailed(overloaded);
+    if (waiting.size === 0) return;
+    // Only a request that was too large leaves submissions waiting.
+    const remaining = [...waiting];
+    this.#maxBatchBytes = Math.min(this.#maxBatchBytes, remaining.reduce((sum, { bid }) => sum + bid.bytes.length, 0) / 2);
+    for (const half of [remaining.splice(0, remaining.length / 2), remaining]) {
+      const active = half.filter((submission) => !submission.scope.signal.aborted);
+      if (active.length > 0) await this.#sendBatch(active);
+    }
   }
 
-  async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<void> {
+  async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {
     const sent = [...waiting];
     const startMs = performance.now();
     for (const submission of sent) submission.unansweredCount++;
     const { verdicts } = await gateway.bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal }).catch((error: unknown) => {
-      if (isConnectionRefused(error)) for (const submission of sent) submission.unansweredCount--;
+      if (hasCause(error, hasStoredNothing)) for (const submission of sent) submission.unansweredCount--;
       throw error;
     });
     this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
@@ -111,6 +133,7 @@ export class Submitter {
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     const deliverVerdicts = () => sent.map((submission, index) => this.#deliverVerdict(submission, verdicts[index], waiting, checkSigner));
     await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverVerdicts()));
+    return verdicts;
   }
 
   async #deliverVerdict(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>, checkSigner: (signer: string) => Promise<void>): Promise<void> {

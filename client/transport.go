@@ -1,0 +1,79 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const maxErrorSize = 64 << 10
+
+// errRequestTooLarge comes from a proxy. A node reports its own limits as Connect errors.
+var errRequestTooLarge = errors.New("a proxy refused the request as too large (HTTP 413)")
+
+// schemeTransport negotiates the HTTP version over TLS, because a proxy may speak only HTTP/1.1. Plain HTTP
+// leads to a node on loopback, which is known to speak HTTP/2. One http.Transport cannot do both.
+type schemeTransport struct{ secure, plain *http.Transport }
+
+func newHTTPClient(options Options) *http.Client {
+	if options.Dial == nil {
+		options.Dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	if options.Proxy == nil {
+		options.Proxy = http.ProxyFromEnvironment
+	}
+	newTransport := func() *http.Transport {
+		return &http.Transport{
+			Protocols:           new(http.Protocols),
+			TLSClientConfig:     options.TLS.Clone(),
+			DialContext:         options.Dial,
+			TLSHandshakeTimeout: connectTimeout,
+			IdleConnTimeout:     time.Minute,
+			MaxIdleConnsPerHost: maxActiveBatches,
+			DisableCompression:  true,
+			// Pings only discard dead connections. Failover does not wait for them.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
+		}
+	}
+	transport := schemeTransport{newTransport(), newTransport()}
+	transport.plain.Protocols.SetUnencryptedHTTP2(true)
+	transport.secure.Protocols.SetHTTP2(true)
+	transport.secure.Protocols.SetHTTP1(true)
+	transport.secure.Proxy = options.Proxy
+	// A node must not be able to send a request, or the exchange's token, elsewhere.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
+}
+
+func (t schemeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport := t.secure
+	if request.URL.Scheme == "http" {
+		transport = t.plain
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusRequestEntityTooLarge {
+		return nil, errRequestTooLarge // Connect would keep the status only in the text of its error.
+	}
+	// Connect would take a proxy's JSON for the node's own refusal, with a code derived from the status.
+	var failure struct{ Code string }
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
+	if err != nil || json.Unmarshal(body, &failure) != nil || failure.Code == "" {
+		body = nil
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
+}
+
+// CloseIdleConnections is what http.Client's method of that name calls.
+func (t schemeTransport) CloseIdleConnections() {
+	t.secure.CloseIdleConnections()
+	t.plain.CloseIdleConnections()
+}
