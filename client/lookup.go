@@ -9,7 +9,6 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -49,39 +48,7 @@ func (c *Client) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id bi
 	return lookup, nil
 }
 
-// CheckInclusion waits until round has closed and returns a verified proof that
-// the bid with bidHash is, or is not, in it. A receipt together with a proof of
-// absence is evidence that a gateway broke its promise.
-func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
-	if _, err := c.waitScheduleEntry(ctx, round); err != nil {
-		return false, nil, err
-	}
-	type answer struct {
-		included  bool
-		inclusion proof.Inclusion
-	}
-	plan := callPlan{listNodes: c.nodes.listGateways, dueAt: c.genesis.GetTriggerTime(round)}
-	result, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
-		response, err := gateway.bids.GetInclusion(ctx, connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]}))
-		if err != nil {
-			return result, err
-		}
-		if result.inclusion, err = decodeAnswer((*convert.Reader).ReadInclusion, response.Msg); err != nil {
-			return result, err
-		}
-		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
-			result.included, err = result.inclusion.Verify(chain, round, bidHash)
-			return err
-		})
-		return result, err
-	})
-	if err != nil {
-		return false, nil, fmt.Errorf("check inclusion in round %d: %w", round, markExpired(err))
-	}
-	return result.included, &result.inclusion, nil
-}
-
-// VerifyReceipt checks a saved receipt. It contacts the network only if the
+// VerifyReceipt checks a saved receipt, as proof.ParseReceipt reads it. It contacts the network only if the
 // receipt refers to a roster version that the client has not seen.
 func (c *Client) VerifyReceipt(ctx context.Context, receipt *proof.Receipt) error {
 	if receipt.RosterVersion > c.GetChain().GetLatestRoster().Version {

@@ -49,11 +49,16 @@ type Progress struct {
 	FirstScheduledRound network.Round
 	// LastScheduledRound is the highest round that a bid can be sealed to.
 	LastScheduledRound network.Round
+	// CutoffRound is the highest round that takes no more bids. It is ahead of TriggeredRound during the cutoff margin.
+	CutoffRound network.Round
 }
 
 // GetProgress returns the network's current trigger and schedule horizon.
 func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 	listNodes := func() []*endpoint { return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry) }
+	// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
+	var cutoff network.Round
+	var mutex sync.Mutex
 	progress, err := callForHighest(ctx, c, listNodes, func(ctx context.Context, node *endpoint) (Progress, network.Round, error) {
 		status, err := node.fetchStatus(ctx, c.GetChain().ID)
 		if err != nil {
@@ -62,24 +67,35 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 		if status.GetLastScheduledRound() == 0 || (status.GetTriggeredRound() == 0 && time.Now().After(c.genesis.Time)) {
 			return Progress{}, 0, errors.New("no trigger or schedule yet: " + strings.Join(status.GetProblems(), "; "))
 		}
-		progress := Progress{network.Round(status.GetTriggeredRound()), network.Round(status.GetFirstScheduledRound()), network.Round(status.GetLastScheduledRound())}
+		progress := Progress{
+			TriggeredRound:      network.Round(status.GetTriggeredRound()),
+			FirstScheduledRound: network.Round(status.GetFirstScheduledRound()),
+			LastScheduledRound:  network.Round(status.GetLastScheduledRound()),
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		cutoff = max(cutoff, min(network.Round(status.GetCutoffRound()), c.genesis.GetMaxRound()))
 		return progress, progress.TriggeredRound, markInvalid(errors.Join(c.genesis.CheckRound(max(progress.TriggeredRound, 1)), c.genesis.CheckRound(progress.FirstScheduledRound)))
 	})
 	if err != nil {
 		return Progress{}, fmt.Errorf("get the current round: %w", err)
 	}
+	progress.CutoffRound = max(cutoff, progress.TriggeredRound)
 	return progress, nil
 }
 
-// FindRoundAfter returns the round that is offset rounds after the network's
-// latest trigger: offset 1 is the next round to open, which is less than one
-// period away. A wrong local clock does not change the result.
+// FindRoundAfter returns the round that is offset rounds after the network's latest
+// cutoff: offset 1 is the first round that still takes bids, for less than one period.
+// Offset 0 is the latest triggered round. A wrong local clock does not change the result.
 func (c *Client) FindRoundAfter(ctx context.Context, offset uint64) (network.Round, error) {
 	progress, err := c.GetProgress(ctx)
 	if err != nil {
 		return 0, err
 	}
 	current := max(progress.TriggeredRound, progress.FirstScheduledRound-1)
+	if offset > 0 {
+		current = max(current, progress.CutoffRound)
+	}
 	if offset > uint64(c.genesis.GetMaxRound()-current) {
 		return 0, fmt.Errorf("round %d + %d is beyond the highest valid round %d", current, offset, c.genesis.GetMaxRound())
 	}

@@ -15,7 +15,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const maxReceiptFileSize = 64 << 10
+// maxReceiptFileSize allows for the output of "bid check", which holds every roster.
+const maxReceiptFileSize = 64 << 20
 
 // receiptOutput is what "bid submit --json" prints and "bid check" reads.
 type receiptOutput struct {
@@ -29,7 +30,7 @@ func newBidCommand() *cobra.Command {
 
 // attachSealing makes command seal its standard input and pass the bid to use.
 func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error) *cobra.Command {
-	round := command.Flags().String("round", "", "seal to round `N`, or to +N rounds after the latest trigger")
+	round := command.Flags().String("round", "", "seal to round `N`, or to +N, where +1 is the first round that still takes bids")
 	selectRound := addAtFlag(command)
 	var payload []byte
 	var selected string
@@ -133,28 +134,41 @@ func newBidLookupCommand() *cobra.Command {
 	})
 }
 
+// loadReceipt reads a receipt in any of its forms.
+func loadReceipt(command *cobra.Command, path string) (*proof.Receipt, error) {
+	data, err := readInput(command, path, maxReceiptFileSize)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := proof.ParseReceipt(data)
+	if err != nil {
+		return nil, fmt.Errorf("receipt %s (expected the output of \"bid submit --json\", an SDK or the HTTP API): %w", path, err)
+	}
+	return receipt, nil
+}
+
 func newBidCheckCommand() *cobra.Command {
-	command := &cobra.Command{Use: "check RECEIPT", Short: "Verify a saved receipt and that its bid is in the closed round", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "check RECEIPT", Short: "Verify a saved receipt and that its bid is in the closed round", Args: cobra.ExactArgs(1),
+		Long: "Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
+	}
 	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
-		data, err := readInput(command, arguments[0], maxReceiptFileSize)
+		saved, err := loadReceipt(command, arguments[0])
 		if err != nil {
 			return err
 		}
-		var saved receiptOutput
-		if err := network.DecodeJSON(data, &saved); err != nil {
-			return fmt.Errorf("receipt %s (expected the output of \"bid submit --json\"): %w", arguments[0], err)
-		}
 		ctx, cancel := s.waitForRound(saved.Round)
 		defer cancel()
-		if err := s.client.VerifyReceipt(ctx, &saved.Receipt); err != nil {
+		if err := s.client.VerifyReceipt(ctx, saved); err != nil {
 			return fmt.Errorf("receipt %s: %w", arguments[0], err)
 		}
 		included, inclusion, err := s.client.CheckInclusion(ctx, saved.Round, saved.BidHash)
 		if err != nil {
 			return err
 		}
-		err = printResult(command, map[string]any{"bid_id": saved.BidID, "round": saved.Round, "included": included, "receipt": saved.Receipt, "inclusion": inclusion},
-			"bid %s %s", saved.BidID, describeInclusion(included, inclusion))
+		output := newInclusionOutput(included, inclusion)
+		output["bid_id"], output["receipt"] = saved.BidID, saved
+		err = printResult(command, output, "bid %s %s", saved.BidID, describeInclusion(included, inclusion))
 		if err == nil && !included {
 			return errors.New("an acknowledged bid is missing from its round; the output of --json is the signed evidence")
 		}
@@ -182,15 +196,17 @@ func newBidInclusionCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"bid_hash": hash, "round": round, "included": included, "inclusion": inclusion},
-			"bid hash %s %s", hash, describeInclusion(included, inclusion))
+		output := newInclusionOutput(included, inclusion)
+		output["bid_hash"] = hash
+		return printResult(command, output, "bid hash %s %s", hash, describeInclusion(included, inclusion))
 	})
 }
 
+func newInclusionOutput(included bool, inclusion *proof.Inclusion) map[string]any {
+	return map[string]any{"round": inclusion.Root.Round, "included": included, "anchored": inclusion.Anchor != nil, "inclusion": inclusion}
+}
+
 func describeInclusion(included bool, inclusion *proof.Inclusion) string {
-	verdict := "is"
-	if !included {
-		verdict = "is NOT"
-	}
-	return fmt.Sprintf("%s among the %d bids of round %d (root %s)", verdict, inclusion.Root.BidCount, inclusion.Root.Round, inclusion.Root.Root)
+	return fmt.Sprintf("%s among the %d bids of round %d (root %s), %s",
+		describeMembership(included), inclusion.Root.BidCount, inclusion.Root.Round, inclusion.Root.Root, describeAnchor(inclusion.Anchor != nil))
 }

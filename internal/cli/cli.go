@@ -37,7 +37,10 @@ func NewCommand() *cobra.Command {
 		commands []*cobra.Command
 	}{
 		{"Try it:", []*cobra.Command{newDemoCommand(), newDevnetCommand()}},
-		{"Use a network:", []*cobra.Command{newBidCommand(), newRoundCommand(), newProofCommand(), newStatusCommand(), newKeyCommand(), newTraderCommand(), newTokenCommand()}},
+		{"Use a network:", []*cobra.Command{
+			newBidCommand(), newRoundCommand(), newProofCommand(), newVerifyCommand(), newStatusCommand(),
+			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newTokenCommand(),
+		}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),
 			newOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
 	} {

@@ -28,6 +28,7 @@ func newProofExportCommand() *cobra.Command {
 	selectRound := addAtFlag(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
 	allSigners := command.Flags().Bool("all-signers", false, "add the attestations that arrived after the proof was complete")
+	formatVersion := command.Flags().Int("format-version", proof.FileFormatVersion, "1 omits the anchors, for a verifier that predates them")
 	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
 		if len(arguments) == 1 && !strings.Contains(arguments[0], ":") {
 			arguments = strings.SplitN(arguments[0], "-", 2)
@@ -55,7 +56,7 @@ func newProofExportCommand() *cobra.Command {
 		stall := time.AfterFunc(max(s.getWaitLimit(rounds.First), s.timeout), func() { cancel(fmt.Errorf("timeout: no proof within %s", dueTimeout)) })
 		defer stall.Stop()
 		reportProgress := newProgressReporter(command, "exported")
-		options := client.ExportOptions{AllSigners: *allSigners, Report: func(exportedCount uint64) {
+		options := client.ExportOptions{AllSigners: *allSigners, FormatVersion: *formatVersion, Report: func(exportedCount uint64) {
 			stall.Reset(max(s.getWaitLimit(rounds.First+network.Round(exportedCount)), s.timeout))
 			reportProgress(exportedCount, rounds.GetCount())
 		}}
@@ -85,9 +86,9 @@ func newProofVerifyCommand() *cobra.Command {
 			if reportProgress(progress.VerifiedCount, progress.TotalCount); *quiet {
 				return nil
 			}
-			return printResult(command, opening, "round %d  epoch %d  due %s  opened by %s (+%s)\n  signed by %d keypers: %s",
+			return printResult(command, opening, "round %d  epoch %d  due %s  opened by %s (+%s)  %s\n  signed by %d keypers: %s",
 				opening.Round, opening.Epoch, formatTime(opening.TriggerTime), formatTime(opening.OpenedAt), opening.OpenedAt.Sub(opening.TriggerTime),
-				len(opening.Signers)+len(opening.LaterSigners), strings.Join(append(opening.Signers, opening.LaterSigners...), " "))
+				describeAnchor(opening.Anchored), len(opening.Signers)+len(opening.LaterSigners), strings.Join(append(opening.Signers, opening.LaterSigners...), " "))
 		})
 		if err == nil && rounds.GetCount() == 0 {
 			err = errors.New("no rounds")
