@@ -25,7 +25,10 @@ func (g *gateway) openStore() (err error) {
 	}
 	g.runtime.OnClose(g.store.Close)
 	g.runtime.Go("segment store", g.store.Run)
-	g.runtime.Go("disk space", g.runtime.Data.RetryWhileFull)
+	g.runtime.Go("disk space", func(ctx context.Context) error {
+		g.runtime.Data.RetryWhileFull(ctx)
+		return nil
+	})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		if g.runtime.Data.IsFull() {
 			status.Problems = append(status.Problems, "the disk is full; this gateway serves only what it holds until space is freed")

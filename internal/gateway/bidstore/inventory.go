@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -143,4 +144,32 @@ func ParseInventory(data []byte) (Inventory, error) {
 		return Inventory{}, fmt.Errorf("inventory of %d bytes has a wrong length or an invalid range of rounds", len(data))
 	}
 	return inventory, nil
+}
+
+const inventoryName = rootName + "/inventory"
+
+// inventoryFile is stored as its two rounds (8 bytes each) and then the inventory.
+type inventoryFile struct {
+	// The files of the rounds up to removedThrough are gone. Those up to expiredThrough may be,
+	// although the stored state can be older than their expiry.
+	removedThrough, expiredThrough network.Round
+	inventory                      Inventory
+}
+
+func (f *inventoryFile) encode() []byte {
+	data := binary.BigEndian.AppendUint64(nil, uint64(f.removedThrough))
+	return append(binary.BigEndian.AppendUint64(data, uint64(f.expiredThrough)), f.inventory.Encode()...)
+}
+
+func readInventoryFile(directory *datadir.Directory) (file inventoryFile, err error) {
+	data, err := directory.ReadFile(inventoryName)
+	if err != nil {
+		return file, err
+	}
+	if file.inventory, err = ParseInventory(data[min(16, len(data)):]); err != nil {
+		return file, fmt.Errorf("read %s: %w: %w", inventoryName, datadir.ErrCorrupt, err)
+	}
+	file.removedThrough = network.Round(binary.BigEndian.Uint64(data))
+	file.expiredThrough = network.Round(binary.BigEndian.Uint64(data[8:]))
+	return file, nil
 }

@@ -13,6 +13,8 @@ import (
 
 const (
 	maintenanceInterval = time.Second
+	// The replica syncs before each flush. This interval bounds the delay of what it does not flush for, such as a repair.
+	syncInterval = 10 * time.Second
 	// Beyond this many rounds, listing the directory is cheaper than trying each name.
 	maxBlindRemovals = 1 << 16
 )
@@ -21,9 +23,9 @@ const (
 // Each task has its own goroutine, because a merge or a pass of indexing can take minutes.
 func (s *Store) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
-	repeat := func(due <-chan struct{}, task func() error) {
+	repeat := func(due <-chan struct{}, interval time.Duration, task func() error) {
 		tasks.Go(func() error {
-			for wakeup.Wait(ctx, due, maintenanceInterval) {
+			for wakeup.Wait(ctx, due, interval) {
 				if err := task(); err != nil && ctx.Err() == nil {
 					return err
 				}
@@ -31,26 +33,14 @@ func (s *Store) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	repeat(s.flushDue, s.flushIDsIfDue)
-	repeat(s.indexingDue, func() error { return s.IndexRounds(ctx) })
-	repeat(nil, func() error { return s.RemoveExpired(ctx) })
-	repeat(nil, func() error { return s.ids.Compact(ctx, s.getSegmentView(SegmentID{}).ExpiredThrough) })
-	tasks.Go(func() error { return s.runSyncs(ctx) })
+	repeat(nil, syncInterval, s.Sync)
+	repeat(s.writebackDue, maintenanceInterval, s.writeBack)
+	repeat(s.flushDue, maintenanceInterval, s.flushIDsIfDue)
+	repeat(s.indexingDue, maintenanceInterval, func() error { return s.IndexRounds(ctx) })
+	repeat(nil, maintenanceInterval, func() error { return s.RemoveExpired(ctx) })
+	repeat(nil, maintenanceInterval, func() error { return s.ids.Compact(ctx, s.getSegmentView(SegmentID{}).ExpiredThrough) })
 	tasks.Go(func() error { return s.runScrub(ctx) })
 	return tasks.Wait()
-}
-
-func (s *Store) runSyncs(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-s.syncDue:
-			if err := s.Sync(); err != nil {
-				return err
-			}
-		}
-	}
 }
 
 // RemoveExpired deletes the files of the rounds that had expired at the last Sync. Run calls it.

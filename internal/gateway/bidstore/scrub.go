@@ -80,11 +80,10 @@ func Verify(directory *datadir.Directory, view View) ([]datadir.Damage, error) {
 		return failure == nil
 	}
 	var skipped Rounds
-	stored, err := directory.ReadFile(inventoryName)
-	if inventory, parseErr := ParseInventory(stored[min(8, len(stored)):]); parseErr == nil {
-		skipped = inventory.FindMissing(view)
+	if stored, err := readInventoryFile(directory); err == nil {
+		skipped, view.ExpiredThrough = stored.inventory.FindMissing(view), max(view.ExpiredThrough, stored.expiredThrough)
 	} else if view.Sequence > 0 || !errors.Is(err, datadir.ErrNotFound) {
-		record(inventoryName, cmp.Or(err, parseErr))
+		record(inventoryName, err)
 	}
 	s := &Store{directory: directory}
 	s.verifyView(view, skipped, func(id SegmentID, _ uint64, err error) bool { return record(id.String(), err) })

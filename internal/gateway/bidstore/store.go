@@ -20,7 +20,6 @@ package bidstore
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -33,9 +32,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// The inventory file is: the round through which files are removed (8) | Inventory.
-const inventoryName = rootName + "/inventory"
 
 var (
 	// ErrIncomplete marks a read of history that this gateway lacks and could not fetch.
@@ -59,8 +55,7 @@ type Store struct {
 	// held describes the segments, including what is not synced, and indexed the ID index.
 	held, synced, indexed Inventory
 	// tails holds the segments that have changed since the last Sync.
-	tails         map[SegmentID]*tail
-	unsyncedBytes int
+	tails map[SegmentID]*tail
 	// The files of the rounds up to removedThrough are gone, and no write can follow up to removableThrough.
 	removedThrough, removableThrough network.Round
 	fetcher                          func(context.Context, SegmentID) error
@@ -71,14 +66,14 @@ type Store struct {
 
 	missingChanged wakeup.Broadcast
 	// These wake the goroutines of Run.
-	syncDue, flushDue, indexingDue chan struct{}
+	writebackDue, flushDue, indexingDue chan struct{}
 }
 
 // Open opens or creates the history of directory. It reads no segment.
 func Open(directory *datadir.Directory, log *slog.Logger) (*Store, error) {
 	s := &Store{
 		directory: directory, log: log, view: View{Extents: map[SegmentID]Extent{}}, tails: map[SegmentID]*tail{},
-		syncDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
+		writebackDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
 	}
 	if err := s.openFiles(); err != nil {
 		return nil, fmt.Errorf("open history: %w", err)
@@ -94,15 +89,14 @@ func (s *Store) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
-	stored, err := directory.ReadFile(inventoryName)
+	stored, err := readInventoryFile(directory)
 	if err != nil && !datadir.IsLost(err) {
 		return err
 	}
 	// A lost inventory or checkpoint claims nothing, so the segments are verified or indexed again.
-	if len(stored) >= 8 {
-		s.removedThrough = network.Round(binary.BigEndian.Uint64(stored))
-		s.held, _ = ParseInventory(stored[8:])
-		s.synced, s.storedInventory = s.held, stored
+	s.held, s.synced, s.removedThrough = stored.inventory, stored.inventory, stored.removedThrough
+	if err == nil {
+		s.storedInventory = stored.encode()
 	}
 	var checkpoint []byte
 	s.ids, checkpoint, err = idindex.Open(directory)

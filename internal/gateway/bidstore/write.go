@@ -1,7 +1,6 @@
 package bidstore
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -20,8 +19,8 @@ import (
 const (
 	// A segment's appends are written in pieces of this size.
 	tailSize = 256 << 10
-	// Run syncs after this many bytes. A larger burst would delay the Raft log's fsyncs on the same disk.
-	syncSize = 8 << 20
+	// Run writes a segment back once this much of it is unsynced. A larger burst would delay the Raft log's fsyncs.
+	writebackSize = 4 << 20
 	// Concurrent fsyncs share the file system's journal commits, which matters if bids span many future rounds.
 	syncConcurrency = 16
 )
@@ -34,7 +33,8 @@ type tail struct {
 	offset uint64
 	data   []byte
 	// isDirty is set by a change and cleared when a Sync starts.
-	isDirty bool
+	isDirty       bool
+	unsyncedBytes int
 }
 
 // markDirty requires the store's mutex.
@@ -45,9 +45,8 @@ func (s *Store) markDirty(id SegmentID, byteCount int) *tail {
 		s.tails[id] = buffered
 	}
 	buffered.isDirty = true
-	if s.unsyncedBytes += byteCount; s.unsyncedBytes >= syncSize {
-		s.unsyncedBytes = 0
-		wakeup.Signal(s.syncDue)
+	if buffered.unsyncedBytes += byteCount; buffered.unsyncedBytes >= writebackSize {
+		wakeup.Signal(s.writebackDue)
 	}
 	return buffered
 }
@@ -155,6 +154,28 @@ func (s *Store) modifyFile(id SegmentID, modify func(vfs.File) error) error {
 	return nil
 }
 
+// writeBack syncs the segments that grow fast, which keeps the next Sync small. The others wait for that Sync,
+// or else bids that are spread over an hour of future rounds would each cost an fsync.
+func (s *Store) writeBack() error {
+	// The kernel reports a lost page to only one fsync, so Sync must not overtake this one's failure.
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	var ids []SegmentID
+	s.mutex.Lock()
+	for id, buffered := range s.tails {
+		if buffered.unsyncedBytes >= 2*tailSize {
+			ids, buffered.unsyncedBytes = append(ids, id), 0
+		}
+	}
+	s.mutex.Unlock()
+	for _, id := range ids {
+		if err := s.modifyFile(id, vfs.File.SyncData); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Sync makes all earlier appends and repairs durable, and then the inventory that claims them.
 // Appends continue meanwhile. It does no I/O if nothing has changed.
 func (s *Store) Sync() error {
@@ -164,14 +185,13 @@ func (s *Store) Sync() error {
 		return err
 	}
 	s.mutex.Lock()
-	inventory, removedThrough, expiredThrough, tails := s.held, s.removedThrough, s.view.ExpiredThrough, maps.Clone(s.tails)
+	file, tails := inventoryFile{s.removedThrough, s.view.ExpiredThrough, s.held}, maps.Clone(s.tails)
 	for _, buffered := range tails {
-		buffered.isDirty = false
+		buffered.isDirty, buffered.unsyncedBytes = false, 0
 	}
-	s.unsyncedBytes = 0
 	s.mutex.Unlock()
 
-	encoded := append(binary.BigEndian.AppendUint64(nil, uint64(removedThrough)), inventory.Encode()...)
+	encoded := file.encode()
 	if len(tails) > 0 || !slices.Equal(encoded, s.storedInventory) {
 		if err := s.syncSegments(tails); err != nil {
 			return err
@@ -186,9 +206,9 @@ func (s *Store) Sync() error {
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.tails, func(_ SegmentID, buffered *tail) bool { return !buffered.isDirty })
 	// Damage that was found meanwhile must not return to the inventory.
-	missing := s.held.Missing
+	inventory, missing := file.inventory, s.held.Missing
 	inventory.Missing = Rounds{inventory.Missing.Bids.Union(missing.Bids), inventory.Missing.Archive.Union(missing.Archive)}
-	s.synced, s.removableThrough = inventory, min(expiredThrough, s.view.ExpiredThrough)
+	s.synced, s.removableThrough = inventory, min(file.expiredThrough, s.view.ExpiredThrough)
 	return nil
 }
 

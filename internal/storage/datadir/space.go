@@ -20,11 +20,9 @@ func isOutOfSpace(err error) bool {
 // RetryWhileFull makes every write that finds the disk full wait for space, until ctx ends.
 // The stores then see a slow disk instead of a failure, so the node keeps answering from what it has.
 // A failed fsync is never retried, because the kernel may have dropped its pages.
-func (d *Directory) RetryWhileFull(ctx context.Context) error {
+func (d *Directory) RetryWhileFull(ctx context.Context) {
 	d.space.isRetrying.Store(true)
-	defer d.space.isRetrying.Store(false)
-	<-ctx.Done()
-	return nil
+	context.AfterFunc(ctx, func() { d.space.isRetrying.Store(false) })
 }
 
 // IsFull reports whether a write is waiting for space.

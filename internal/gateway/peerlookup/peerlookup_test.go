@@ -1,0 +1,70 @@
+package peerlookup
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := bidlogtest.NewCluster(t)
+		trader := cluster.EnrollTrader("trader", 0)
+		stored, later := cluster.Seal(cluster.NewSealer(5).Encapsulate(trader), bid.ID{1}, nil), cluster.NewSealer(60).Encapsulate(trader)
+		cluster.Submit(stored)
+		cluster.CloseRounds(50, 50)
+		wiped, alsoWiped := cluster.AddReplica(), cluster.AddReplica()
+		wiped.InstallSnapshot(cluster.Leader)
+		alsoWiped.InstallSnapshot(cluster.Leader)
+
+		peers := []network.Identity{{0}, {1}}
+		logs := []*bidlog.Log{nil, alsoWiped.Log, cluster.Leader.Log}
+		client := &Client{
+			ListPeers: func() []network.Identity { return peers },
+			Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
+				if logs[peer[0]] == nil { // This peer is paused.
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return Answer(ctx, logs[peer[0]], request)
+			},
+		}
+		wiped.SetPeerLookup(client.FindBids)
+		_, err := wiped.LookupBid(newTimeoutContext(t), stored.Sealed.Trader, bid.ID{1})
+		require.ErrorIs(t, err, bidstore.ErrIncomplete, "no reachable gateway has a complete index")
+
+		peers = append(peers, network.Identity{2})
+		verdicts, err := wiped.Submit(t.Context(), []*bidlog.Submission{stored, cluster.Seal(later, bid.ID{1}, nil), cluster.Seal(later, bid.ID{2}, nil)})
+		require.NoError(t, err)
+		require.Equal(t, []bidlog.Verdict{bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictStored}, verdicts)
+	})
+}
+
+func newTimeoutContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*callTimeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func FuzzMessages(f *testing.F) {
+	cluster := bidlogtest.NewCluster(f)
+	f.Add(make([]byte, 8+2*nameSize))
+	f.Add(make([]byte, 16+recordSize))
+	f.Fuzz(func(t *testing.T, message []byte) {
+		if findings, err := parseResponse(message, 1); err == nil {
+			require.Len(t, findings.Records, 1)
+		}
+		if response, err := Answer(t.Context(), cluster.Leader.Log, message); err == nil {
+			_, err = parseResponse(response, len(message)/nameSize)
+			require.NoError(t, err)
+		}
+	})
+}
