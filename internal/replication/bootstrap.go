@@ -47,5 +47,6 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 		}
 		genesis.Members = append(genesis.Members, &peerpb.ReplicationMember{RaftId: raftID, Identity: member.Identity[:], IsVoter: !member.NonVoting})
 	}
+	r.recordReports(genesis)
 	return genesis
 }

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -60,7 +62,11 @@ type Config struct {
 	// Bootstrap lets this node create the group, which it does only while every
 	// initial member reports that it is empty.
 	Bootstrap bool
-	Machine   StateMachine
+	// MaxFormat is the highest format that Machine supports. The group activates it once every member does. 0 means 1.
+	MaxFormat uint32
+	// Settings holds this node's settings that act on the whole group; see GetMemberReports.
+	Settings []byte
+	Machine  StateMachine
 	// History is nil if Machine keeps everything in the state database.
 	History History
 	Log     *slog.Logger
@@ -83,6 +89,8 @@ type Status struct {
 	// full. The caller should then propose only small or space-freeing commands.
 	IsLowOnSpace bool
 	AppliedIndex uint64
+	// ActiveFormat is the format of the applied state, or 0 while the replica is not running.
+	ActiveFormat uint32
 	// Waiting says why the replica is not caught up. It is empty otherwise.
 	Waiting string
 }
@@ -107,6 +115,9 @@ type Group struct {
 	isTrusted bool
 	// store is used by Open, Run and Close only.
 	store *store
+	// markedFormat is the format that the data directory is known to require.
+	markedFormat      uint32
+	oldReleaseWarning rate.Sometimes
 
 	mutex   sync.Mutex
 	state   *stateDatabase
@@ -117,6 +128,7 @@ type Group struct {
 	// rosterVersion is the version of desired.
 	rosterVersion uint64
 	memberships   knownMemberships
+	memberReports []MemberReport
 	subscribers   wakeup.Subscribers
 	// changed is closed and replaced on every change of status.
 	changed chan struct{}
@@ -143,6 +155,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		changed:   make(chan struct{}),
 	}
 	g.metrics = newMetrics(g)
+	g.oldReleaseWarning.Interval = time.Minute
 	if err := g.loadStore(nil); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s replica: %w", config.Name, err), g.Close())
 	}

@@ -154,7 +154,8 @@ func (r *replica) reconcileMembership() {
 	if desired, r.rosterVersion = r.group.getDesiredMembers(); r.rosterVersion < r.membership.GetRosterVersion() {
 		return
 	}
-	_ = r.removeObsoleteLearner(desired) || r.addLearner(desired) || r.promoteLearner(desired) || r.removeObsoleteVoter(desired)
+	_ = r.removeObsoleteLearner(desired) || r.addLearner(desired) || r.promoteLearner(desired) ||
+		r.removeObsoleteVoter(desired) || r.proposeReports(desired)
 }
 
 // isSuperseded reports whether member's node now has another Raft ID.
@@ -243,9 +244,13 @@ func (r *replica) removeObsoleteVoter(desired []Member) bool {
 // proposeChange proposes a change unless it would leave no active majority.
 func (r *replica) proposeChange(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) bool {
 	next := &peerpb.ReplicationMembership{GroupId: r.membership.GetGroupId(), Version: r.membership.GetVersion() + 1, RosterVersion: r.rosterVersion}
+	next.Format = r.membership.GetFormat()
 	next.Members = slices.DeleteFunc(slices.Clone(r.membership.GetMembers()), func(other *peerpb.ReplicationMember) bool { return other.GetRaftId() == member.GetRaftId() })
 	if change != raftpb.ConfChangeRemoveNode {
-		next.Members = append(next.Members, &peerpb.ReplicationMember{RaftId: member.GetRaftId(), Identity: member.GetIdentity(), IsVoter: change == raftpb.ConfChangeAddNode})
+		next.Members = append(next.Members, &peerpb.ReplicationMember{
+			RaftId: member.GetRaftId(), Identity: member.GetIdentity(), IsVoter: change == raftpb.ConfChangeAddNode,
+			Settings: r.getMemberReport(member).Settings,
+		})
 	}
 	voters := listVoters(next)
 	voterCount := len(voters)

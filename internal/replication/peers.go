@@ -127,6 +127,9 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 		delete(r.peers, from)
 		return
 	}
+	if r.refuseOldRelease(from, status) {
+		return
+	}
 	p := r.peers[from]
 	if p == nil {
 		p = &peer{identity: from}
@@ -222,6 +225,8 @@ func (r *replica) sendStatus(to network.Identity) {
 		MayBootstrap:      r.group.config.Bootstrap,
 		Membership:        r.membership,
 		PendingMembership: r.pendingMembership,
+		MaxFormat:         r.group.config.MaxFormat,
+		Settings:          r.group.config.Settings,
 	}
 	for identity := range r.lost {
 		status.Lost = append(status.Lost, identity[:])

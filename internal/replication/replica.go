@@ -232,6 +232,7 @@ func (r *replica) handleTick() {
 	r.cancelUselessSnapshots()
 	r.reviewPeers()
 	r.reconcileMembership()
+	r.publishMemberReports()
 	r.updateGroupSpace()
 	r.logWaiting()
 	if r.leaderID == raft.None && time.Since(r.leaderLostAt) > noLeaderTimeout {
@@ -382,6 +383,7 @@ func (r *replica) publishStatus() {
 		Voting:       r.recovery.IsVerified() && isVoter(r.getNewestMembership(), r.id),
 		IsLowOnSpace: r.isGroupLowOnSpace,
 		AppliedIndex: r.applied.GetIndex(),
+		ActiveFormat: getFormat(r.applied.GetMembership()),
 		Waiting:      r.describeWaiting(),
 	}
 	var target route

@@ -33,8 +33,10 @@ type appendBatch struct {
 	metadata raftlog.Metadata
 	// mustWrite is false if only the commit index changed, which may be lost.
 	mustWrite bool
-	snapshot  *stagedSnapshot
-	entries   []*raftpb.Entry
+	// format is the highest that the log or the state has after this batch.
+	format   uint32
+	snapshot *stagedSnapshot
+	entries  []*raftpb.Entry
 	// responses are delivered once the batch is durable.
 	responses []*raftpb.Message
 }
@@ -101,7 +103,7 @@ func (b *appendBatch) merge(next *appendBatch) {
 func (r *replica) dispatchStorageWork() {
 	if r.appendStartedAt.IsZero() && len(r.queuedAppends) > 0 {
 		// A snapshot starts a batch, and merged slices must not alias Raft's.
-		batch := &appendBatch{snapshot: r.queuedAppends[0].snapshot}
+		batch := &appendBatch{snapshot: r.queuedAppends[0].snapshot, format: r.getRequiredFormat()}
 		count := 0
 		for ; count < len(r.queuedAppends) && (count == 0 || r.queuedAppends[count].snapshot == nil); count++ {
 			batch.merge(r.queuedAppends[count])
@@ -124,6 +126,9 @@ func (r *replica) runAppendWorker() error {
 		case batch = <-r.appendBatches:
 		case <-r.ctx.Done():
 			return nil
+		}
+		if err := r.group.markDirectory(batch.format); err != nil {
+			return err
 		}
 		if batch.snapshot != nil {
 			// This one record switches the log and the state database together.
@@ -201,12 +206,17 @@ func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries
 	defer batch.Close()
 	results := make([][]byte, len(entries))
 	for offset, entry := range entries {
-		if _, next := parseMembershipChange(entry); isSuccessor(applied.GetMembership(), next) {
-			applied.Membership = next
-		}
 		var err error
 		batchOffset := batch.Len()
-		if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+		// No entry carries the format that a group was founded with.
+		mayActivate := offset == 0 && applied.GetMembership().GetVersion() == 1
+		if _, next := parseMembershipChange(entry); isSuccessor(applied.GetMembership(), next) {
+			applied.Membership, mayActivate = next, true
+		}
+		if mayActivate {
+			err = r.group.activateFormat(batch, applied.GetMembership())
+		}
+		if err == nil && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
 			results[offset], err = r.group.config.Machine.Apply(batch, entry.GetIndex(), entry.GetData())
 		}
 		if err == nil {

@@ -21,12 +21,6 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// getProtocol returns the ALPN name of a lane. It makes the handshake fail
-// between different networks or wire versions.
-func (m *Mesh) getProtocol(lane Lane) string {
-	return fmt.Sprintf("tuvalo/1/%s/%d", m.config.NetworkID, lane)
-}
-
 type transferDialKey struct{}
 
 // IsTransferDial reports whether Config.Dial was called with ctx for a connection that
@@ -47,7 +41,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 		m.waitToDial(ctx, target)
 	}
 	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == target.Identity })
-	config.NextProtos = []string{m.getProtocol(lane)}
+	config.NextProtos = m.listProtocols(lane)
 	// A keyper's connections carry no bid, and nothing that stays secret after its round. They
 	// need no post-quantum key exchange, which is nearly half of a handshake's cost.
 	if m.config.Role == network.RoleKeyper || target.Role == network.RoleKeyper {
@@ -61,6 +55,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 		return nil, err
 	}
 	conn := newFramedConnection(stream, socket, lane)
+	conn.level = m.findLevel(lane, stream.ConnectionState().NegotiatedProtocol)
 	defer context.AfterFunc(ctx, conn.close)()
 	// In TLS 1.3 the client finishes before the server has checked it, so the
 	// connection counts only once the server has answered a ping.
@@ -77,7 +72,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 func (m *Mesh) accept(ctx context.Context) {
 	config := m.createTLSConfig(func(identity network.Identity) bool { return m.getPeer(identity) != nil })
 	for lane := range laneCount {
-		config.NextProtos = append(config.NextProtos, m.getProtocol(lane))
+		config.NextProtos = append(config.NextProtos, m.listProtocols(lane)...)
 	}
 	defer context.AfterFunc(ctx, func() { m.config.Listener.Close() })()
 	cancelHandshakes := make([]context.CancelFunc, min(cmp.Or(m.config.MaxHandshakes, maxHandshakes), maxHandshakes))
@@ -117,10 +112,11 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	if err != nil {
 		return err
 	}
-	source, lane := m.getPeer(identity), slices.Index(config.NextProtos, state.NegotiatedProtocol)
-	if source == nil || lane < 0 {
+	source, protocolIndex := m.getPeer(identity), slices.Index(config.NextProtos, state.NegotiatedProtocol)
+	if source == nil || protocolIndex < 0 {
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
 	}
-	source.serve(newFramedConnection(stream, socket, Lane(lane)), Lane(lane))
+	lane := Lane(protocolIndex / WireLevel)
+	source.serve(newFramedConnection(stream, socket, lane), lane)
 	return nil
 }

@@ -37,6 +37,8 @@ type connection interface {
 	send(frames []frame) error
 	receive(admit admitFunc) (frame, error)
 	close()
+	// getLevel returns the wire level of a dialled connection.
+	getLevel() int
 }
 
 const (

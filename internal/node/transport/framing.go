@@ -26,6 +26,7 @@ type framedConnection struct {
 	// socket is closed directly, because a TLS close alert can block on a stalled peer.
 	socket io.Closer
 	header [frameHeaderSize]byte
+	level  int
 }
 
 func newFramedConnection(stream io.ReadWriter, socket io.Closer, lane Lane) *framedConnection {
@@ -67,3 +68,5 @@ func (c *framedConnection) receive(admit admitFunc) (frame, error) {
 }
 
 func (c *framedConnection) close() { c.socket.Close() }
+
+func (c *framedConnection) getLevel() int { return c.level }

@@ -44,3 +44,5 @@ func (l *loopback) receive(admit admitFunc) (frame, error) {
 }
 
 func (l *loopback) close() { l.shutdown() }
+
+func (l *loopback) getLevel() int { return WireLevel }

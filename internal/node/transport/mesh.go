@@ -210,7 +210,7 @@ func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
 		return false
 	}
 	current := m.getSession(to)
-	if current == nil {
+	if current == nil || !kind.isKnownAt(current.level) {
 		return false
 	}
 	queued := current.getLink(kindSpecs[kind].lane).queue.push(frame{frameType: frameMessage, kind: kind, payload: payload})
@@ -227,7 +227,9 @@ func (m *Mesh) Call(ctx context.Context, to network.Identity, kind Kind, request
 	}
 	var response []byte
 	err := ErrNotConnected
-	if current := m.getSession(to); current != nil {
+	if current := m.getSession(to); current != nil && !kind.isKnownAt(current.level) {
+		err = ErrUnsupportedKind
+	} else if current != nil {
 		response, err = current.call(ctx, kind, request)
 	}
 	if err != nil {

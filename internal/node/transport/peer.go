@@ -80,6 +80,7 @@ func (p *peer) dial(ctx context.Context, lane Lane) (connection, error) {
 // connect handlers run after every possible loss.
 type session struct {
 	peer   *peer
+	level  int
 	ctx    context.Context
 	cancel context.CancelFunc
 	links  [laneCount]*link
@@ -96,7 +97,7 @@ type session struct {
 
 func (p *peer) runSession(live connection) {
 	ctx, cancel := context.WithCancel(p.ctx)
-	current := &session{peer: p, ctx: ctx, cancel: cancel, firstUse: make(chan Lane, laneCount)}
+	current := &session{peer: p, level: live.getLevel(), ctx: ctx, cancel: cancel, firstUse: make(chan Lane, laneCount)}
 	for lane := range laneCount {
 		current.links[lane] = newLink(current, lane)
 	}

@@ -90,12 +90,17 @@ func (d *Directory) checkBinding() (damagedNames []string, err error) {
 // GetDamage returns the damaged copies of the binding that Open rewrote.
 func (d *Directory) GetDamage() []Damage { return d.bindingDamage }
 
-func (d *Directory) writeBinding(names []string) error {
+// RequireFormat makes every release that does not read format refuse the directory, with ErrNewerFormat.
+func (d *Directory) RequireFormat(format uint32) error {
+	return d.writeBinding(format, bindingNames[:])
+}
+
+func (d *Directory) writeBinding(format uint32, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}
 	for _, name := range names {
-		if err := d.replaceFile(name, encodeEnvelope(0, name, d.encode())); err != nil {
+		if err := d.replaceFile(name, encodeVersionedEnvelope(format, 0, name, d.encode())); err != nil {
 			return d.RecordFailure(fmt.Errorf("write %s: %w", name, err))
 		}
 	}

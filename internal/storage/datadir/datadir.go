@@ -116,7 +116,7 @@ func (d *Directory) initialize() error {
 	if err := d.MakeDirectory("."); err != nil {
 		return err
 	}
-	return d.writeBinding(damagedNames)
+	return d.writeBinding(FormatVersion, damagedNames)
 }
 
 // acquireLock checks the listing first, so that a mistyped path gains no lock file.

@@ -78,7 +78,7 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	directory := datadirtest.Open(t, fileSystem)
 	require.NoError(t, errors.Join(directory.Close(), faultfs.RewriteFile(fileSystem, directory.Join("tuvalo.binding"), func(data []byte) []byte {
 		body := data[:len(data)-4]
-		body[7]++
+		body[7] = datadir.MaxDirectoryFormat + 1
 		return binary.BigEndian.AppendUint32(body, crc32.Checksum(slices.Concat([]byte("tuvalo.binding"), body), crc32.MakeTable(crc32.Castagnoli)))
 	})))
 	_, err := datadirtest.TryOpen(fileSystem)

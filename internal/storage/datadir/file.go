@@ -29,6 +29,8 @@ const (
 
 	// FormatVersion is the version of every file that this release writes.
 	FormatVersion = 1
+	// MaxDirectoryFormat is the highest argument of RequireFormat, which only the binding's envelope holds.
+	MaxDirectoryFormat = 2
 	// MaxFileSize bounds the payload of WriteFile and the result of ReadRawFile.
 	MaxFileSize = 256 << 20
 )
@@ -46,8 +48,12 @@ func ClassifyReadError(err error) error {
 }
 
 func encodeEnvelope(seed uint32, name string, payload []byte) []byte {
+	return encodeVersionedEnvelope(FormatVersion, seed, name, payload)
+}
+
+func encodeVersionedEnvelope(version, seed uint32, name string, payload []byte) []byte {
 	data := make([]byte, 0, envelopeHeaderSize+len(payload)+checksumSize)
-	data = binary.BigEndian.AppendUint32(append(data, envelopeMagic...), FormatVersion)
+	data = binary.BigEndian.AppendUint32(append(data, envelopeMagic...), version)
 	data = append(data, payload...)
 	return binary.BigEndian.AppendUint32(data, extendChecksum(seed, []byte(path.Clean(name)), data))
 }
@@ -60,8 +66,8 @@ func parseEnvelope(seed uint32, name string, data []byte) ([]byte, error) {
 	if binary.BigEndian.Uint32(data[len(body):]) != extendChecksum(seed, []byte(path.Clean(name)), body) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
-	if err := CheckFormatVersion(binary.BigEndian.Uint32(body[len(envelopeMagic):])); err != nil {
-		return nil, err
+	if version := binary.BigEndian.Uint32(body[len(envelopeMagic):]); version == 0 || version > MaxDirectoryFormat {
+		return nil, fmt.Errorf("%w: format version %d, but this release reads up to version %d", ErrNewerFormat, version, MaxDirectoryFormat)
 	}
 	return body[envelopeHeaderSize:], nil
 }

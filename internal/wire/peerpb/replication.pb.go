@@ -24,10 +24,12 @@ const (
 )
 
 type ReplicationMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RaftId        uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
-	Identity      []byte                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
-	IsVoter       bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RaftId   uint64                 `protobuf:"varint,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Identity []byte                 `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	IsVoter  bool                   `protobuf:"varint,3,opt,name=is_voter,json=isVoter,proto3" json:"is_voter,omitempty"`
+	// The last settings that the member has reported.
+	Settings      []byte `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *ReplicationMember) GetIsVoter() bool {
 	return false
 }
 
+func (x *ReplicationMember) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // A Raft configuration with the identity behind each Raft ID.
 type ReplicationMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -93,6 +102,8 @@ type ReplicationMembership struct {
 	Members []*ReplicationMember `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"`
 	// The version of the roster that the last change followed.
 	RosterVersion uint64 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	// The format that the group has activated. 0 means 1.
+	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +162,13 @@ func (x *ReplicationMembership) GetMembers() []*ReplicationMember {
 func (x *ReplicationMembership) GetRosterVersion() uint64 {
 	if x != nil {
 		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *ReplicationMembership) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
 	}
 	return 0
 }
@@ -266,7 +284,11 @@ type ReplicationStatus struct {
 	// Identities that the sender's operator has declared lost.
 	Lost [][]byte `protobuf:"bytes,24,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The sender's disk has less free space than its reserve.
-	IsLowOnSpace  bool `protobuf:"varint,25,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	IsLowOnSpace bool `protobuf:"varint,25,opt,name=is_low_on_space,json=isLowOnSpace,proto3" json:"is_low_on_space,omitempty"`
+	// The highest format that the sender's release reads. 0 means 1.
+	MaxFormat uint32 `protobuf:"varint,50,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
+	// The sender's own settings that act on the whole group.
+	Settings      []byte `protobuf:"bytes,51,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +496,20 @@ func (x *ReplicationStatus) GetIsLowOnSpace() bool {
 		return x.IsLowOnSpace
 	}
 	return false
+}
+
+func (x *ReplicationStatus) GetMaxFormat() uint32 {
+	if x != nil {
+		return x.MaxFormat
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
 }
 
 // What a snapshot's receiver holds. It is also the response to a chunk.
@@ -687,23 +723,25 @@ var File_tuvalo_peer_v1_replication_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	" tuvalo/peer/v1/replication.proto\x12\x0etuvalo.peer.v1\"c\n" +
+	" tuvalo/peer/v1/replication.proto\x12\x0etuvalo.peer.v1\"\x7f\n" +
 	"\x11ReplicationMember\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\xb0\x01\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1a\n" +
+	"\bsettings\x18\x04 \x01(\fR\bsettings\"\xc8\x01\n" +
 	"\x15ReplicationMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12;\n" +
 	"\amembers\x18\x03 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\amembers\x12%\n" +
-	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\"\xcd\x01\n" +
+	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12\x16\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\"\xcd\x01\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xff\x06\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xba\a\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -740,7 +778,10 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"membership\x12T\n" +
 	"\x12pending_membership\x18\x17 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\x11pendingMembership\x12\x12\n" +
 	"\x04lost\x18\x18 \x03(\fR\x04lost\x12%\n" +
-	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\"\xf9\x01\n" +
+	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\x12\x1d\n" +
+	"\n" +
+	"max_format\x182 \x01(\rR\tmaxFormat\x12\x1a\n" +
+	"\bsettings\x183 \x01(\fR\bsettings\"\xf9\x01\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x1d\n" +

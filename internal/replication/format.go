@@ -1,0 +1,143 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The membership records the group's format and each member's settings. They change by a configuration entry
+// that changes no vote, so they are committed, snapshotted and known after a restart like the members themselves.
+//
+// A replica that cannot read a format must never apply an entry of it. So the leader activates a format only
+// while every member reports it, a replica marks its data directory before it stores the activation, and
+// from then on it ignores any peer that reports a lower one.
+
+// firstFormat is the format of a group that has activated none.
+const firstFormat = 1
+
+// FormatActivator is a StateMachine whose behaviour depends on the group's format.
+type FormatActivator interface {
+	// ActivateFormat is called at the log index of an activation. It may be called again with the same format.
+	ActivateFormat(batch *pebble.Batch, format uint32) error
+}
+
+// MemberReport is what a member of the group has said about itself.
+type MemberReport struct {
+	Identity network.Identity
+	IsVoter  bool
+	// MaxFormat is 0 while the member is not reachable.
+	MaxFormat uint32
+	// Settings is the member's Config.Settings: current if it is reachable, and otherwise as last
+	// committed. It is empty if the member has never reported any.
+	Settings []byte
+}
+
+// GetActiveFormat returns Status.ActiveFormat.
+func (g *Group) GetActiveFormat() uint32 { return g.GetStatus().ActiveFormat }
+
+// GetMemberReports returns a report for each member of the applied membership. The caller must not modify them.
+func (g *Group) GetMemberReports() []MemberReport {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.memberReports
+}
+
+func getFormat(membership *peerpb.ReplicationMembership) uint32 {
+	return max(firstFormat, membership.GetFormat())
+}
+
+// getRequiredFormat includes an activation that is in the log but not applied yet.
+func (r *replica) getRequiredFormat() uint32 {
+	return max(getFormat(r.membership), getFormat(r.pendingMembership))
+}
+
+func (r *replica) getMemberReport(member *peerpb.ReplicationMember) MemberReport {
+	report := MemberReport{Identity: getIdentity(member), IsVoter: member.GetIsVoter(), Settings: member.GetSettings()}
+	if config := &r.group.config; report.Identity == config.Self {
+		report.MaxFormat, report.Settings = max(firstFormat, config.MaxFormat), config.Settings
+	} else if p := r.peers[report.Identity]; r.isLive(p) {
+		report.MaxFormat, report.Settings = max(firstFormat, p.status.GetMaxFormat()), p.status.GetSettings()
+	}
+	return report
+}
+
+func (r *replica) publishMemberReports() {
+	reports := make([]MemberReport, 0, len(r.membership.GetMembers()))
+	for _, member := range r.membership.GetMembers() {
+		reports = append(reports, r.getMemberReport(member))
+	}
+	r.group.mutex.Lock()
+	defer r.group.mutex.Unlock()
+	r.group.memberReports = reports
+}
+
+// recordReports writes the members' settings, and the highest format that all of them support, into membership.
+func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isChanged bool) {
+	commonFormat := r.group.config.MaxFormat
+	for _, member := range membership.GetMembers() {
+		report := r.getMemberReport(member)
+		commonFormat = min(commonFormat, report.MaxFormat)
+		if !bytes.Equal(member.GetSettings(), report.Settings) {
+			member.Settings, isChanged = report.Settings, true
+		}
+	}
+	if commonFormat > getFormat(membership) {
+		membership.Format, isChanged = commonFormat, true
+	}
+	return isChanged
+}
+
+// proposeReports makes the leader commit an activation or changed settings.
+func (r *replica) proposeReports(desired []Member) bool {
+	next := proto.CloneOf(r.membership)
+	if !r.recordReports(next) {
+		return false
+	}
+	isJoiningWithOldRelease := func(member Member) bool {
+		p := r.peers[member.Identity]
+		return r.isLive(p) && max(firstFormat, p.status.GetMaxFormat()) < getFormat(next)
+	}
+	if slices.ContainsFunc(desired, isJoiningWithOldRelease) {
+		return false
+	}
+	next.Version++
+	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(r.id), Context: marshalMessage(next)}
+	return r.node.ProposeConfChange(change) == nil
+}
+
+// refuseOldRelease reports whether the sender of status cannot read the group's data, and forgets it if so.
+func (r *replica) refuseOldRelease(from network.Identity, status *peerpb.ReplicationStatus) bool {
+	format := r.getRequiredFormat()
+	if max(firstFormat, status.GetMaxFormat()) >= format {
+		return false
+	}
+	r.group.oldReleaseWarning.Do(func() {
+		r.log.Error("ignoring a peer whose release cannot read the group's format; upgrade it", "peer", from, "format", format)
+	})
+	delete(r.peers, from)
+	return true
+}
+
+// markDirectory makes earlier releases refuse the data directory. Only one goroutine calls it at a time.
+func (g *Group) markDirectory(format uint32) error {
+	if format <= max(firstFormat, g.markedFormat) {
+		return nil
+	}
+	g.markedFormat = format
+	return g.config.Directory.RequireFormat(format)
+}
+
+// activateFormat tells the state machine of membership's format.
+func (g *Group) activateFormat(batch *pebble.Batch, membership *peerpb.ReplicationMembership) error {
+	if machine, isActivator := g.config.Machine.(FormatActivator); isActivator && getFormat(membership) > firstFormat {
+		return machine.ActivateFormat(batch, getFormat(membership))
+	}
+	return nil
+}
