@@ -15,6 +15,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -40,12 +42,17 @@ type Options struct {
 	// ReleaseURL makes the client read releases only from the keyper or gateway
 	// that has this base URL.
 	ReleaseURL string
+	// Openers add their cores to the opening of rounds. See LoadOpeners.
+	Openers []Opener
+	// Logger gets a warning if a round is overdue, or an opener fails or lies. The default is slog.Default.
+	Logger *slog.Logger
 }
 
 // Client is a connection to all nodes of one network. One client serves any
 // number of trader keys.
 type Client struct {
 	genesis *network.Genesis
+	options Options
 	chain   atomic.Pointer[network.Chain]
 	// nodes carries small, urgent calls. bulkNodes has its own connections, so
 	// that an opening round or a range of proofs never queues ahead of a bid.
@@ -55,6 +62,8 @@ type Client struct {
 	sealers          sealerCache
 	submissions      chan *submission
 	distanceSchedule rate.Sometimes
+	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
+	getKeyPool func() *keypool.Pool
 
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -67,10 +76,14 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	c := &Client{genesis: genesis, submissions: make(chan *submission, maxQueuedBids)}
+	if err := checkOpeners(options.Openers); err != nil {
+		return nil, err
+	}
+	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.distanceSchedule.Interval = distanceInterval
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
+	c.getKeyPool = sync.OnceValue(c.startKeyPool)
 	c.chain.Store(network.NewChain(genesis))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
 	if options.ReleaseURL != "" {

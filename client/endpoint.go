@@ -38,6 +38,8 @@ type endpoint struct {
 	bids     tuvalov1connect.BidServiceClient
 	proofs   tuvalov1connect.ProofServiceClient
 	exchange tuvalov1connect.ExchangeServiceClient
+	opening  tuvalov1connect.OpeningServiceClient
+	opener   tuvalov1connect.OpenerServiceClient
 	rosters  tuvalov1connect.RosterServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
@@ -99,6 +101,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		bids:     tuvalov1connect.NewBidServiceClient(p.httpClient, member.URL, options),
 		proofs:   tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
 		exchange: tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
+		opening:  tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
+		opener:   tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options),
 		rosters:  tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),
 	}
 	p.endpoints[member] = node

@@ -1,24 +1,37 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const tokenLifetime = 10 * time.Minute
+const (
+	tokenLifetime   = 10 * time.Minute
+	warningInterval = 30 * time.Second
+)
 
 // Exchange makes the calls that need the exchange's key.
 type Exchange struct {
-	client *Client
-	key    ed25519.PrivateKey
+	client  *Client
+	key     ed25519.PrivateKey
+	openers []*endpoint
+	keyPool *keypool.Pool
+	// profiles maps a profileKey to its *scheduler.Profile, and warnings a warning's subject to its *rate.Sometimes.
+	profiles, warnings sync.Map
+	triggerSample      triggerSample
 }
 
 // NewExchange checks that key is the exchange's key of the client's network.
@@ -29,7 +42,17 @@ func (c *Client) NewExchange(key ed25519.PrivateKey) (*Exchange, error) {
 	if identity := network.GetIdentity(key); identity != c.genesis.Exchange {
 		return nil, fmt.Errorf("key %s is not the exchange's key: the network file names %s", identity, c.genesis.Exchange)
 	}
-	return &Exchange{client: c, key: key}, nil
+	openers, err := c.connectOpeners(key)
+	if err != nil {
+		return nil, err
+	}
+	return &Exchange{client: c, key: key, openers: openers, keyPool: c.getKeyPool()}, nil
+}
+
+// logWarning logs message at most once per warningInterval and subject.
+func (e *Exchange) logWarning(message, subject string, attributes ...any) {
+	limit, _ := e.warnings.LoadOrStore(message+subject, &rate.Sometimes{Interval: warningInterval})
+	limit.(*rate.Sometimes).Do(func() { cmp.Or(e.client.options.Logger, slog.Default()).Warn(message, attributes...) })
 }
 
 // IssueToken returns a bearer token for calling the exchange's API without the SDK.

@@ -42,8 +42,6 @@ type mockNetwork struct {
 	fault          mockFault
 	remainingCount atomic.Int32
 	appliedCount   atomic.Int32
-	// keepsStreamsOpen makes a stripe that lacks keys look slow instead of failed.
-	keepsStreamsOpen atomic.Bool
 
 	// proxy, if set, sees each request first and reports whether it has answered it.
 	proxy atomic.Pointer[func(http.ResponseWriter, *http.Request) bool]
@@ -109,6 +107,7 @@ func (m *mockNetwork) newHandler(identity network.Identity, index int) http.Hand
 	mux.Handle(tuvalov1connect.NewBidServiceHandler(node))
 	mux.Handle(tuvalov1connect.NewProofServiceHandler(node))
 	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(node))
+	mux.Handle(tuvalov1connect.NewOpeningServiceHandler(node))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if proxy := m.proxy.Load(); proxy == nil || !(*proxy)(writer, request) {
 			mux.ServeHTTP(writer, request)
@@ -170,6 +169,10 @@ func (m *mockNetwork) signRoot(key ed25519.PrivateKey, round network.Round, bids
 	root := buildTree(bids).ComputeRoot(round)
 	root.Sign(key, m.Chain.ID, 0)
 	return root
+}
+
+func (m *mockNetwork) signBidSet(key ed25519.PrivateKey, round network.Round, bids []client.OpenedBid) *tuvalov1.SignedBidSet {
+	return convert.EncodeSignedBidSet(proof.SignBidSet(buildTree(bids).ComputeBidSet(round), key, m.Chain.ID, 0))
 }
 
 func (m *mockNetwork) signReceipt(key ed25519.PrivateKey, receipt proof.Receipt) *tuvalov1.Verdict {
@@ -278,25 +281,37 @@ func (n *mockNode) GetProofs(ctx context.Context, request *connect.Request[tuval
 	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }
 
-// StreamBidKeys sends a stripe in one message.
-func (n *mockNode) StreamBidKeys(ctx context.Context, request *connect.Request[tuvalov1.StreamBidKeysRequest], stream *connect.ServerStream[tuvalov1.StreamBidKeysResponse]) error {
-	round, answer := network.Round(request.Msg.GetRound()), &tuvalov1.StreamBidKeysResponse{}
-	for index, mock := range n.network.bids {
-		if uint32(index)%request.Msg.GetStripeCount() == request.Msg.GetStripe() {
-			answer.SealedBids, answer.Indexes = append(answer.SealedBids, slices.Clone(mock.sealed.Bytes())), append(answer.Indexes, uint64(index))
-			answer.Keys = append(answer.Keys, mock.key[:]...)
-		}
+// WatchOpening sends the close and the key in one message, and the summary in a second.
+func (n *mockNode) WatchOpening(ctx context.Context, request *connect.Request[tuvalov1.WatchOpeningRequest],
+	stream *connect.ServerStream[tuvalov1.WatchOpeningResponse],
+) error {
+	m, round := n.network, network.Round(request.Msg.GetRound())
+	release, key := m.ComputeRelease(round), m.Gateways[n.index].Key
+	first := &tuvalov1.WatchOpeningResponse{BidCount: uint64(len(m.bids)), BidSet: m.signBidSet(key, round, m.getMockBids()), RoundKey: release.Key[:]}
+	for _, mock := range m.bids {
+		first.ByteCount += uint64(len(mock.sealed.Bytes()))
 	}
-	answer.Summary = &tuvalov1.RoundSummary{
-		Release:        convert.EncodeRelease(n.network.ComputeRelease(round)),
-		Root:           convert.EncodeBidRoot(n.network.signRoot(n.network.Gateways[n.index].Key, round, n.network.getMockBids())),
-		StripeBidCount: uint64(len(answer.SealedBids)),
+	last := &tuvalov1.WatchOpeningResponse{BidCount: first.BidCount, ByteCount: first.ByteCount, Summary: &tuvalov1.RoundSummary{
+		Release: convert.EncodeRelease(release), Root: convert.EncodeBidRoot(m.signRoot(key, round, m.getMockBids())),
+	}}
+	applyFault(ctx, m, last.Summary)
+	if err := stream.Send(applyFault(ctx, m, first)); err != nil {
+		return err
 	}
-	err := stream.Send(applyFault(ctx, n.network, answer))
-	if n.network.keepsStreamsOpen.Load() {
-		<-ctx.Done()
+	return stream.Send(last)
+}
+
+func (n *mockNode) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
+) (*connect.Response[tuvalov1.GetSealedBidsResponse], error) {
+	answer, first := &tuvalov1.GetSealedBidsResponse{}, int(request.Msg.GetFirstIndex())
+	if first+int(request.Msg.GetCount()) > len(n.network.bids) {
+		return nil, connect.NewError(connect.CodeNotFound, nil)
 	}
-	return err
+	for _, mock := range n.network.bids[first:][:request.Msg.GetCount()] {
+		answer.SealedBids = append(answer.SealedBids, mock.sealed.Bytes()...)
+		answer.Sizes = append(answer.Sizes, uint32(len(mock.sealed.Bytes())))
+	}
+	return connect.NewResponse(applyFault(ctx, n.network, answer)), nil
 }
 
 func (n *mockNode) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {

@@ -4,100 +4,101 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"sync"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 const (
-	// openLookahead is the number of later rounds whose requests OpenRounds keeps in flight.
-	openLookahead = 2
-	// Past rounds with few bids cost round trips, not cores or memory. While it
-	// replays those, OpenRounds widens its lookahead by one per round up to replayLookahead.
-	replayLookahead    = 15
-	smallRoundBidCount = 256
+	// watchHorizon is how long before its trigger a round is watched. In that time the
+	// sealed bids of the largest round cross a link of 600 Mbit/s.
+	watchHorizon = 30 * time.Second
+	// triggerSampleLifetime is how long the waiting calls share one reading of the network's trigger.
+	triggerSampleLifetime = 10 * time.Second
 )
 
-// OpenedBid is one acknowledged bid of an opened round.
-type OpenedBid struct {
-	Trader network.Identity
-	ID     bid.ID
-	// Hash equals the BidHash of the bid's receipt.
-	Hash network.Hash
-	// Invalid is set if the trader sealed the bid wrongly. Payload is then empty.
-	Invalid bool
-	Payload []byte
-}
-
-// OpenedRound is every bid of a round. The release and the gateway's signature
-// on Root have been verified, and the payloads were decrypted from exactly the
-// sealed bids that Root covers.
-type OpenedRound struct {
-	Release network.Release
-	Root    proof.BidRoot
-	// Bids are in the order in which the gateways committed them.
-	Bids []OpenedBid
-}
-
-// OpenRound waits until round has been released and returns its bids. Every
-// live gateway opens one stripe. Call it before the trigger for the lowest latency.
+// OpenRound waits until round has been released and returns its bids. Call it
+// before the trigger for the lowest latency. A call that waits costs next to nothing.
 func (e *Exchange) OpenRound(ctx context.Context, round network.Round) (*OpenedRound, error) {
+	return e.openRound(ctx, round, newThrottle(unlimited))
+}
+
+func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle *throttle) (*OpenedRound, error) {
 	ctx, cancel := e.client.bindContext(ctx)
 	defer cancel()
+	if err := e.waitForHorizon(ctx, round); err != nil {
+		return nil, fmt.Errorf("open round %d: %w", round, err)
+	}
 	entry, err := e.client.waitScheduleEntry(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	for striped := true; ; {
-		opened, err := newOpening(e, entry, round, striped).run(ctx)
-		switch {
-		case err == nil:
+	var retry backoff
+	var lastError error
+	for isSingle := false; ; {
+		gateways := e.client.bulkNodes.getMembers(network.RoleGateway)
+		if isSingle {
+			gateways = e.client.bulkNodes.listGateways()[:1]
+		}
+		opened, err := newOpening(e, entry, round, gateways, throttle).run(ctx, lastError)
+		restart, isRestart := errors.AsType[restartError](err)
+		if !isRestart {
+			if err != nil {
+				return nil, fmt.Errorf("open round %d: %w", round, markExpired(err))
+			}
 			return opened, nil
-		case errors.Is(err, errStripesDisagree):
-			// Only an answer for the whole round shows which gateway is wrong.
-			striped = false
-		case !errors.Is(err, errGatewaysChanged):
-			return nil, fmt.Errorf("open round %d: %w", round, markExpired(err))
+		}
+		// If the gateways' answers do not fit together, only those of a single one show whether it is right.
+		lastError, isSingle = restart.cause, !isSingle && errors.Is(restart.cause, ErrInvalidAnswer)
+		if !wakeup.Sleep(ctx, retry.getNext()-minBackoff) {
+			return nil, fmt.Errorf("open round %d: %w", round, explainTimeout(ctx, lastError))
 		}
 	}
 }
 
-// OpenRounds yields every round from first on, in order and without holes,
-// also empty ones. To resume, pass the last processed round plus 1. The sequence
-// survives node failures and outages; an error is its last element.
-func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq2[*OpenedRound, error] {
-	type result struct {
-		opened *OpenedRound
-		err    error
+// triggerSample is the latest reading of the network's trigger.
+type triggerSample struct {
+	mutex sync.Mutex
+	// round is 0 if no reading has succeeded.
+	round                network.Round
+	takenAt, attemptedAt time.Time
+}
+
+// waitForHorizon sleeps until watchHorizon before the trigger of round, with no request at any node.
+func (e *Exchange) waitForHorizon(ctx context.Context, round network.Round) error {
+	genesis := e.client.genesis
+	if genesis.CheckRound(round) != nil {
+		return nil // The schedule refuses it.
 	}
-	return func(yield func(*OpenedRound, error) bool) {
-		var requests sync.WaitGroup
-		ctx, cancel := context.WithCancel(ctx)
-		defer requests.Wait()
-		defer cancel()
-		var pending []chan result
-		for next, lookahead := first, openLookahead; ; {
-			// The local clock only selects the lookahead, so a wrong one changes no result.
-			for due := e.client.genesis.GetDueRound(time.Now()); len(pending) <= openLookahead || (len(pending) <= lookahead && next <= due); next++ {
-				round, done := next, make(chan result, 1)
-				requests.Go(func() {
-					opened, err := e.OpenRound(ctx, round)
-					done <- result{opened, err}
-				})
-				pending = append(pending, done)
-			}
-			oldest := <-pending[0]
-			pending = pending[1:]
-			if !yield(oldest.opened, oldest.err) || oldest.err != nil {
-				return
-			}
-			if lookahead = min(lookahead+1, replayLookahead); len(oldest.opened.Bids) > smallRoundBidCount {
-				lookahead = openLookahead
+	for triggerTime := genesis.GetTriggerTime(round); time.Until(triggerTime) > watchHorizon; {
+		// The local clock may be slow, so the network's trigger can end the wait too.
+		sleep := min(time.Until(triggerTime)-watchHorizon, triggerSampleLifetime)
+		if triggered, takenAt := e.sampleTrigger(); triggered > 0 {
+			remaining := triggerTime.Sub(genesis.GetTriggerTime(min(triggered, round))) - time.Since(takenAt)
+			if sleep = min(remaining, time.Until(triggerTime)) - watchHorizon; sleep <= 0 {
+				break
 			}
 		}
+		if !wakeup.Sleep(ctx, sleep) {
+			return context.Cause(ctx)
+		}
 	}
+	return nil
+}
+
+func (e *Exchange) sampleTrigger() (network.Round, time.Time) {
+	sample := &e.triggerSample
+	sample.mutex.Lock()
+	defer sample.mutex.Unlock()
+	if time.Since(sample.attemptedAt) >= triggerSampleLifetime {
+		ctx, cancel := context.WithTimeout(e.client.lifetime, probeTimeout)
+		defer cancel()
+		sample.attemptedAt = time.Now()
+		if progress, err := e.client.GetProgress(ctx); err == nil {
+			sample.round, sample.takenAt = progress.TriggeredRound, sample.attemptedAt
+		}
+	}
+	return sample.round, sample.takenAt
 }

@@ -74,9 +74,10 @@ func TestOneGatewaysErrorCausesAFailover(t *testing.T) {
 			require.NoError(t, err)
 			m.interceptRequests("GetInclusion", answer)
 			require.NoError(t, m.checkInclusion(ctx))
-			m.interceptRequests("StreamBidKeys", answer)
-			_, err = m.exchange.OpenRound(ctx, 2)
-			require.NoError(t, err)
+			for _, method := range []string{"WatchOpening", "GetSealedBids", "GetBidKeys"} {
+				m.interceptRequests(method, answer)
+				require.NoError(t, checkOpen(ctx, m), method)
+			}
 		})
 	}
 }

@@ -82,6 +82,7 @@ func checkOpen(ctx context.Context, m *mockNetwork) error {
 		return err
 	}
 	return errors.Join(expectEqual(nil, opened.Bids, m.getMockBids()), expectEqual(nil, opened.Release, m.ComputeRelease(2)),
+		opened.BidSet.Verify(m.Chain), expectEqual(nil, opened.Anchor == nil, true),
 		expectEqual(opened.Root.Verify(m.Chain), opened.Root.Round, network.Round(2)))
 }
 
@@ -113,11 +114,15 @@ func TestWrongAnswersAreNotReturned(t *testing.T) {
 		release    = *tuvalov1.GetRoundResponse
 		releases   = *tuvalov1.WatchRoundsResponse
 		verdicts   = *tuvalov1.SubmitBidsResponse
-		stripe     = *tuvalov1.StreamBidKeysResponse
+		status     = *tuvalov1.WatchOpeningResponse
+		summary    = *tuvalov1.RoundSummary
+		sealedBids = *tuvalov1.GetSealedBidsResponse
+		bidKeys    = *tuvalov1.GetBidKeysResponse
 		proofs     = *tuvalov1.GetProofsResponse
 	)
-	dropBid := func(a stripe) {
-		a.SealedBids, a.Indexes, a.Keys = a.SealedBids[1:], a.Indexes[1:], a.Keys[32:]
+	swapBids := func(a sealedBids) {
+		size := a.Sizes[0]
+		a.SealedBids = bytes.Join([][]byte{a.SealedBids[size : 2*size], a.SealedBids[:size], a.SealedBids[2*size:]}, nil)
 	}
 	resignReceipt := func(edit func(*proof.Receipt)) mockFault {
 		return editAnswer(func(m *mockNetwork, a verdicts) {
@@ -153,25 +158,42 @@ func TestWrongAnswersAreNotReturned(t *testing.T) {
 		"receipt of other bid ID": {checkSubmit, resignReceipt(func(receipt *proof.Receipt) { receipt.BidID[0] ^= 1 })},
 		"missing verdict":         {checkSubmit, editAnswer(func(_ *mockNetwork, a verdicts) { a.Verdicts = nil })},
 		"withheld verdict":        {checkSubmit, withholdAnswer[verdicts]},
-		"dropped bid":             {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { dropBid(a) })},
-		"dropped and recounted":   {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { dropBid(a); a.Summary.StripeBidCount-- })},
-		"repeated bid":            {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.SealedBids[0], a.Indexes[0] = a.SealedBids[1], a.Indexes[1] })},
-		"index out of range":      {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Indexes[0] = math.MaxUint64 })},
-		"replaced bid":            {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.SealedBids[0][200] ^= 1 })},
-		"wrong bid key":           {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Keys[0] ^= 1 })},
-		"missing bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Keys = a.Keys[32:] })},
-		"surplus bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Keys = append(a.Keys, a.Keys...) })},
-		"truncated bid key":       {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Keys = a.Keys[1:] })},
-		"missing index":           {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Indexes = a.Indexes[1:] })},
-		"missing summary":         {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Summary = nil })},
-		"wrong key in summary":    {checkOpen, editAnswer(func(_ *mockNetwork, a stripe) { a.Summary.Release.Key = a.Summary.Release.Signature })},
-		"root by a non-gateway": {checkOpen, editAnswer(func(m *mockNetwork, a stripe) {
-			a.Summary.Root = convert.EncodeBidRoot(m.signRoot(m.trader, 2, m.getMockBids()))
+		"dropped bid":             {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.SealedBids, a.Sizes = a.SealedBids[a.Sizes[0]:], a.Sizes[1:] })},
+		"repeated bid":            {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { copy(a.SealedBids[a.Sizes[0]:], a.SealedBids[:a.Sizes[0]]) })},
+		"reordered bids":          {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { swapBids(a) })},
+		"replaced bid":            {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.SealedBids[200] ^= 1 })},
+		"size out of range":       {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.Sizes[0] = math.MaxUint32 })},
+		"missing size":            {checkOpen, editAnswer(func(_ *mockNetwork, a sealedBids) { a.Sizes = a.Sizes[1:] })},
+		"withheld sealed bids":    {checkOpen, withholdAnswer[sealedBids]},
+		"wrong bid key":           {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys[0] ^= 1 })},
+		"missing bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = a.Keys[32:] })},
+		"surplus bid key":         {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = append(a.Keys, a.Keys...) })},
+		"truncated bid key":       {checkOpen, editAnswer(func(_ *mockNetwork, a bidKeys) { a.Keys = a.Keys[1:] })},
+		"withheld bid keys":       {checkOpen, withholdAnswer[bidKeys]},
+		"count too low":           {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount-- })},
+		"count too high":          {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount++ })},
+		"extreme count":           {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount = math.MaxUint64 })},
+		"extreme byte count":      {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.ByteCount = math.MaxUint64 })},
+		"missing bid set":         {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidSet = nil })},
+		"withheld status":         {checkOpen, withholdAnswer[status]},
+		"empty summary":           {checkOpen, editAnswer(func(_ *mockNetwork, a summary) { proto.Reset(a) })},
+		"wrong key in summary":    {checkOpen, editAnswer(func(_ *mockNetwork, a summary) { a.Release.Key = a.Release.Signature })},
+		"wrong round key":         {checkOpen, editAnswer(func(m *mockNetwork, a status) { a.RoundKey = convert.EncodeRelease(m.ComputeRelease(3)).Key })},
+		"bid set by a non-gateway": {checkOpen, editAnswer(func(m *mockNetwork, a status) {
+			a.BidCount, a.BidSet = mockBidCount-1, m.signBidSet(m.trader, 2, m.getMockBids()[:mockBidCount-1])
 		})},
-		"root of other round": {checkOpen, editAnswer(func(m *mockNetwork, a stripe) {
-			a.Summary.Root = convert.EncodeBidRoot(m.signRoot(m.Gateways[0].Key, 3, m.getMockBids()))
+		"bid set of other round": {checkOpen, editAnswer(func(m *mockNetwork, a status) {
+			a.BidSet = m.signBidSet(m.Gateways[0].Key, 3, m.getMockBids())
 		})},
-		"withheld stripes":     {checkOpen, withholdAnswer[stripe]},
+		"root by a non-gateway": {checkOpen, editAnswer(func(m *mockNetwork, a summary) {
+			a.Root = convert.EncodeBidRoot(m.signRoot(m.trader, 2, m.getMockBids()))
+		})},
+		"root of other round": {checkOpen, editAnswer(func(m *mockNetwork, a summary) {
+			a.Root = convert.EncodeBidRoot(m.signRoot(m.Gateways[0].Key, 3, m.getMockBids()))
+		})},
+		"unsigned anchor": {checkOpen, editAnswer(func(m *mockNetwork, a summary) {
+			a.Anchor = convert.EncodeAnchor(&proof.Anchor{BidSet: buildTree(m.getMockBids()).ComputeBidSet(2)})
+		})},
 		"hidden leaf":          {checkInclusion, editAnswer(func(_ *mockNetwork, a *tuvalov1.GetInclusionResponse) { a.Leaves = nil })},
 		"altered opening time": {checkExport, editAnswer(func(_ *mockNetwork, a proofs) { a.Proofs[0].Attestations[0].HeldAtMs-- })},
 		"proof of other round": {checkExport, editAnswer(func(m *mockNetwork, a proofs) { a.Proofs[0] = m.encodeProof(1) })},

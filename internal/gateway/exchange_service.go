@@ -8,11 +8,11 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
-
-// maxRequestKeys bounds the indexes of one GetBidKeys request.
-const maxRequestKeys = 4096
 
 // exchangeService is served only behind requireToken.
 type exchangeService struct{ *gateway }
@@ -26,29 +26,51 @@ type stripeRequest interface {
 
 // serveStripe validates request, and calls serve with its stripe.
 func (s exchangeService) serveStripe(request stripeRequest, serve func(opening.Stripe) error) error {
-	round, err := s.checkRound(request.GetRound())
+	return s.serveRound(request.GetRound(), func(round network.Round) error {
+		stripe := opening.Stripe{Round: round, Index: request.GetStripe(), Count: max(request.GetStripeCount(), 1)}
+		if stripe.Index >= stripe.Count {
+			return newArgumentError("stripe is %d, expected less than stripe_count %d", stripe.Index, stripe.Count)
+		}
+		return serve(stripe)
+	})
+}
+
+// serveRound validates the number of a round, calls serve with it, and measures the call.
+func (g *gateway) serveRound(number uint64, serve func(network.Round) error) error {
+	round, err := g.checkRound(number)
 	if err != nil {
 		return err
 	}
-	stripe := opening.Stripe{Round: round, Index: request.GetStripe(), Count: max(request.GetStripeCount(), 1)}
-	if stripe.Index >= stripe.Count {
-		return newArgumentError("stripe is %d, expected less than stripe_count %d", stripe.Index, stripe.Count)
-	}
-	triggerAtStart, _ := s.follower.GetTrigger()
-	if err := serve(stripe); err != nil {
+	triggerAtStart, _ := g.follower.GetTrigger()
+	if err := serve(round); err != nil {
 		return convertError(err)
 	}
-	if latest, receivedAt := s.follower.GetTrigger(); triggerAtStart.GetRound() < round && latest.GetRound() >= round {
-		// The local wall clock may be wrong, so the trigger's arrival stands for its time.
-		laterRounds := time.Duration(latest.GetRound()-round) * s.runtime.Chain.Genesis.GetPeriod()
-		s.metrics.openSeconds.Observe((time.Since(receivedAt) + laterRounds).Seconds())
+	if latest, receivedAt := g.follower.GetTrigger(); triggerAtStart.GetRound() < round && latest.GetRound() >= round {
+		// The local wall clock may be wrong, so the trigger'g arrival stands for its time.
+		laterRounds := time.Duration(latest.GetRound()-round) * g.runtime.Chain.Genesis.GetPeriod()
+		g.metrics.openSeconds.Observe((time.Since(receivedAt) + laterRounds).Seconds())
 	}
 	return nil
 }
 
+func (g *gateway) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, error) {
+	rosterVersion, err := g.findRosterVersion()
+	if err != nil {
+		return nil, err
+	}
+	return convert.EncodeSignedBidSet(proof.SignBidSet(set, g.runtime.Keys.Identity, g.runtime.Chain.ID, rosterVersion)), nil
+}
+
 func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, error) {
-	err := g.signRoot(&summary.Root)
-	return &tuvalov1.RoundSummary{Release: convert.EncodeRelease(summary.Release), Root: convert.EncodeBidRoot(summary.Root), StripeBidCount: summary.BidCount}, err
+	root := summary.BidSet.GetRoot()
+	if err := g.signRoot(&root); err != nil {
+		return nil, err
+	}
+	bidSet, err := g.encodeSignedBidSet(summary.BidSet)
+	return &tuvalov1.RoundSummary{
+		Release: convert.EncodeRelease(summary.Release), Root: convert.EncodeBidRoot(root), StripeBidCount: summary.BidCount,
+		BidSet: bidSet,
+	}, err
 }
 
 func (s exchangeService) OpenRound(ctx context.Context, request *connect.Request[tuvalov1.OpenRoundRequest], stream *connect.ServerStream[tuvalov1.OpenRoundResponse]) error {
@@ -82,22 +104,22 @@ func (s exchangeService) StreamBidKeys(ctx context.Context, request *connect.Req
 }
 
 func (s exchangeService) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest]) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
-	round, err := s.checkRound(request.Msg.GetRound())
-	if err != nil {
-		return nil, err
-	}
 	indexes := request.Msg.GetIndexes()
-	if len(indexes) > maxRequestKeys {
-		return nil, newArgumentError("request has %d indexes, expected at most %d", len(indexes), maxRequestKeys)
+	if len(indexes) > keypool.MaxRequestKeys {
+		return nil, newArgumentError("request has %d indexes, expected at most %d", len(indexes), keypool.MaxRequestKeys)
 	}
 	for i := 1; i < len(indexes); i++ {
 		if indexes[i] <= indexes[i-1] {
 			return nil, newArgumentError("index %d follows %d, expected strictly ascending indexes", indexes[i], indexes[i-1])
 		}
 	}
-	keys, err := s.opener.DeriveKeys(ctx, round, indexes)
+	var keys []byte
+	err := s.serveRound(request.Msg.GetRound(), func(round network.Round) (err error) {
+		keys, err = s.opener.DeriveKeys(ctx, round, indexes)
+		return err
+	})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, err
 	}
 	return connect.NewResponse(&tuvalov1.GetBidKeysResponse{Keys: keys}), nil
 }

@@ -76,7 +76,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
-		WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
+		Period: chain.Genesis.GetPeriod(), WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
 	})
 	g.archive = archive.New(archive.Config{
 		Log: g.log, Releases: g.releaser, Schedule: g.follower, IsLeader: g.group.IsLeader, IsConnected: nodeRuntime.Mesh.IsConnected, Logger: nodeRuntime.Log,
@@ -96,6 +96,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions)))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,

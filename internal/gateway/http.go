@@ -38,7 +38,7 @@ func convertError(err error) error {
 	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
 		code = connect.CodeNotFound
 	case errors.Is(err, admission.ErrOverloaded), errors.Is(err, admission.ErrLowOnSpace),
-		errors.Is(err, opening.ErrTooManyStreams), errors.Is(err, replication.ErrOverloaded):
+		errors.Is(err, replication.ErrOverloaded):
 		code = connect.CodeResourceExhausted
 	}
 	return connect.NewError(code, err)

@@ -27,14 +27,14 @@ func newMetrics(g *gateway) *metrics {
 	}
 	addGauge("closed_round", "The highest closed round.", func() float64 { return float64(g.log.GetProgress().ClosedThrough) })
 	addGauge("expired_round", "The highest round whose bids are past their retention.", func() float64 { return float64(g.log.GetProgress().ExpiredThrough) })
-	addGauge("open_streams", "OpenRound calls in progress.", func() float64 { return float64(g.opener.GetStats().StreamCount) })
+	addGauge("open_streams", "Calls that wait for a round or open it.", func() float64 { return float64(g.opener.GetStats().RequestCount) })
 	addGauge("queued_pairing_batches", "Batches of pairings that wait for a core.", func() float64 { return float64(g.opener.GetStats().QueuedTaskCount) })
 	addGauge("queued_attestations", "Attestations that wait for verification.", func() float64 { return float64(g.archive.GetQueueLength()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "pairings_total", Help: "Pairings computed to open bids."},
 		func() float64 { return float64(g.opener.GetStats().PairingCount) })
 	return &metrics{
 		acknowledgeSeconds: addHistogram("acknowledge_seconds", "Time from a bid's arrival to its receipt."),
-		openSeconds:        addHistogram("open_seconds", "Time from a trigger's arrival to the end of a stripe that was requested before it."),
+		openSeconds:        addHistogram("open_seconds", "Time from a trigger's arrival to the end of an opening call that began before it."),
 		refusals:           addCounters("refusals_total", "Refused bids.", "reason"),
 		failedSubmissions:  addCounters("failed_submissions_total", "SubmitBids calls that ended without verdicts.", "code"),
 		waitingBids:        factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "waiting_bids", Help: "Bids that wait for a verdict."}),

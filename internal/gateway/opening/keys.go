@@ -1,38 +1,29 @@
 package opening
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxSharedKeys bounds the bid keys that all rounds together remember, at about 250 bytes
-// each. Beyond it, a further encapsulation is paired once per bid instead of once.
-const maxSharedKeys = bidlog.MaxRoundBids
+// maxSharedKeys bounds the bid keys that all rounds together remember, at about 350 bytes
+// each. Beyond it, a further encapsulation is paired once per request instead of once.
+const maxSharedKeys = 250_000
 
-// batchSize is small enough that all workers finish a round within about a millisecond of each other.
-const batchSize = 2 * bid.BatchSize
-
-// keyBatch is one task of the pool: the pairings of up to batchSize distinct encapsulations.
+// keyBatch is one task of the pool: the pairings of a few distinct encapsulations.
 type keyBatch struct {
-	// requests grows, under the round's mutex, until started is set.
-	requests []bid.KeyRequest
-	started  atomic.Bool
+	// requests grows until isStarted is set. The round's mutex guards both.
+	requests  []bid.KeyRequest
+	isStarted bool
 	// keys may be read once done is closed.
 	keys []bid.Key
 	done chan struct{}
-}
-
-func (b *keyBatch) isDone() bool {
-	select {
-	case <-b.done:
-		return true
-	default:
-		return false
-	}
 }
 
 // keySlot locates the key of a bid.
@@ -46,54 +37,117 @@ type encapsulation struct {
 	point  network.G1
 }
 
-// roundKeys holds the bid keys of one round while any stream of it is open. Its streams
-// share them, so each distinct (trader, U) is paired once.
+// roundKeys holds the bid keys of one round. Its requests share them, so each distinct (trader, U) is paired once.
 type roundKeys struct {
-	// streamCount is guarded by the service's mutex.
-	streamCount int
 	// sharedCount counts the slots of all rounds.
 	sharedCount *atomic.Int64
 
-	openerOnce sync.Once
-	opener     *bid.Opener
-	openerErr  error
+	mutex     sync.Mutex
+	slots     map[encapsulation]keySlot
+	isStopped bool
+}
 
-	mutex   sync.Mutex
-	slots   map[encapsulation]keySlot
+func (k *roundKeys) stopSharing() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.sharedCount.Add(-int64(len(k.slots)))
+	k.slots, k.isStopped = nil, true
+}
+
+// claimBatch reports whether the caller is the one that has to compute batch.
+func (k *roundKeys) claimBatch(batch *keyBatch) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	wasStarted := batch.isStarted
+	batch.isStarted = true
+	return !wasStarted
+}
+
+// keyJob derives the keys of some bids of one round: addBid for each, then start, then waitKeys.
+type keyJob struct {
+	service   *Service
+	shared    *roundKeys
+	batchSize int
+	slots     []keySlot
+	// batches covers slots, and may have repetitions. filling is the last one that this job has created.
+	batches []*keyBatch
 	filling *keyBatch
 }
 
-func (k *roundKeys) getOpener(target bid.Target, roundKey network.G2) (*bid.Opener, error) {
-	k.openerOnce.Do(func() { k.opener, k.openerErr = bid.NewOpener(target, roundKey) })
-	return k.opener, k.openerErr
-}
-
-// assignSlot needs no round key, so it runs before the trigger.
-func (k *roundKeys) assignSlot(header *bidlog.Header) keySlot {
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
+func (j *keyJob) addBid(header *bidlog.Header) {
+	shared := j.shared
+	shared.mutex.Lock()
+	defer shared.mutex.Unlock()
 	id := encapsulation{header.Trader, header.Encapsulation}
-	if slot, found := k.slots[id]; found {
-		return slot
+	slot, found := shared.slots[id]
+	if !found {
+		if j.filling == nil || j.filling.isStarted || len(j.filling.requests) == j.batchSize {
+			j.filling = &keyBatch{requests: make([]bid.KeyRequest, 0, j.batchSize), done: make(chan struct{})}
+		}
+		slot = keySlot{j.filling, len(j.filling.requests)}
+		j.filling.requests = append(j.filling.requests, bid.KeyRequest{Trader: header.Trader, Point: header.Point})
+		if !shared.isStopped && shared.sharedCount.Load() < maxSharedKeys {
+			if shared.slots == nil {
+				shared.slots = map[encapsulation]keySlot{}
+			}
+			shared.sharedCount.Add(1)
+			shared.slots[id] = slot
+		}
 	}
-	if k.filling == nil || k.filling.started.Load() || len(k.filling.requests) == batchSize {
-		k.filling = &keyBatch{requests: make([]bid.KeyRequest, 0, batchSize), done: make(chan struct{})}
+	if len(j.slots) == 0 || j.slots[len(j.slots)-1].batch != slot.batch {
+		j.batches = append(j.batches, slot.batch)
 	}
-	slot := keySlot{k.filling, len(k.filling.requests)}
-	k.filling.requests = append(k.filling.requests, bid.KeyRequest{Trader: header.Trader, Point: header.Point})
-	if k.sharedCount.Load() < maxSharedKeys {
-		k.sharedCount.Add(1)
-		k.slots[id] = slot
-	}
-	return slot
+	j.slots = append(j.slots, slot)
 }
 
-// claimBatch reports whether the caller is the one that has to start batch.
-func (k *roundKeys) claimBatch(batch *keyBatch) bool {
-	if batch.started.Load() {
-		return false
+// start also queues the batches of other jobs, which may be cancelled before they reach them.
+func (j *keyJob) start(ctx context.Context, priority keypool.Priority, opener *bid.Opener) {
+	j.service.pool.StartJob(ctx, priority, len(j.batches), func(index int) {
+		if batch := j.batches[index]; j.shared.claimBatch(batch) {
+			batch.keys, batch.requests = opener.DeriveKeys(batch.requests), nil
+			j.service.pairingCount.Add(uint64(len(batch.keys)))
+			close(batch.done)
+		}
+	})
+}
+
+// waitKeys returns the concatenated keys.
+func (j *keyJob) waitKeys(ctx context.Context) ([]byte, error) {
+	// The last batch usually ends last, so going backwards sleeps once instead of once per batch.
+	for index := len(j.batches) - 1; index >= 0; index-- {
+		select {
+		case <-j.batches[index].done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	k.mutex.Lock()
-	defer k.mutex.Unlock()
-	return !batch.started.Swap(true)
+	keys := make([]byte, 0, len(j.slots)*keypool.KeySize)
+	for _, slot := range j.slots {
+		keys = append(keys, slot.batch.keys[slot.index][:]...)
+	}
+	return keys, nil
+}
+
+// DeriveKeys waits for the key of round, and returns the concatenated keys of the bids at indexes, which must ascend.
+func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64) (keys []byte, err error) {
+	priority := keypool.NewPriority(round, s.isLive(round), len(indexes), time.Now())
+	err = s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
+		job := &keyJob{service: s, shared: &state.keys, batchSize: s.pool.GetTaskSize(len(indexes))}
+		if len(indexes) > 0 {
+			if err := s.waitForBid(ctx, round, indexes[len(indexes)-1]); err != nil {
+				return err
+			}
+		}
+		if err := s.readLog(ctx, round, func() error { return s.Log.ReadHeaders(round, indexes, job.addBid) }); err != nil {
+			return err
+		}
+		opener, err := state.roundKey.WaitOpener(ctx)
+		if err != nil {
+			return err
+		}
+		job.start(ctx, priority, opener)
+		keys, err = job.waitKeys(ctx)
+		return err
+	})
+	return keys, err
 }

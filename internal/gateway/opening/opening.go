@@ -1,33 +1,42 @@
-// Package opening decrypts stripes of rounds for the exchange.
+// Package opening gives the exchange the sealed bids of a round, their keys or their plaintexts.
 //
 // Opening reads the local replica of the bid log and writes nothing, so any
 // gateway can open any retained round, any number of times.
 //
 // Invariants:
 //   - A stream that ends without an error has delivered every bid of its stripe once.
-//   - A stream's memory is bounded whatever the size of the round, and a stream
-//     whose reader stalls holds nothing that another stream waits for.
+//   - A request's memory is bounded whatever the size of the round. One that waits, or
+//     whose reader stalls, holds nothing that another request needs, so none is refused.
+//   - The work for a live round never queues behind that for an older one.
 package opening
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// MaxStreams bounds the concurrent calls of OpenStripe, StreamKeys and DeriveKeys.
-const MaxStreams = 128
-
-// ErrTooManyStreams refuses a call beyond MaxStreams.
-var ErrTooManyStreams = errors.New("too many rounds are being opened; retry later or at another gateway")
+const (
+	// A round is live until liveDuration after its close, which covers the cutoff margin and the release.
+	liveDuration = 3 * time.Second
+	// replayReadCount reads of other rounds may run at once, so that they leave the disk and the cores to live ones.
+	replayReadCount = 2
+	// The log announces no single bid, so a request for one that this replica lacks polls, ever more rarely.
+	minPollInterval = time.Millisecond
+	maxPollInterval = time.Second
+)
 
 // ErrNoSuchBid refuses an index beyond the end of a closed round.
 var ErrNoSuchBid = errors.New("no such bid")
@@ -41,6 +50,7 @@ type Releases interface {
 // Config holds a Service's dependencies.
 type Config struct {
 	NetworkID   network.Hash
+	Period      time.Duration
 	Log         *bidlog.Log
 	Trees       *bidtree.Cache
 	Releases    Releases
@@ -49,28 +59,9 @@ type Config struct {
 	Logger      *slog.Logger
 }
 
-// Stripe selects the bids of Round whose U, in its last 4 bytes, is Index modulo Count.
-// Bids that share an encapsulation are therefore in one stripe.
-type Stripe struct {
-	Round        network.Round
-	Index, Count uint32
-}
-
-func (s Stripe) contains(point *network.G1) bool {
-	return binary.BigEndian.Uint32(point[len(point)-4:])%s.Count == s.Index
-}
-
-// Summary describes a stripe of a closed and released round.
-type Summary struct {
-	Release network.Release
-	// Root is unsigned.
-	Root     proof.BidRoot
-	BidCount uint64
-}
-
 // Stats describes the load of a Service.
 type Stats struct {
-	StreamCount, QueuedTaskCount int
+	RequestCount, QueuedTaskCount int
 	// PairingCount is cumulative, and leaves out the second check of invalid bids.
 	PairingCount uint64
 }
@@ -78,71 +69,104 @@ type Stats struct {
 // Service opens rounds. It is safe for concurrent use.
 type Service struct {
 	Config
-	pool           *pool
+	pool           *keypool.Pool
+	replayReads    *semaphore.Weighted
 	sharedKeyCount atomic.Int64
-	// pendingCount counts the pending bids of all streams.
-	pendingCount atomic.Int64
-	pairingCount atomic.Uint64
+	pairingCount   atomic.Uint64
+	// roundAdded wakes Run.
+	roundAdded chan struct{}
 
-	mutex       sync.Mutex
-	streamCount int
-	rounds      map[network.Round]*roundKeys
+	mutex        sync.Mutex
+	requestCount int
+	rounds       map[network.Round]*roundState
 }
 
 // NewService returns a Service. Its owner calls Run.
 func NewService(config Config) *Service {
-	return &Service{Config: config, pool: newPool(config.WorkerCount), rounds: map[network.Round]*roundKeys{}}
+	return &Service{
+		Config: config, pool: keypool.New(config.WorkerCount), replayReads: semaphore.NewWeighted(replayReadCount),
+		roundAdded: make(chan struct{}, 1), rounds: map[network.Round]*roundState{},
+	}
 }
 
-// Run computes pairings until ctx ends. The contexts of all streams must end with it.
+// Run follows the requested rounds and computes pairings until ctx ends. The contexts of all requests must end with it.
 func (s *Service) Run(ctx context.Context) error {
-	s.pool.runWorkers(ctx, s.Logger)
-	return nil
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.pool.Run(ctx, s.Logger) })
+	for {
+		progressed := s.Log.WatchProgress()
+		s.updateRounds(ctx, &tasks)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-progressed:
+		case <-s.roundAdded:
+		case <-time.After(idleTimeout):
+		}
+	}
 }
 
 // GetStats returns the current load.
 func (s *Service) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Stats{s.streamCount, len(s.pool.tasks), s.pairingCount.Load()}
+	return Stats{s.requestCount, s.pool.CountQueuedTasks(), s.pairingCount.Load()}
 }
 
-// runStream passes one stripe to output, on the calling goroutine.
-func (s *Service) runStream(ctx context.Context, stripe Stripe, output output) error {
-	return s.useStream(stripe, output, func(current *stream) error { return current.run(ctx) })
+// countRounds returns the number of rounds that cover duration.
+func (s *Service) countRounds(duration time.Duration) network.Round {
+	return network.Round((duration + s.Period - 1) / s.Period)
 }
 
-func (s *Service) useStream(stripe Stripe, output output, use func(*stream) error) error {
-	keys := s.acquireKeys(stripe.Round)
-	if keys == nil {
-		return ErrTooManyStreams
-	}
-	defer s.releaseKeys(stripe.Round, keys)
-	current := &stream{service: s, stripe: stripe, keys: keys, output: output}
-	defer func() { s.pendingCount.Add(-int64(len(current.pending))) }()
-	return use(current)
+func (s *Service) isLive(round network.Round) bool {
+	return round+s.countRounds(liveDuration) > s.Log.GetProgress().ClosedThrough
 }
 
-func (s *Service) acquireKeys(round network.Round) *roundKeys {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.streamCount == MaxStreams {
-		return nil
+// readLog runs read, at once for a live round and otherwise in turn.
+func (s *Service) readLog(ctx context.Context, round network.Round, read func() error) error {
+	if !s.isLive(round) {
+		if err := s.replayReads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.replayReads.Release(1)
 	}
-	if s.rounds[round] == nil {
-		s.rounds[round] = &roundKeys{sharedCount: &s.sharedKeyCount, slots: map[encapsulation]keySlot{}}
-	}
-	s.streamCount++
-	s.rounds[round].streamCount++
-	return s.rounds[round]
+	return read()
 }
 
-func (s *Service) releaseKeys(round network.Round, keys *roundKeys) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.streamCount--
-	if keys.streamCount--; keys.streamCount == 0 {
-		delete(s.rounds, round)
-		s.sharedKeyCount.Add(-int64(len(keys.slots)))
+// waitForBid waits until this replica holds the bid of round at index, which another one may have reported first.
+func (s *Service) waitForBid(ctx context.Context, round network.Round, index uint64) error {
+	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+		// The close is read first: a count that is read after it is final.
+		progressed, isClosed := s.Log.WatchProgress(), s.Log.GetProgress().ClosedThrough >= round
+		bidCount, err := s.Log.ReadBidCount(round)
+		switch {
+		case err != nil || index < bidCount:
+			return err
+		case isClosed:
+			return fmt.Errorf("%w: index is %d, but round %d has %d bids", ErrNoSuchBid, index, round, bidCount)
+		case !wakeup.Wait(ctx, progressed, interval):
+			return fmt.Errorf("wait for bid %d of round %d: %w", index, round, ctx.Err())
+		}
 	}
+}
+
+// ReadSealedBids waits for a positive count of bids of round from firstIndex on, and returns them.
+func (s *Service) ReadSealedBids(ctx context.Context, round network.Round, firstIndex uint64, count int) ([][]byte, error) {
+	indexes := make([]uint64, count)
+	for offset := range indexes {
+		indexes[offset] = firstIndex + uint64(offset)
+	}
+	if err := s.waitForBid(ctx, round, max(firstIndex, indexes[count-1])); err != nil {
+		return nil, err
+	}
+	return s.readBodies(ctx, round, indexes)
+}
+
+func (s *Service) readBodies(ctx context.Context, round network.Round, indexes []uint64) (bodies [][]byte, err error) {
+	err = s.readLog(ctx, round, func() (err error) {
+		bodies, err = s.Log.ReadBodies(round, indexes)
+		return err
+	})
+	return bodies, err
 }

@@ -5,10 +5,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -17,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -29,8 +34,8 @@ type fixture struct {
 	*bidlogtest.Cluster
 	service             *Service
 	keyReleased, signed chan struct{}
-	// keyWaiters receives one value for each stream that starts.
-	keyWaiters chan struct{}
+	// followedCount counts the calls of WaitKey.
+	followedCount atomic.Int64
 }
 
 func (f *fixture) waitFor(ctx context.Context, event chan struct{}, round network.Round) (network.Release, error) {
@@ -43,7 +48,7 @@ func (f *fixture) waitFor(ctx context.Context, event chan struct{}, round networ
 }
 
 func (f *fixture) WaitKey(ctx context.Context, round network.Round) (network.G2, error) {
-	f.keyWaiters <- struct{}{}
+	f.followedCount.Add(1)
 	release, err := f.waitFor(ctx, f.keyReleased, round)
 	return release.Key, err
 }
@@ -53,9 +58,9 @@ func (f *fixture) WaitRelease(ctx context.Context, round network.Round) (network
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: bidlogtest.NewCluster(t), keyReleased: make(chan struct{}), signed: make(chan struct{}), keyWaiters: make(chan struct{}, 2*MaxStreams)}
+	f := &fixture{Cluster: bidlogtest.NewCluster(t), keyReleased: make(chan struct{}), signed: make(chan struct{})}
 	f.service = NewService(Config{
-		NetworkID: f.Chain.ID, Log: f.Leader.Log, Trees: bidtree.NewCache(f.Leader.Log), Releases: f, WorkerCount: 2, Logger: slog.Default(),
+		NetworkID: f.Chain.ID, Log: f.Leader.Log, Trees: bidtree.NewCache(f.Leader.Log), Releases: f, Period: time.Second, WorkerCount: 2, Logger: slog.Default(),
 		FetchEntry: func(_ context.Context, round network.Round) (*network.ScheduleEntry, error) {
 			return f.GetEntry(round), nil
 		},
@@ -114,22 +119,24 @@ func requireOpened(t *testing.T, bids []Bid, submissions []*bidlog.Submission) {
 
 func TestStripesPartitionARoundLargerThanTheWindow(t *testing.T) {
 	f := newFixture(t)
-	submissions := f.submitBids(130, guaranteedPendingBids/130+2)
+	submissions := f.submitBids(130, maxKeyingChunks*maxChunkBids/130+2)
 	f.finishRound()
-	// Other streams have taken all of the shared allowance of pending bids.
-	f.service.pendingCount.Add(maxPendingBids)
+	// A request that is still open keeps the round's keys.
+	state := f.service.acquireRound(testRound)
 	requireOpened(t, f.collectStripe(t, 0, 1), submissions)
-	if f.service.pendingCount.Add(-maxPendingBids) != 0 {
-		t.Fatal("an ended stream still counts pending bids")
-	}
 	var bids []Bid
 	for index := range uint32(3) {
 		bids = append(bids, f.collectStripe(t, index, 3)...)
 	}
 	requireOpened(t, bids, submissions)
-	if stats := f.service.GetStats(); stats.PairingCount != 2*130 || f.service.sharedKeyCount.Load() != 0 {
-		t.Fatalf("stats are %+v with %d keys kept, expected 260 pairings and none", stats, f.service.sharedKeyCount.Load())
-	}
+	require.EqualValues(t, 130, f.service.GetStats().PairingCount)
+	f.service.releaseRound(state)
+	wait.Until(t, func() error {
+		if count := f.service.sharedKeyCount.Load(); count != 0 {
+			return fmt.Errorf("%d keys of an idle round are kept", count)
+		}
+		return nil
+	})
 }
 
 func TestBidsOpenBeforeTheCloseAndTheSignature(t *testing.T) {
@@ -146,7 +153,7 @@ func TestBidsOpenBeforeTheCloseAndTheSignature(t *testing.T) {
 		}
 		return nil
 	})
-	if requireOpened(t, bids, submissions); err != nil || summary.Root.BidCount != 5 {
+	if requireOpened(t, bids, submissions); err != nil || summary.BidSet.BidCount != 5 {
 		t.Fatalf("got %+v, %v, expected a root of 5 bids", summary, err)
 	}
 }
@@ -205,30 +212,78 @@ func TestStalledReaderDelaysNobodyAndSharesItsKeys(t *testing.T) {
 		requireOpened(t, f.collectStripe(t, 0, 1), submissions)
 		return errStalled
 	})
-	if stats := f.service.GetStats(); !errors.Is(err, errStalled) || stats != (Stats{PairingCount: uint64(len(submissions))}) {
+	if stats := f.service.GetStats(); !errors.Is(err, errStalled) || stats.RequestCount != 0 || stats.PairingCount != uint64(len(submissions)) {
 		t.Fatalf("got %v and %+v, expected the reader's error and one pairing per bid", err, stats)
 	}
 }
 
-func TestStreamsAreBounded(t *testing.T) {
+func TestWaitingRequestsAreCheapAndRefuseNobody(t *testing.T) {
+	const waiterCount = 10_000
 	f := newFixture(t)
+	submissions := f.submitBids(1, 1)
 	ctx, cancel := context.WithCancel(t.Context())
-	var streams sync.WaitGroup
-	for range MaxStreams {
-		streams.Go(func() {
-			if _, err := f.service.OpenStripe(ctx, Stripe{testRound, 0, 1}, nil); !errors.Is(err, context.Canceled) {
+	var waiters sync.WaitGroup
+	for index := range network.Round(waiterCount) {
+		waiters.Go(func() {
+			if _, err := f.service.OpenStripe(ctx, Stripe{1000 + index, 0, 1}, nil); !errors.Is(err, context.Canceled) {
 				t.Errorf("abandoned stream: got %v, expected context.Canceled", err)
 			}
 		})
-		<-f.keyWaiters
 	}
-	if _, err := f.service.OpenStripe(ctx, Stripe{testRound, 0, 1}, nil); !errors.Is(err, ErrTooManyStreams) {
-		t.Errorf("got %v, expected ErrTooManyStreams", err)
-	}
-	cancel()
-	streams.Wait()
+	wait.Until(t, func() error {
+		if count := f.service.GetStats().RequestCount; count != waiterCount {
+			return fmt.Errorf("%d requests wait, expected %d", count, waiterCount)
+		}
+		return nil
+	})
 	f.finishRound()
-	requireOpened(t, f.collectStripe(t, 0, 1), nil)
+	requireOpened(t, f.collectStripe(t, 0, 1), submissions)
+	require.EqualValues(t, 1, f.followedCount.Load(), "a round beyond the horizon is followed")
+	cancel()
+	waiters.Wait()
+}
+
+func TestARequestBeyondTheHorizonWakesWithItsRound(t *testing.T) {
+	f := newFixture(t)
+	f.finishRound()
+	state := f.service.acquireRound(100)
+	defer f.service.releaseRound(state)
+	f.CloseRounds(100, testRound)
+	_, err := state.roundKey.WaitOpener(t.Context())
+	require.NoError(t, err)
+}
+
+func TestAWatchReportsEachStepAsItHappens(t *testing.T) {
+	f := newFixture(t)
+	submissions := f.submitBids(3, 1)
+	steps := []func(Status){
+		func(status Status) {
+			require.Equal(t, Status{BidCount: 3, ByteCount: 3 * uint64(len(submissions[0].Sealed.Bytes()))}, status)
+			bodies, err := f.service.ReadSealedBids(t.Context(), testRound, 1, 2)
+			require.NoError(t, err)
+			require.Equal(t, [][]byte{submissions[1].Sealed.Bytes(), submissions[2].Sealed.Bytes()}, bodies)
+			f.CloseRounds(testRound, 0)
+		},
+		func(status Status) {
+			require.EqualValues(t, 3, status.BidSet.BidCount)
+			for _, firstIndex := range []uint64{2, math.MaxUint64} {
+				_, err := f.service.ReadSealedBids(t.Context(), testRound, firstIndex, 2)
+				require.ErrorIs(t, err, ErrNoSuchBid)
+			}
+			close(f.keyReleased)
+		},
+		func(status Status) {
+			require.Equal(t, f.ComputeRelease(testRound).Key, status.RoundKey.Key)
+			close(f.signed)
+		},
+		func(status Status) { require.NotNil(t, status.GetSummary()) },
+	}
+	require.NoError(t, f.service.WatchRound(t.Context(), testRound, func(status Status) error {
+		steps[0](status)
+		steps = steps[1:]
+		return nil
+	}))
+	require.Empty(t, steps)
 }
 
 func TestExpiredRoundIsAnErrorAndNotAnEmptyRound(t *testing.T) {
@@ -260,7 +315,5 @@ func TestKeysOfSingleBidsDecryptThem(t *testing.T) {
 	if _, err := f.service.DeriveKeys(t.Context(), testRound, []uint64{39, 40}); !errors.Is(err, ErrNoSuchBid) {
 		t.Errorf("index 40 of 40 bids: got %v, expected ErrNoSuchBid", err)
 	}
-	if stats := f.service.GetStats(); stats.PairingCount != 4 || stats.StreamCount != 0 || f.service.pendingCount.Load() != 0 {
-		t.Errorf("stats are %+v with %d pending bids, expected 4 pairings and nothing left", stats, f.service.pendingCount.Load())
-	}
+	require.Equal(t, Stats{PairingCount: 4}, f.service.GetStats())
 }

@@ -2,9 +2,11 @@ package opening
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -19,52 +21,61 @@ type Bid struct {
 }
 
 // OpenStripe waits for the round's key and passes the stripe's bids to deliver, on the calling goroutine.
-func (s *Service) OpenStripe(ctx context.Context, stripe Stripe, deliver func([]Bid) error) (Summary, error) {
-	output := &plaintextOutput{service: s, round: stripe.Round, deliver: deliver}
-	err := s.runStream(ctx, stripe, output)
-	return output.summary, err
-}
-
-type plaintextOutput struct {
-	service *Service
-	round   network.Round
-	deliver func([]Bid) error
-	summary Summary
-}
-
-func (o *plaintextOutput) handleLoaded([]pendingBid) error { return nil }
-
-func (o *plaintextOutput) handleSummary(summary Summary) error {
-	o.summary = summary
-	return nil
-}
-
-func (o *plaintextOutput) handleKeyed(ctx context.Context, opener *bid.Opener, bids []pendingBid) error {
-	indexes := listIndexes(bids)
-	bodies, err := o.service.Log.ReadBodies(o.round, indexes)
-	if err != nil {
+func (s *Service) OpenStripe(ctx context.Context, stripe Stripe, deliver func([]Bid) error) (summary Summary, err error) {
+	err = s.useRound(ctx, stripe.Round, func(ctx context.Context, state *roundState) error {
+		keyed := newKeyStream(s, stripe, state)
+		opener, err := state.roundKey.WaitOpener(ctx)
+		for err == nil {
+			switch status, changed := state.getStatus(); {
+			case keyed.hasChunkBelow(status.BidCount):
+				var bids []Bid
+				if bids, err = s.openChunk(ctx, keyed, status.BidCount, opener); len(bids) > 0 {
+					err = deliver(bids)
+				}
+			case status.GetSummary() != nil:
+				summary = *status.GetSummary()
+				summary.BidCount = keyed.cursor.bidCount
+				return nil
+			default:
+				err = waitForChange(ctx, changed)
+			}
+		}
 		return err
+	})
+	return summary, err
+}
+
+// openChunk decrypts the next chunk of keyed.
+func (s *Service) openChunk(ctx context.Context, keyed *keyStream, endIndex uint64, opener *bid.Opener) ([]Bid, error) {
+	round := keyed.state.round
+	indexes, keys, err := keyed.readChunk(ctx, endIndex, opener)
+	if err != nil {
+		return nil, err
 	}
-	opened := make([]Bid, len(bids))
+	bodies, err := s.readBodies(ctx, round, indexes)
+	if err != nil {
+		return nil, err
+	}
+	opened := make([]Bid, len(indexes))
 	var failed []*Bid
 	var failedSealed []*bid.Sealed
 	for i, index := range indexes {
 		sealed, err := bid.Parse(bodies[i])
 		if err != nil {
-			return fmt.Errorf("round %d: stored bid %d: %w", o.round, index, err)
+			return nil, fmt.Errorf("round %d: stored bid %d: %w", round, index, err)
 		}
 		opened[i] = Bid{Index: index, Trader: sealed.Trader, ID: sealed.ID, Hash: sealed.ComputeHash()}
-		if opened[i].Payload, err = sealed.Decrypt(bids[i].getKey()); err != nil {
+		if opened[i].Payload, err = sealed.Decrypt(bid.Key(keys[i*keypool.KeySize:])); err != nil {
 			failed, failedSealed = append(failed, &opened[i]), append(failedSealed, sealed)
 		}
 	}
-	keys, err := opener.DeriveFinalKeys(failedSealed)
+	finalKeys, err := s.pool.DeriveFinalKeys(ctx, keyed.getPriority(len(failed)), opener, failedSealed)
 	if err != nil {
-		return fmt.Errorf("open round %d: %w", o.round, err)
+		return nil, fmt.Errorf("open round %d: %w", round, err)
 	}
-	for i, key := range keys {
+	for i, key := range finalKeys {
 		failed[i].Payload, err = failedSealed[i].Decrypt(key)
-		failed[i].Invalid = err != nil
+		failed[i].Invalid = errors.Is(err, bid.ErrInvalid)
 	}
-	return o.deliver(opened)
+	return opened, nil
 }

@@ -49,6 +49,8 @@ type Releaser struct {
 	view     atomic.Pointer[view]
 	// busyUntil is in the future while a large backlog is advancing.
 	busyUntil atomic.Pointer[time.Time]
+	// backlogStart is the first round that was not released when that backlog began to advance.
+	backlogStart atomic.Uint64
 
 	attestations attestationState
 	syncServer   syncServer
@@ -227,6 +229,9 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	}
 	r.store.enqueue(output.Records, output.Shares)
 	if output.BacklogAdvanced {
+		if until := r.busyUntil.Load(); until == nil || now.After(*until) {
+			r.backlogStart.Store(uint64(r.view.Load().releasedThrough) + 1)
+		}
 		r.busyUntil.Store(new(now.Add(backlogYieldTime)))
 	}
 	r.publish(output.Keys)
@@ -296,9 +301,16 @@ func (r *Releaser) YieldToBacklog(ctx context.Context) {
 
 // WaitKey returns the verified key of round as soon as the node has it, which
 // may be before its signature and before the keys of earlier rounds. Since a key
-// starts the pairings of its bids, WaitKey also yields to a backlog.
+// starts the pairings of its bids, WaitKey also yields to a backlog that round is part of.
 func (r *Releaser) WaitKey(ctx context.Context, round network.Round) (network.G2, error) {
-	defer r.YieldToBacklog(ctx)
+	key, err := r.waitKey(ctx, round)
+	if uint64(round) >= r.backlogStart.Load() {
+		r.YieldToBacklog(ctx)
+	}
+	return key, err
+}
+
+func (r *Releaser) waitKey(ctx context.Context, round network.Round) (network.G2, error) {
 	for {
 		current := r.view.Load()
 		if key, found := current.keys[round]; found {

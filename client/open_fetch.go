@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// A part of the sealed bids has about maxFetchBytes. While the round is open, it is requested from minFetchBytes on.
+	minFetchBytes = 64 << 10
+	maxFetchBytes = 256 << 10
+	// maxFetchBids is the gateways' limit for one request.
+	maxFetchBids = 1024
+	// maxFetchRequests of a round are in flight to one gateway, which bounds the buffers on both sides.
+	maxFetchRequests = 4
+	// fetchMinGain is above the jitter of replication, since a gateway is asked for bids that another has reported.
+	fetchMinGain = 10 * time.Millisecond
+	// initialFetchSpeed is in bytes per second.
+	initialFetchSpeed = 40e6
+)
+
+// bidRange is consecutive sealed bids of a round.
+type bidRange struct {
+	bids   []heldBid
+	hashes []network.Hash
+}
+
+// fetcher fills an opening's table with the sealed bids that the gateways report.
+type fetcher struct {
+	opening *opening
+	job     job
+	// bidCount and byteCount are the largest size that a gateway has reported.
+	bidCount, byteCount uint64
+	// requestedCount is the first index that is in no part.
+	requestedCount uint64
+	// early holds, by their first index, the ranges that arrived before their predecessors.
+	early map[int]bidRange
+}
+
+func newFetcher(o *opening) *fetcher {
+	config := scheduler.Config{MaxRequestCount: maxFetchRequests}
+	for _, gateway := range o.gateways {
+		config.Profiles = append(config.Profiles, o.exchange.getProfile(profileKey{gateway.member.URL, true, o.isLive}, initialFetchSpeed))
+	}
+	f := &fetcher{opening: o, early: map[int]bidRange{}}
+	f.job = job{opening: o, scheduler: scheduler.New(config), urgentMinGain: fetchMinGain, handleError: f.handleError}
+	f.job.scheduler.Start(time.Now())
+	return f
+}
+
+func (f *fetcher) growRound(bidCount, byteCount uint64) {
+	if bidCount > f.bidCount {
+		f.bidCount, f.byteCount = bidCount, max(byteCount, bidCount)
+		f.opening.throttle.byteCount.Store(f.byteCount)
+	}
+}
+
+// addParts requests reported bids, up to about allowedBytes of the round.
+func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
+	isEnding := f.opening.bidSet != nil || f.opening.roundKey.Get() != nil
+	for f.requestedCount < f.bidCount {
+		bidSize, firstIndex := f.byteCount/f.bidCount, f.requestedCount
+		count := min(f.bidCount-firstIndex, maxFetchBytes/bidSize, maxFetchBids)
+		if firstIndex*bidSize >= allowedBytes || (count*bidSize < minFetchBytes && !isEnding) {
+			return
+		}
+		f.requestedCount += count
+		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int) (func(), error) {
+			fetched, err := f.fetchRange(ctx, f.opening.gateways[worker], firstIndex, int(count))
+			return func() { f.addRange(int(firstIndex), fetched) }, err
+		})
+	}
+}
+
+func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex uint64, count int) (bidRange, error) {
+	target := &f.opening.target
+	message := &tuvalov1.GetSealedBidsRequest{Round: uint64(target.Round), FirstIndex: firstIndex, Count: uint32(count)}
+	request, err := newAuthorizedRequest(f.opening.exchange, gateway, message)
+	if err != nil {
+		return bidRange{}, err
+	}
+	response, err := gateway.opening.GetSealedBids(ctx, request)
+	if err != nil {
+		return bidRange{}, err
+	}
+	fetched, err := parseRange(target, response.Msg.GetSealedBids(), response.Msg.GetSizes())
+	if err == nil && len(fetched.bids) != count {
+		err = fmt.Errorf("answer has %d sealed bids, expected %d", len(fetched.bids), count)
+	}
+	return fetched, markInvalid(err)
+}
+
+// parseRange splits concatenated sealed bids of target. The result retains data.
+func parseRange(target *bid.Target, data []byte, sizes []uint32) (parsed bidRange, err error) {
+	if len(sizes) > maxFetchBids {
+		return parsed, fmt.Errorf("answer has %d sealed bids, limit %d", len(sizes), maxFetchBids)
+	}
+	parsed = bidRange{make([]heldBid, len(sizes)), make([]network.Hash, len(sizes))}
+	for index, size := range sizes {
+		if uint64(size) > uint64(len(data)) {
+			return parsed, fmt.Errorf("sealed bid %d has the size %d, but %d bytes remain", index, size, len(data))
+		}
+		sealed, err := bid.Parse(data[:size:size])
+		if err != nil {
+			return parsed, err
+		}
+		if sealed.Round != target.Round || sealed.Epoch != target.Epoch {
+			return parsed, fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d",
+				sealed.ID, sealed.Round, sealed.Epoch, target.Round, target.Epoch)
+		}
+		parsed.bids[index].buffer, parsed.hashes[index], data = sealed.Bytes(), sealed.ComputeHash(), data[size:]
+	}
+	if len(data) > 0 {
+		return parsed, fmt.Errorf("%d bytes follow the last sealed bid", len(data))
+	}
+	return parsed, nil
+}
+
+func (f *fetcher) addRange(firstIndex int, fetched bidRange) {
+	table := f.opening.table
+	f.early[firstIndex] = fetched
+	for next, found := f.early[len(table.bids)]; found; next, found = f.early[len(table.bids)] {
+		delete(f.early, len(table.bids))
+		table.appendRange(next)
+	}
+}
+
+func (f *fetcher) handleError(worker int, err error) error {
+	// Only expiry is a verdict on the round. An index may be refused because another gateway's count is wrong.
+	if isRefusal(err) && connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		err = markInvalid(err)
+	}
+	return f.opening.handleGatewayError(f.opening.gateways[worker], err)
+}

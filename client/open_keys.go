@@ -1,0 +1,95 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
+)
+
+const (
+	// A worker gets about partsPerWorker parts of a round, so that all end within a few percent of
+	// each other. A part has at least one batch for each of 8 cores, and its upper limit bounds what a stall costs.
+	partsPerWorker = 16
+	minPartKeys    = 8 * bid.BatchSize
+	maxPartKeys    = 1024
+	// maxKeyRequests of a round wait at one worker. Five gateways can so hold the largest round.
+	maxKeyRequests = 256
+	// keyMinGain is about the jitter between a worker's answers.
+	keyMinGain = 2 * time.Millisecond
+	// lyingWorkerSuspension is how long a worker gets no part after a wrong key, which the client had to recompute.
+	lyingWorkerSuspension = time.Minute
+)
+
+// deriver requests the key of each distinct encapsulation in an opening's table.
+type deriver struct {
+	opening *opening
+	job     job
+	workers []keyWorker
+	// requestedCount of the table's leaders are in parts.
+	requestedCount int
+	decryptions    sync.WaitGroup
+}
+
+func newDeriver(o *opening) *deriver {
+	d := &deriver{opening: o, workers: o.listKeyWorkers()}
+	config := scheduler.Config{MaxRequestCount: maxKeyRequests, CachingCount: len(o.gateways)}
+	for _, worker := range d.workers {
+		config.Profiles = append(config.Profiles, worker.profile)
+	}
+	d.job = job{opening: o, scheduler: scheduler.New(config), urgentMinGain: keyMinGain, handleError: d.handleError}
+	return d
+}
+
+func (d *deriver) hasAllKeys() bool {
+	return d.requestedCount == len(d.opening.table.leaders) && d.job.scheduler.HasAllAnswers()
+}
+
+func (d *deriver) handleRoundKey() error {
+	d.job.scheduler.Start(time.Now())
+	return nil
+}
+
+// addParts requests the keys of the fetched bids. A part's size depends only on its position,
+// so that all clients of a round cut the same parts and the gateways can share their keys.
+func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
+	o := d.opening
+	// Once the key is out, a partial part waits only for bids that are on their way.
+	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
+	for remaining := o.table.leaders[d.requestedCount:]; len(remaining) > 0; remaining = o.table.leaders[d.requestedCount:] {
+		size := min((d.requestedCount/(partsPerWorker*len(d.workers))/minPartKeys+1)*minPartKeys, maxPartKeys)
+		if len(remaining) < size && !mayBePartial {
+			return
+		}
+		bids := remaining[:min(size, len(remaining))]
+		d.requestedCount += len(bids)
+		d.job.addPart(ctx, len(bids), func(partContext context.Context, worker int) (func(), error) {
+			keys, err := d.workers[worker].deriveKeys(ctx, partContext, bids)
+			if err == nil && len(keys) != len(bids)*keypool.KeySize {
+				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), len(bids)))
+			}
+			return func() { d.decryptions.Go(func() { decryptLeaders(bids, keys, worker) }) }, err
+		})
+	}
+}
+
+func (d *deriver) handleError(worker int, err error) error {
+	o, name := d.opening, d.workers[worker].name
+	if worker < len(o.gateways) {
+		return o.fetcher.handleError(worker, err)
+	}
+	o.lastError = fmt.Errorf("%s: %w", name, err)
+	o.exchange.logWarning("an opener has failed, and other workers take its share", name, "opener", name, "error", err)
+	return nil
+}
+
+func (d *deriver) suspendWorker(index int) {
+	worker := d.workers[index]
+	worker.profile.Suspend(time.Now().Add(lyingWorkerSuspension))
+	d.opening.exchange.logWarning("a worker has returned a wrong bid key and is suspended", worker.name,
+		"worker", worker.name, "round", d.opening.target.Round)
+}

@@ -1,0 +1,217 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// A round is urgent until urgentDuration after its trigger time. Its keys then go before
+	// those of other rounds, and small gains justify requesting a part twice.
+	urgentDuration = 5 * time.Second
+	// overdueInterval is how often a round that is past its trigger time follows roster changes and reports its errors.
+	overdueInterval = 2 * time.Second
+)
+
+// restartError ends an opening that has to be repeated with other gateways.
+type restartError struct{ cause error }
+
+func (e restartError) Error() string { return e.cause.Error() }
+
+// newConflictError reports answers that cannot all be true, without showing which gateway is wrong.
+func newConflictError(format string, values ...any) error {
+	return restartError{markInvalid(fmt.Errorf(format, values...))}
+}
+
+// opening is one attempt to open a round. Its steps overlap:
+//
+//  1. Every gateway reports the round's size, bid set, key and release (open_watch.go).
+//  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
+//  3. Their keys are requested in parts, which wait at the workers for the round key (open_keys.go).
+//  4. Each key decrypts its bids, and the client itself decides on those that fail (open_table.go).
+//
+// One goroutine owns the state. The others perform I/O or computation, and send it events.
+type opening struct {
+	exchange *Exchange
+	entry    *network.ScheduleEntry
+	target   bid.Target
+	gateways []*endpoint
+	throttle *throttle
+	// isLive is set if the round was asked for before its trigger time, or just after. Like
+	// every use of the local clock here, it affects only the scheduling and never the result.
+	isLive      bool
+	triggerTime time.Time
+	// roundKey is verified. verifier makes the watches check each value once.
+	roundKey *keypool.KeyFuture
+	verifier answerVerifier
+	tasks    sync.WaitGroup
+	events   chan func() error
+
+	// The fields below belong to the goroutine of run.
+	fetcher *fetcher
+	deriver *deriver
+	table   *bidTable
+	// bidSet is the first that a gateway has signed, and summary the first that has an anchor, if any.
+	bidSet  *proof.SignedBidSet
+	summary *roundSummary
+	// bids has been checked against bidSet, and has its payloads once isDecrypted is set.
+	bids                                  []OpenedBid
+	isChecking, isDecrypting, isDecrypted bool
+	refused                               refusals
+	lastError                             error
+}
+
+func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, gateways []*endpoint, throttle *throttle) *opening {
+	o := &opening{
+		exchange: e, entry: entry, target: bid.NewTarget(e.client.GetChain().ID, entry.Epoch, round), gateways: gateways,
+		throttle: throttle, triggerTime: e.client.genesis.GetTriggerTime(round), roundKey: keypool.NewKeyFuture(),
+		events: make(chan func() error, 64), table: newBidTable(), refused: refusals{},
+	}
+	o.isLive = time.Since(o.triggerTime) < time.Second
+	throttle.isLive.Store(o.isLive)
+	o.fetcher, o.deriver = newFetcher(o), newDeriver(o)
+	return o
+}
+
+func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime) < urgentDuration }
+
+// sendEvent makes the goroutine of run call handle. An error of handle ends the opening.
+func (o *opening) sendEvent(ctx context.Context, handle func() error) {
+	select {
+	case o.events <- handle:
+	case <-ctx.Done():
+	}
+}
+
+// run returns the round. lastError is what ended the preceding attempt.
+func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer o.tasks.Wait()
+	defer cancel()
+	o.lastError = lastError
+	for _, gateway := range o.gateways {
+		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
+	}
+	replan, overdue := time.NewTimer(time.Hour), time.NewTimer(max(time.Until(o.triggerTime), 0)+overdueInterval)
+	defer replan.Stop()
+	defer overdue.Stop()
+	for !o.isDecrypted || o.summary == nil {
+		var err error
+		select {
+		case <-ctx.Done():
+			return nil, explainTimeout(ctx, o.lastError)
+		case handle := <-o.events:
+			err = handle()
+		case <-overdue.C:
+			err = o.handleOverdue()
+			overdue.Reset(overdueInterval)
+		case <-replan.C:
+		case <-o.throttle.changed:
+		}
+		if err != nil {
+			return nil, err
+		}
+		// A plan that ignored answers which have already arrived would take their workers for slow.
+		if len(o.events) == 0 {
+			replan.Reset(o.advance(ctx))
+		}
+	}
+	return o.createResult(), nil
+}
+
+// advance starts whatever has become possible, and returns the time after which to call it again without an event.
+func (o *opening) advance(ctx context.Context) time.Duration {
+	allowed := o.throttle.allowance.Load()
+	o.fetcher.addParts(ctx, allowed.byteCount)
+	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
+	if allowed.mayDeriveKeys {
+		o.deriver.addParts(ctx, hasAllBids)
+	}
+	timeout := min(o.deriver.job.sendRequests(), o.fetcher.job.sendRequests())
+	if hasAllBids && !o.isChecking {
+		o.isChecking = true
+		o.fetcher.job.scheduler.Finish()
+		o.tasks.Go(func() { o.checkBids(ctx) })
+	}
+	if o.bids != nil && o.deriver.hasAllKeys() && o.roundKey.Get() != nil && !o.isDecrypting {
+		o.isDecrypting = true
+		o.deriver.job.scheduler.Finish()
+		o.tasks.Go(func() { o.finishDecryption(ctx) })
+	}
+	return timeout
+}
+
+// checkBids compares the fetched bids with the signed set. With a cutoff margin it ends before the trigger.
+func (o *opening) checkBids(ctx context.Context) {
+	computed, bids := o.table.seal(o.target.Round)
+	o.sendEvent(ctx, func() error {
+		if computed != o.bidSet.BidSet {
+			return newConflictError("the fetched bids have the root %s and the order hash %s, but gateway %s signed %s and %s",
+				computed.Root, computed.OrderHash, o.bidSet.Gateway, o.bidSet.Root, o.bidSet.OrderHash)
+		}
+		o.bids = bids
+		return nil
+	})
+}
+
+func (o *opening) finishDecryption(ctx context.Context) {
+	o.deriver.decryptions.Wait()
+	failed := o.table.collectPayloads(o.bids)
+	// A trader can cause many second checks, so they do not go before the next round's keys.
+	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())
+	lyingWorkers, err := decideFailedBids(ctx, o.exchange.keyPool, priority, o.roundKey.Get().Opener, failed, o.bids)
+	o.sendEvent(ctx, func() error {
+		for worker := range lyingWorkers {
+			o.deriver.suspendWorker(worker)
+		}
+		o.isDecrypted = true
+		return err
+	})
+}
+
+func (o *opening) createResult() *OpenedRound {
+	return &OpenedRound{
+		Release: o.summary.release, Root: o.summary.root, BidSet: *o.bidSet, Anchor: o.summary.anchor, Bids: o.bids,
+		held: o.table.bids, opener: o.roundKey.Get().Opener,
+	}
+}
+
+// handleGatewayError ends the opening if enough gateways have refused the round, or if it was to use only this one.
+func (o *opening) handleGatewayError(gateway *endpoint, err error) error {
+	o.lastError = fmt.Errorf("%s: %w", gateway.member.Name, err)
+	if !isRefusal(err) {
+		gateway.markFailed()
+	}
+	if len(o.gateways) == 1 && o.hasOtherRoster() {
+		return restartError{o.lastError}
+	}
+	if !isRefusal(err) {
+		return nil
+	}
+	o.refused[gateway] = o.lastError
+	return o.refused.findDecision(0, len(o.gateways))
+}
+
+func (o *opening) hasOtherRoster() bool {
+	return !slices.Equal(o.gateways, o.exchange.client.bulkNodes.getMembers(network.RoleGateway))
+}
+
+func (o *opening) handleOverdue() error {
+	if o.lastError != nil {
+		o.exchange.logWarning("a round is overdue and is being retried", "", "round", o.target.Round, "error", o.lastError)
+	}
+	// Starting again discards what has been fetched, so it is only for an opening that has no gateway left to ask.
+	if o.hasOtherRoster() && (o.summary == nil || !slices.ContainsFunc(o.gateways, (*endpoint).isHealthy)) {
+		return restartError{errors.New("the gateways have changed")}
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// OpenRounds works on workingRoundCount rounds at once, which hides the round trips of a replay.
+	workingRoundCount = 16
+	// While the oldest round is not released, it watches up to maxWatchedRoundCount
+	// and fetches their sealed bids: those of a large round to come, or of an outage.
+	maxWatchedRoundCount = 512
+	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes. For rounds
+	// that were released before they were asked for, holding more than maxReplayBytes gains nothing.
+	maxPrefetchBytes = 1 << 30
+	maxReplayBytes   = 32 << 20
+	throttleInterval = 100 * time.Millisecond
+)
+
+// allowance is what one round of OpenRounds may do ahead of its turn.
+type allowance struct {
+	byteCount     uint64
+	mayDeriveKeys bool
+}
+
+var unlimited = allowance{math.MaxUint64, true}
+
+// throttle connects a round's opening with the loop that divides the memory between rounds.
+type throttle struct {
+	allowance atomic.Pointer[allowance]
+	changed   chan struct{}
+	// The opening reports these.
+	byteCount        atomic.Uint64
+	isLive, isKeySet atomic.Bool
+}
+
+func newThrottle(initial allowance) *throttle {
+	t := &throttle{changed: make(chan struct{}, 1)}
+	t.allowance.Store(&initial)
+	return t
+}
+
+func (t *throttle) setAllowance(next allowance) {
+	if *t.allowance.Load() != next {
+		t.allowance.Store(&next)
+		wakeup.Signal(t.changed)
+	}
+}
+
+// pendingRound is a round of OpenRounds that has not been yielded.
+type pendingRound struct {
+	*throttle
+	done   chan struct{}
+	opened *OpenedRound
+	err    error
+}
+
+// OpenRounds yields every round from first on, in order and without holes,
+// also empty ones. To resume, pass the last processed round plus 1. The sequence
+// survives node failures and outages; an error is its last element.
+func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq2[*OpenedRound, error] {
+	return func(yield func(*OpenedRound, error) bool) {
+		var requests sync.WaitGroup
+		ctx, cancel := context.WithCancel(ctx)
+		defer requests.Wait()
+		defer cancel()
+		var pending []*pendingRound
+		next := first
+		startNext := func() {
+			round, started := next, &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{})}
+			requests.Go(func() {
+				defer close(started.done)
+				started.opened, started.err = e.openRound(ctx, round, started.throttle)
+			})
+			pending, next = append(pending, started), next+1
+		}
+		ticker := time.NewTicker(throttleInterval)
+		defer ticker.Stop()
+		// The window starts small, for a caller that wants only a round or two.
+		for windowSize := 2; ; {
+			for len(pending) < windowSize {
+				startNext()
+			}
+			divideAllowances(pending)
+			select {
+			case <-pending[0].done:
+				oldest := pending[0]
+				pending[0], pending, windowSize = nil, pending[1:], min(windowSize+1, workingRoundCount)
+				if !yield(oldest.opened, oldest.err) || oldest.err != nil {
+					return
+				}
+			case <-ticker.C:
+				// The local clock only selects the window, so a wrong one changes no result.
+				last := min(e.client.genesis.GetDueRound(time.Now().Add(watchHorizon)), next+workingRoundCount)
+				for !pending[0].isKeySet.Load() && len(pending) < maxWatchedRoundCount && next <= last && pending[0].isLive.Load() {
+					startNext()
+				}
+			}
+		}
+	}
+}
+
+// divideAllowances lets the oldest round do anything, and gives the later ones the budget in order.
+func divideAllowances(pending []*pendingRound) {
+	pending[0].setAllowance(unlimited)
+	var usedBytes uint64
+	for index, round := range pending[1:] {
+		budget := uint64(maxReplayBytes)
+		if round.isLive.Load() {
+			budget = maxPrefetchBytes
+		}
+		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
+		size := round.byteCount.Load()
+		neededBytes := (size/maxReplayBytes + 2) * maxReplayBytes
+		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), index+1 < workingRoundCount})
+		usedBytes += size
+	}
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// maxRoundBids is far above the gateways' limit, and bounds what a wrong count can make the client plan for.
+const maxRoundBids = 1 << 22
+
+// roundSummary is the verified last message of a gateway's watch.
+type roundSummary struct {
+	release network.Release
+	root    proof.BidRoot
+	anchor  *proof.Anchor
+}
+
+// answerVerifier does the pairings for a round's key and for its release once, not once per gateway.
+type answerVerifier struct {
+	keyMutex, releaseMutex sync.Mutex
+	release                *network.Release
+}
+
+// watchGateway passes what gateway reports of the round to the opening, until it has the summary.
+func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
+	for retry := (backoff{}); ; {
+		err := o.readWatch(ctx, gateway)
+		if err == nil || isExpired(ctx) {
+			return
+		}
+		o.sendEvent(ctx, func() error { return o.handleGatewayError(gateway, err) })
+		// Hundreds of rounds may be watched, and only the nearest ones have to find a returning gateway soon.
+		delay := retry.getNext()
+		if !o.throttle.allowance.Load().mayDeriveKeys {
+			delay = overdueInterval
+		}
+		if !wakeup.Sleep(ctx, delay) {
+			return
+		}
+	}
+}
+
+func (o *opening) readWatch(ctx context.Context, gateway *endpoint) error {
+	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.WatchOpeningRequest{Round: uint64(o.target.Round)})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The round key must not queue behind sealed bids, so it comes on the connection for small calls.
+	stream, err := o.exchange.client.nodes.getEndpoint(gateway.member).opening.WatchOpening(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer closeStream(stream, cancel)
+	var set *proof.SignedBidSet
+	for stream.Receive() {
+		message := stream.Msg()
+		if message.GetBidCount() > maxRoundBids || message.GetByteCount() > message.GetBidCount()*uint64(bid.MaxSealedSize) {
+			return markInvalid(fmt.Errorf("no round has %d bids of %d bytes", message.GetBidCount(), message.GetByteCount()))
+		}
+		if message.GetBidSet() != nil {
+			if set, err = o.verifyBidSet(ctx, gateway, message.GetBidSet()); err != nil {
+				return err
+			}
+		}
+		currentSet := set
+		o.sendEvent(ctx, func() error { return o.handleSize(gateway, message.GetBidCount(), message.GetByteCount(), currentSet) })
+		if message.GetSummary() != nil {
+			return o.receiveSummary(ctx, gateway, message.GetSummary(), set)
+		}
+		if len(message.GetRoundKey()) > 0 {
+			if err := o.receiveRoundKey(ctx, message.GetRoundKey(), (*bid.Opener).VerifyRoundKey); err != nil {
+				return markInvalid(err)
+			}
+		}
+	}
+	return getStreamError(stream.Err())
+}
+
+func (o *opening) verifyBidSet(ctx context.Context, gateway *endpoint, message *tuvalov1.SignedBidSet) (*proof.SignedBidSet, error) {
+	set, err := decodeAnswer((*convert.Reader).ReadSignedBidSet, message)
+	if err != nil {
+		return nil, err
+	}
+	if set.Round != o.target.Round || set.BidCount > maxRoundBids {
+		return nil, markInvalid(fmt.Errorf("bid set has %d bids of round %d, expected round %d", set.BidCount, set.Round, o.target.Round))
+	}
+	return &set, o.exchange.client.verifyGatewayAnswer(ctx, gateway, set.Gateway, set.Verify)
+}
+
+// handleSize notes how many bids gateway holds, and its bid set if the round has closed there.
+func (o *opening) handleSize(gateway *endpoint, bidCount, byteCount uint64, set *proof.SignedBidSet) error {
+	delete(o.refused, gateway)
+	if o.bidSet == nil {
+		o.bidSet = set
+	}
+	if set != nil {
+		if bidCount = max(bidCount, set.BidCount); set.BidSet != o.bidSet.BidSet {
+			return newConflictError("gateways %s and %s signed different bid sets", o.bidSet.Gateway, set.Gateway)
+		}
+	}
+	o.fetcher.growRound(bidCount, byteCount)
+	if o.bidSet != nil && o.fetcher.bidCount > o.bidSet.BidCount {
+		return newConflictError("%d bids were reported, but gateway %s signed %d", o.fetcher.bidCount, o.bidSet.Gateway, o.bidSet.BidCount)
+	}
+	return nil
+}
+
+// receiveRoundKey starts the workers, unless another gateway's key has done so.
+func (o *opening) receiveRoundKey(ctx context.Context, encoded []byte, verify func(*bid.Opener) error) error {
+	o.verifier.keyMutex.Lock()
+	defer o.verifier.keyMutex.Unlock()
+	if o.roundKey.Get() != nil {
+		return nil
+	}
+	var reader convert.Reader
+	key := convert.ReadFixed[network.G2](&reader, "round_key", encoded)
+	if reader.Err != nil {
+		return reader.Err
+	}
+	opener, err := bid.NewOpener(o.target, key)
+	if err == nil {
+		err = verify(opener)
+	}
+	if err != nil {
+		return err
+	}
+	o.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
+	o.throttle.isKeySet.Store(true)
+	o.sendEvent(ctx, o.deriver.handleRoundKey)
+	return nil
+}
+
+func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message *tuvalov1.RoundSummary, set *proof.SignedBidSet) error {
+	var reader convert.Reader
+	summary := &roundSummary{release: reader.ReadRelease(message.GetRelease()), root: reader.ReadBidRoot(message.GetRoot())}
+	if message.GetAnchor() != nil {
+		summary.anchor = reader.ReadAnchor(message.GetAnchor())
+	}
+	root, client := &summary.root, o.exchange.client
+	switch {
+	case reader.Err != nil:
+		return markInvalid(reader.Err)
+	case set == nil || root.Round != set.Round || root.BidCount != set.BidCount || root.Root != set.Root:
+		return markInvalid(errors.New("the summary's root is not that of the gateway's bid set"))
+	}
+	if err := client.verifyGatewayAnswer(ctx, gateway, root.Gateway, root.Verify); err != nil {
+		return err
+	}
+	if summary.anchor != nil {
+		if err := summary.anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
+			return markInvalid(err)
+		}
+	}
+	if err := o.verifyRelease(summary.release); err != nil {
+		return err
+	}
+	// The release covers its key.
+	if err := o.receiveRoundKey(ctx, summary.release.Key[:], func(*bid.Opener) error { return nil }); err != nil {
+		return err
+	}
+	o.sendEvent(ctx, func() error {
+		if o.summary == nil || o.summary.anchor == nil {
+			o.summary = summary
+		}
+		return nil
+	})
+	return nil
+}
+
+func (o *opening) verifyRelease(release network.Release) error {
+	o.verifier.releaseMutex.Lock()
+	defer o.verifier.releaseMutex.Unlock()
+	if o.verifier.release != nil && *o.verifier.release == release {
+		return nil
+	}
+	err := o.exchange.client.verifyRelease(o.entry, o.target.Round, &release)
+	if err == nil {
+		o.verifier.release = &release
+	}
+	return err
+}

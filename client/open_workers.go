@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+)
+
+// Until a worker has been measured, it is presumed to have these speeds, in keys per second.
+const (
+	kernelCoreSpeed    = 6000
+	portableCoreSpeed  = 1000
+	initialRemoteSpeed = 8 * kernelCoreSpeed
+)
+
+// keyWorker derives bid keys of one round.
+type keyWorker struct {
+	name    string
+	profile *scheduler.Profile
+	// deriveKeys waits for the round key and returns the concatenated keys of bids.
+	// roundContext lasts as long as the opening, and ctx as long as the request.
+	deriveKeys func(roundContext, ctx context.Context, bids []*heldBid) ([]byte, error)
+}
+
+// profileKey names a worker in one kind of job. Replayed rounds queue behind
+// others, so their measurements would mislead the scheduling of live ones.
+type profileKey struct {
+	url                string
+	isFetching, isLive bool
+}
+
+func (e *Exchange) getProfile(key profileKey, initialSpeed float64) *scheduler.Profile {
+	profile, _ := e.profiles.LoadOrStore(key, scheduler.NewProfile(initialSpeed))
+	return profile.(*scheduler.Profile)
+}
+
+// listKeyWorkers returns the gateways, then the openers, then the client itself.
+func (o *opening) listKeyWorkers() (workers []keyWorker) {
+	getProfile := func(url string, speed int) *scheduler.Profile {
+		return o.exchange.getProfile(profileKey{url, false, o.isLive}, float64(speed))
+	}
+	for _, gateway := range o.gateways {
+		deriveKeys := func(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
+			return o.deriveAtGateway(ctx, gateway, bids)
+		}
+		workers = append(workers, keyWorker{gateway.member.Name, getProfile(gateway.member.URL, initialRemoteSpeed), deriveKeys})
+	}
+	for _, opener := range o.exchange.openers {
+		session := &openerSession{opening: o, endpoint: opener}
+		workers = append(workers, keyWorker{opener.member.URL, getProfile(opener.member.URL, initialRemoteSpeed), session.deriveKeys})
+	}
+	if !o.isLive {
+		return workers // The program's cores are worth taking for latency, but not for a replay.
+	}
+	speed := kernelCoreSpeed
+	if len(kernel.Supported) == 0 {
+		speed = portableCoreSpeed
+	}
+	return append(workers, keyWorker{"this client", getProfile("", speed*countLocalThreads()), o.deriveLocally})
+}
+
+// countLocalThreads leaves a quarter of the Ps to the program, and to receiving and decrypting the other workers' keys.
+func countLocalThreads() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
+
+func (c *Client) startKeyPool() *keypool.Pool {
+	pool := keypool.New(countLocalThreads())
+	c.tasks.Go(func() { pool.Run(c.lifetime, slog.New(slog.DiscardHandler)) })
+	return pool
+}
+
+// deriveAtGateway names the bids by index, since a gateway holds their decoded points.
+func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bids []*heldBid) ([]byte, error) {
+	indexes := convert.Map(bids, func(held *heldBid) uint64 { return uint64(held.index) })
+	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.GetBidKeysRequest{Round: uint64(o.target.Round), Indexes: indexes})
+	if err != nil {
+		return nil, err
+	}
+	response, err := gateway.exchange.GetBidKeys(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.GetKeys(), nil
+}
+
+func (o *opening) deriveLocally(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
+	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(bids), time.Now())
+	return o.exchange.keyPool.DeriveKeys(ctx, priority, encodeEncapsulations(bids), o.roundKey.WaitOpener)
+}
+
+func encodeEncapsulations(bids []*heldBid) []byte {
+	data := make([]byte, 0, len(bids)*keypool.EncapsulationSize)
+	for _, held := range bids {
+		data = keypool.AppendEncapsulation(data, held.buffer.GetTrader(), held.buffer.GetPoint())
+	}
+	return data
+}
+
+// openerSession is one opener's part in one round.
+type openerSession struct {
+	opening    *opening
+	endpoint   *endpoint
+	forwarding sync.Once
+}
+
+func (s *openerSession) describeRound() *tuvalov1.OpenerRound {
+	target := &s.opening.target
+	message := &tuvalov1.OpenerRound{NetworkId: target.NetworkID[:], Round: uint64(target.Round), EpochHash: target.EpochHash[:]}
+	if roundKey := s.opening.roundKey.Get(); roundKey != nil {
+		message.RoundKey = roundKey.Key[:]
+	}
+	return message
+}
+
+func (s *openerSession) deriveKeys(roundContext, ctx context.Context, bids []*heldBid) ([]byte, error) {
+	o := s.opening
+	request := &tuvalov1.DeriveBidKeysRequest{Round: s.describeRound(), Encapsulations: encodeEncapsulations(bids), IsLive: o.isUrgent()}
+	if request.Round.RoundKey == nil {
+		s.forwarding.Do(func() { o.tasks.Go(func() { s.forwardRoundKey(roundContext) }) })
+	}
+	response, err := s.endpoint.opener.DeriveBidKeys(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.GetKeys(), nil
+}
+
+func (s *openerSession) forwardRoundKey(ctx context.Context) {
+	if _, err := s.opening.roundKey.WaitOpener(ctx); err == nil {
+		// After a failure the waiting requests fail too, or stay silent. Either way their parts move.
+		_, _ = s.endpoint.opener.SetRoundKey(ctx, connect.NewRequest(&tuvalov1.SetRoundKeyRequest{Round: s.describeRound()}))
+	}
+}

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// OpenedBid is one acknowledged bid of an opened round.
+type OpenedBid struct {
+	Trader network.Identity
+	ID     bid.ID
+	// Hash equals the BidHash of the bid's receipt.
+	Hash network.Hash
+	// Invalid is set if the trader sealed the bid wrongly. Payload is then empty.
+	Invalid bool
+	// A Payload above 256 bytes shares a buffer of about 256 KiB with its neighbours.
+	Payload []byte
+}
+
+// OpenedRound is every bid of a round. The release and all signatures have been verified,
+// and the payloads were decrypted from exactly the sealed bids that BidSet covers.
+type OpenedRound struct {
+	Release network.Release
+	Root    proof.BidRoot
+	// BidSet is Root with the commit order.
+	BidSet proof.SignedBidSet
+	// Anchor shows that BidSet was fixed before the trigger time. It is nil if the round is unanchored.
+	Anchor *proof.Anchor
+	// Bids are in the order in which the gateways committed them.
+	Bids []OpenedBid
+
+	held   []*heldBid
+	opener *bid.Opener
+}
+
+// GetSealedBid returns the sealed form of Bids[index]. It encrypts the payload again instead
+// of keeping a second copy, so it fails if the caller has reordered Bids or changed the payload.
+func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {
+	if count := min(len(r.held), len(r.Bids)); index < 0 || index >= count {
+		return nil, fmt.Errorf("index is %d, but round %d has %d bids", index, r.Release.Round, count)
+	}
+	held := r.held[index]
+	data := held.buffer
+	if held.payload != nil {
+		data = data.Restore(held.key)
+	}
+	sealed, err := bid.Parse(data)
+	if err == nil && sealed.ComputeHash() != r.Bids[index].Hash {
+		return nil, fmt.Errorf("bid %d of round %d was moved or modified after it was opened", index, r.Release.Round)
+	}
+	return sealed, err
+}
+
+// RecomputeBids opens the Bids at indexes again, from the round key alone, and corrects
+// them. It returns the indexes of those that have changed. Each costs one pairing.
+//
+// No gateway or opener can change or invalidate a correctly sealed bid. But one that colludes
+// with a trader can make that trader's wrongly sealed bid look valid, once it has seen the
+// round key. To rule that out, recompute the winners, and choose again if any has changed.
+func (r *OpenedRound) RecomputeBids(indexes ...int) (changedIndexes []int, err error) {
+	sealed := make([]*bid.Sealed, len(indexes))
+	for position, index := range indexes {
+		if sealed[position], err = r.GetSealedBid(index); err != nil {
+			return nil, err
+		}
+	}
+	keys, err := r.opener.DeriveFinalKeys(sealed)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		payload, err := sealed[position].Decrypt(keys[position])
+		if opened := &r.Bids[index]; opened.Invalid != (err != nil) || !bytes.Equal(opened.Payload, payload) {
+			opened.Invalid, opened.Payload, changedIndexes = err != nil, payload, append(changedIndexes, index)
+		}
+	}
+	return changedIndexes, nil
+}

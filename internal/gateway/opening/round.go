@@ -1,0 +1,255 @@
+package opening
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	// A round is followed from followHorizon before its close, which leaves time to send the largest
+	// round ahead of its trigger. Until then its requests sleep, and nothing wakes them.
+	followHorizon = time.Minute
+	// An open round's size is read every nearSizeInterval once it is within liveDuration of its close.
+	nearSizeInterval = 50 * time.Millisecond
+	farSizeInterval  = time.Second
+	// A round is forgotten idleTimeout after its last request, since a client sends many short ones.
+	idleTimeout = time.Second
+)
+
+// Status is what a gateway knows of a round. A field that is set never changes, and the counts are final with BidSet.
+type Status struct {
+	BidCount, ByteCount uint64
+	BidSet              *proof.BidSet
+	RoundKey            *keypool.RoundKey
+	// Release is set only after RoundKey.
+	Release *network.Release
+}
+
+// Summary describes a closed and released round.
+type Summary struct {
+	Release network.Release
+	BidSet  proof.BidSet
+	// BidCount counts the bids of the stripe.
+	BidCount uint64
+}
+
+// GetSummary returns the summary of the whole round, or nil if it is not both closed and released.
+func (s *Status) GetSummary() *Summary {
+	if s.BidSet == nil || s.Release == nil {
+		return nil
+	}
+	return &Summary{Release: *s.Release, BidSet: *s.BidSet, BidCount: s.BidCount}
+}
+
+// roundState is shared by all requests for one round, so that their number does not multiply the polling or the pairings.
+type roundState struct {
+	round network.Round
+	keys  roundKeys
+	// roundKey duplicates that of status for the requests that wait for nothing else.
+	roundKey *keypool.KeyFuture
+	// failed ends with the error that stopped the round's follower.
+	failed context.Context
+	fail   context.CancelCauseFunc
+
+	// These are guarded by the service's mutex. stopFollowing is nil until the round is followed.
+	requestCount  int
+	idleSince     time.Time
+	stopFollowing context.CancelFunc
+
+	mutex   sync.Mutex
+	status  Status
+	changed wakeup.Broadcast
+}
+
+// getStatus also returns a channel that the next change closes.
+func (r *roundState) getStatus() (Status, <-chan struct{}) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.status, r.changed.GetChannel()
+}
+
+func (r *roundState) updateStatus(update func(*Status)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	previous := r.status
+	if update(&r.status); r.status != previous {
+		r.changed.Notify()
+	}
+}
+
+// useRound calls use with the state of round, and with a context that also ends if the round cannot be read.
+func (s *Service) useRound(ctx context.Context, round network.Round, use func(context.Context, *roundState) error) error {
+	// An expired round, or a replica that has not caught up, is an error now and not after a wait.
+	if _, err := s.Log.ReadBidCount(round); err != nil {
+		return err
+	}
+	state := s.acquireRound(round)
+	defer s.releaseRound(state)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(state.failed, func() { cancel(context.Cause(state.failed)) })()
+	err := use(ctx, state)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("open round %d: %w", round, context.Cause(ctx))
+	}
+	return err
+}
+
+func (s *Service) acquireRound(round network.Round) *roundState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	state := s.rounds[round]
+	if state == nil || state.failed.Err() != nil {
+		state = &roundState{round: round, roundKey: keypool.NewKeyFuture(), keys: roundKeys{sharedCount: &s.sharedKeyCount}}
+		state.failed, state.fail = context.WithCancelCause(context.Background())
+		s.removeRound(round)
+		if s.rounds[round] = state; round <= s.getLastFollowedRound() {
+			wakeup.Signal(s.roundAdded)
+		}
+	}
+	s.requestCount++
+	state.requestCount++
+	return state
+}
+
+func (s *Service) releaseRound(state *roundState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestCount--
+	state.requestCount--
+	state.idleSince = time.Now()
+}
+
+// removeRound requires the mutex.
+func (s *Service) removeRound(round network.Round) {
+	if state := s.rounds[round]; state != nil {
+		if state.stopFollowing != nil {
+			state.stopFollowing()
+		}
+		state.keys.stopSharing()
+		delete(s.rounds, round)
+	}
+}
+
+func (s *Service) getLastFollowedRound() network.Round {
+	return s.Log.GetProgress().ClosedThrough + s.countRounds(followHorizon) + 1
+}
+
+// updateRounds forgets idle rounds, and starts to follow those that have come within the horizon.
+func (s *Service) updateRounds(ctx context.Context, followers *sync.WaitGroup) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	lastFollowed, now := s.getLastFollowedRound(), time.Now()
+	for round, state := range s.rounds {
+		switch {
+		case state.requestCount == 0 && now.Sub(state.idleSince) >= idleTimeout:
+			s.removeRound(round)
+		case state.stopFollowing == nil && round <= lastFollowed:
+			var roundContext context.Context
+			roundContext, state.stopFollowing = context.WithCancel(ctx)
+			followers.Go(func() { s.followRound(roundContext, state) })
+		}
+	}
+}
+
+// followRound fills in the status of a round.
+func (s *Service) followRound(ctx context.Context, state *roundState) {
+	group, ctx := errgroup.WithContext(ctx)
+	sizeIsFinal := make(chan struct{})
+	group.Go(func() error {
+		err := s.followSize(ctx, state)
+		if err == nil {
+			close(sizeIsFinal)
+		}
+		return err
+	})
+	group.Go(func() error {
+		// Waiting from before the close makes the cache hash the leaves early.
+		set, err := s.Trees.WaitBidSet(ctx, state.round)
+		if err == nil {
+			err = waitForChange(ctx, sizeIsFinal)
+		}
+		if err == nil {
+			state.updateStatus(func(status *Status) { status.BidSet = &set })
+		}
+		return err
+	})
+	group.Go(func() error { return s.followRelease(ctx, state) })
+	if err := group.Wait(); err != nil {
+		state.fail(err)
+	}
+}
+
+// followSize returns once it has read the size of the closed round.
+func (s *Service) followSize(ctx context.Context, state *roundState) error {
+	for {
+		progressed, closedThrough := s.Log.WatchProgress(), s.Log.GetProgress().ClosedThrough
+		bidCount, byteCount, err := s.Log.ReadRoundSize(state.round)
+		if err != nil {
+			return err
+		}
+		state.updateStatus(func(status *Status) { status.BidCount, status.ByteCount = bidCount, byteCount })
+		if state.round <= closedThrough {
+			return nil
+		}
+		interval := nearSizeInterval
+		if state.round > closedThrough+s.countRounds(liveDuration) {
+			// A close comes just before a trigger, which is no time to wake every later round.
+			progressed, interval = nil, farSizeInterval
+		}
+		if !wakeup.Wait(ctx, progressed, interval) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *Service) followRelease(ctx context.Context, state *roundState) error {
+	key, err := s.Releases.WaitKey(ctx, state.round)
+	if err != nil {
+		return err
+	}
+	entry, err := s.FetchEntry(ctx, state.round)
+	if err != nil {
+		return err
+	}
+	opener, err := bid.NewOpener(bid.NewTarget(s.NetworkID, entry.Epoch, state.round), key)
+	if err != nil {
+		return err
+	}
+	// The watchers come first, because the pairings that the future starts take every core.
+	roundKey := keypool.RoundKey{Key: key, Opener: opener}
+	state.updateStatus(func(status *Status) { status.RoundKey = &roundKey })
+	state.roundKey.Resolve(roundKey)
+	release, err := s.Releases.WaitRelease(ctx, state.round)
+	if err == nil {
+		state.updateStatus(func(status *Status) { status.Release = &release })
+	}
+	return err
+}
+
+// WatchRound passes each new status of round to deliver, on the calling goroutine. The last one has a summary.
+func (s *Service) WatchRound(ctx context.Context, round network.Round, deliver func(Status) error) error {
+	return s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
+		for {
+			status, changed := state.getStatus()
+			if status != (Status{}) {
+				if err := deliver(status); err != nil || status.GetSummary() != nil {
+					return err
+				}
+			}
+			if err := waitForChange(ctx, changed); err != nil {
+				return err
+			}
+		}
+	})
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxRequestSealedBids bounds a response of GetSealedBids to 17 MB.
+const maxRequestSealedBids = 1024
+
+// openingService is served only behind requireToken.
+type openingService struct{ *gateway }
+
+func (s openingService) WatchOpening(ctx context.Context, request *connect.Request[tuvalov1.WatchOpeningRequest],
+	stream *connect.ServerStream[tuvalov1.WatchOpeningResponse],
+) error {
+	var sent opening.Status
+	sendStatus := func(status opening.Status) (err error) {
+		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount}
+		if status.RoundKey != sent.RoundKey {
+			response.RoundKey = status.RoundKey.Key[:]
+		}
+		if status.BidSet != sent.BidSet {
+			if response.BidSet, err = s.encodeSignedBidSet(*status.BidSet); err != nil {
+				return err
+			}
+		}
+		if summary := status.GetSummary(); summary != nil {
+			if response.Summary, err = s.signSummary(*summary); err != nil {
+				return err
+			}
+		}
+		sent = status
+		return sendWithTimeout(ctx, stream, response)
+	}
+	return s.serveRound(request.Msg.GetRound(), func(round network.Round) error { return s.opener.WatchRound(ctx, round, sendStatus) })
+}
+
+func (s openingService) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
+) (*connect.Response[tuvalov1.GetSealedBidsResponse], error) {
+	round, err := s.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	count := request.Msg.GetCount()
+	if count < 1 || count > maxRequestSealedBids {
+		return nil, newArgumentError("count is %d, expected 1 to %d", count, maxRequestSealedBids)
+	}
+	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
+	if err != nil {
+		return nil, convertError(err)
+	}
+	sizes := convert.Map(bodies, func(body []byte) uint32 { return uint32(len(body)) })
+	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: slices.Concat(bodies...), Sizes: sizes}), nil
+}
