@@ -173,6 +173,24 @@ func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
 	}
 }
 
+func TestDamagedIDIndexIsRebuiltToMatchTheModel(t *testing.T) {
+	m := newModel(t, 1)
+	m.Activate()
+	m.submitBids()
+	m.Leader.Restart()
+	directory := m.Leader.Directory
+	names, err := directory.ListFiles("history/ids")
+	require.NoError(t, err)
+	require.NoError(t, faultfs.FlipBit(directory.FS, directory.Join("history/ids", names[0]), 20))
+	for id, owner := range m.owners {
+		_, err = m.Leader.LookupBid(t.Context(), owner.Sealed.Trader, id)
+	}
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	m.Leader.Restart()
+	m.Leader.Backfill()
+	m.checkReplica(m.Leader, false)
+}
+
 func TestMigrationLeavesAStateThatDoesNotGrow(t *testing.T) {
 	m := newModel(t, 1)
 	for range 150 {

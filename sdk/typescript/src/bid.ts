@@ -26,7 +26,7 @@ export type Payload = Uint8Array | string;
 /** The part of sealing that needs no payload. It seals any number of one trader's bids for one round. */
 export interface PreparedSeal {
   readonly round: number;
-  /** Each call returns other bytes, so a retry must submit the same `SealedBid` again. `id` is 32 hexadecimal digits; the default is random. */
+  /** Each call returns other bytes, so a retry must submit the same `SealedBid` again. `id` is 32 hexadecimal digits; the default is time-ordered. */
   seal(payload: Payload, id?: string): Promise<SealedBid>;
 }
 
@@ -74,6 +74,12 @@ export function padPayload(payload: Payload): Bytes {
   return plaintext;
 }
 
+/** The Unix time in milliseconds (6 bytes), then random bytes. Gateways check such IDs for reuse most cheaply. */
+function createBidId(): Uint8Array {
+  const time = encodeUint64(Date.now()).subarray(2);
+  return concatBytes(time, randomBytes(BID_ID_SIZE - time.length));
+}
+
 /** Only test vectors pass `nonce`. */
 export type SealPlaintext = (plaintext: Bytes, id?: string, nonce?: Bytes) => Promise<SealedBid>;
 
@@ -90,7 +96,7 @@ export async function createSealFunction(
   const key = await getSubtleCrypto().importKey("raw", hkdf(sha256, pairingValue, undefined, info.sum(), 32), "AES-GCM", false, ["encrypt"]);
   const prefix = concatBytes(Uint8Array.of(FORMAT_VERSION), encodeUint64(round), encodeUint64(entry.epoch), identity);
   return async (plaintext, id, nonce = randomBytes(NONCE_SIZE)) => {
-    const header = concatBytes(prefix, id === undefined ? randomBytes(BID_ID_SIZE) : decodeHex("bid ID", id, BID_ID_SIZE), point, nonce);
+    const header = concatBytes(prefix, id === undefined ? createBidId() : decodeHex("bid ID", id, BID_ID_SIZE), point, nonce);
     const ciphertext = await crypto.subtle.encrypt({ name: "AES-GCM", iv: nonce, additionalData: header }, key, plaintext);
     const unsigned = concatBytes(header, new Uint8Array(ciphertext));
     const signature = await trader.sign(new Digest("tuvalo/bid/v1").addFixed(networkId).addFixed(await computeHash(unsigned)).sum());
