@@ -26,11 +26,19 @@ type BidRoot struct {
 	BidCount uint64        `json:"bid_count"`
 	// Root is the RFC 6962 Merkle root of the bid hashes in ascending order.
 	Root network.Hash `json:"root"`
+	// MayBeIncomplete is set if the gateways were recovered from a lost majority, so that
+	// the round may lack acknowledged bids, and an earlier root for it may differ.
+	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
 	GatewaySignature
 }
 
 func (r *BidRoot) buildStatement(networkID network.Hash) *digest.Builder {
-	return digest.New("tuvalo/bid-root/v1").AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
+	statement := digest.New("tuvalo/bid-root/v1")
+	if r.MayBeIncomplete {
+		// With its own domain, the signature fails for a verifier that does not know the field.
+		statement = digest.New("tuvalo/incomplete-bid-root/v1")
+	}
+	return statement.AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
 }
 
 // Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.

@@ -92,6 +92,7 @@ func (g *gateway) signReceipt(receipt proof.Receipt, rosterVersion uint64) *tuva
 func (g *gateway) signRoot(root *proof.BidRoot) error {
 	rosterVersion, err := g.findRosterVersion()
 	if err == nil {
+		root.MayBeIncomplete = g.log.GetIncompleteRounds().Contains(root.Round)
 		root.Sign(g.runtime.Keys.Identity, g.runtime.Chain.ID, rosterVersion)
 	}
 	return err
@@ -117,7 +118,9 @@ func (s bidService) LookupBid(ctx context.Context, request *connect.Request[tuva
 		if err != nil {
 			return nil, err
 		}
-		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(lookup.ExpiredThrough)}
+		// A bid that is absent from an incomplete round may have been stored once, as for an expired round.
+		forgotten := max(lookup.ExpiredThrough, min(lookup.ClosedThrough, s.log.GetIncompleteRounds().GetHighest()))
+		response := &tuvalov1.LookupBidResponse{ClosedRound: uint64(lookup.ClosedThrough), ExpiredRound: uint64(forgotten)}
 		if record := lookup.Record; lookup.Found {
 			response.Receipt = s.signReceipt(proof.Receipt{Round: record.Round, Epoch: record.Epoch, Trader: trader, BidID: id, BidHash: record.Hash}, rosterVersion)
 		}

@@ -504,7 +504,7 @@ type LookupBidResponse struct {
 	Receipt *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Rounds up to this one are closed, so a bid for them that has no receipt never gets one.
 	ClosedRound uint64 `protobuf:"varint,2,opt,name=closed_round,json=closedRound,proto3" json:"closed_round,omitempty"`
-	// Bids of rounds up to this one are past their retention, so a missing receipt says nothing about them.
+	// Bids of rounds up to this one are past their retention or may be lost, so a missing receipt says nothing about them.
 	ExpiredRound  uint64 `protobuf:"varint,3,opt,name=expired_round,json=expiredRound,proto3" json:"expired_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -571,8 +571,11 @@ type BidRoot struct {
 	Gateway       []byte `protobuf:"bytes,4,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	RosterVersion uint64 `protobuf:"varint,5,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The gateways were recovered from a lost majority, and the round may lack acknowledged bids. The signature
+	// covers this. Such a round is refused unless the request has the header "Tuvalo-Accept-Incomplete: true".
+	MayBeIncomplete bool `protobuf:"varint,7,opt,name=may_be_incomplete,json=mayBeIncomplete,proto3" json:"may_be_incomplete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BidRoot) Reset() {
@@ -645,6 +648,13 @@ func (x *BidRoot) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *BidRoot) GetMayBeIncomplete() bool {
+	if x != nil {
+		return x.MayBeIncomplete
+	}
+	return false
 }
 
 type GetBidRootRequest struct {
@@ -2194,14 +2204,15 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LookupBidResponse\x12,\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptR\areceipt\x12!\n" +
 	"\fclosed_round\x18\x02 \x01(\x04R\vclosedRound\x12#\n" +
-	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\"\xaf\x01\n" +
+	"\rexpired_round\x18\x03 \x01(\x04R\fexpiredRound\"\xdb\x01\n" +
 	"\aBidRoot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tbid_count\x18\x02 \x01(\x04R\bbidCount\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x18\n" +
 	"\agateway\x18\x04 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\x05 \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\")\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\x12*\n" +
+	"\x11may_be_incomplete\x18\a \x01(\bR\x0fmayBeIncomplete\")\n" +
 	"\x11GetBidRootRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"<\n" +
 	"\x12GetBidRootResponse\x12&\n" +

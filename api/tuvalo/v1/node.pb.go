@@ -129,6 +129,10 @@ type NodeStatus struct {
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
+	// The node's Raft group has lost a majority, and stays stopped until RecoverGroup is called.
+	NeedsRecovery bool `protobuf:"varint,20,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
+	// Set by gateways that have been recovered.
+	IncompleteRounds []*IncompleteRounds `protobuf:"bytes,21,rep,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
 	// Gateways: how long before its trigger time a round closes, and the highest round that is past that cutoff.
 	CutoffMarginMs uint32 `protobuf:"varint,31,opt,name=cutoff_margin_ms,json=cutoffMarginMs,proto3" json:"cutoff_margin_ms,omitempty"`
 	CutoffRound    uint64 `protobuf:"varint,32,opt,name=cutoff_round,json=cutoffRound,proto3" json:"cutoff_round,omitempty"`
@@ -278,6 +282,20 @@ func (x *NodeStatus) GetMissingRoundCount() uint64 {
 		return x.MissingRoundCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetNeedsRecovery() bool {
+	if x != nil {
+		return x.NeedsRecovery
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIncompleteRounds() []*IncompleteRounds {
+	if x != nil {
+		return x.IncompleteRounds
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetCutoffMarginMs() uint32 {
@@ -782,10 +800,10 @@ var File_tuvalo_v1_node_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"\x12\n" +
+	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xcd\x05\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xbe\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -806,7 +824,9 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
-	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12(\n" +
+	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12%\n" +
+	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
+	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernelB\x15\n" +
@@ -875,34 +895,36 @@ var file_tuvalo_v1_node_proto_goTypes = []any{
 	(*GetRoundResponse)(nil),         // 9: tuvalo.v1.GetRoundResponse
 	(*WatchRoundsRequest)(nil),       // 10: tuvalo.v1.WatchRoundsRequest
 	(*WatchRoundsResponse)(nil),      // 11: tuvalo.v1.WatchRoundsResponse
-	(*RosterChange)(nil),             // 12: tuvalo.v1.RosterChange
-	(*SignedAssignment)(nil),         // 13: tuvalo.v1.SignedAssignment
-	(*EndorsedEpoch)(nil),            // 14: tuvalo.v1.EndorsedEpoch
-	(*Release)(nil),                  // 15: tuvalo.v1.Release
+	(*IncompleteRounds)(nil),         // 12: tuvalo.v1.IncompleteRounds
+	(*RosterChange)(nil),             // 13: tuvalo.v1.RosterChange
+	(*SignedAssignment)(nil),         // 14: tuvalo.v1.SignedAssignment
+	(*EndorsedEpoch)(nil),            // 15: tuvalo.v1.EndorsedEpoch
+	(*Release)(nil),                  // 16: tuvalo.v1.Release
 }
 var file_tuvalo_v1_node_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.v1.GetStatusResponse.status:type_name -> tuvalo.v1.NodeStatus
 	3,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
-	12, // 2: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
-	13, // 3: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
-	14, // 4: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	15, // 5: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
-	15, // 6: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
-	0,  // 7: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
-	4,  // 8: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
-	6,  // 9: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
-	8,  // 10: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
-	10, // 11: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
-	1,  // 12: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
-	5,  // 13: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
-	7,  // 14: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
-	9,  // 15: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
-	11, // 16: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	13, // 3: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
+	14, // 4: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
+	15, // 5: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	16, // 6: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
+	16, // 7: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
+	0,  // 8: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
+	4,  // 9: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
+	6,  // 10: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
+	8,  // 11: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
+	10, // 12: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
+	1,  // 13: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
+	5,  // 14: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
+	7,  // 15: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
+	9,  // 16: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
+	11, // 17: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_node_proto_init() }
@@ -911,6 +933,7 @@ func file_tuvalo_v1_node_proto_init() {
 		return
 	}
 	file_tuvalo_v1_network_proto_init()
+	file_tuvalo_v1_recovery_proto_init()
 	file_tuvalo_v1_node_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tuvalo_v1_node_proto_msgTypes[8].OneofWrappers = []any{
 		(*GetRoundRequest_Round)(nil),

@@ -25,8 +25,9 @@ type Machine struct {
 	recentIDs *recentIDs
 	quota     roundQuota
 
-	traders traderTable
-	store   *bidstore.Store
+	traders    traderTable
+	incomplete incompleteRounds
+	store      *bidstore.Store
 	// loadCount lets a reader notice that the store was loaded with another state during its read.
 	loadCount atomic.Uint64
 
@@ -48,7 +49,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	view, err := ReadView(state)
-	if err := errors.Join(err, m.traders.load(state), m.quota.load(state), m.window.load(state)); err != nil {
+	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.quota.load(state), m.window.load(state)); err != nil {
 		return err
 	}
 	m.loadCount.Add(1)

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -16,12 +15,12 @@ import (
 func (s *State) prepareAssign(assign *peerpb.RegistryAssign) (mutation, error) {
 	epoch, first, last := network.Epoch(assign.GetEpoch()), network.Round(assign.GetFirstRound()), network.Round(assign.GetLastRound())
 	scheduledEpoch, scheduledRound := s.GetScheduleEnd()
-	board, found := s.boards[epoch]
+	_, hash, isActive := s.getActiveEpoch(epoch)
 	var err error
 	switch {
 	case s.header.GetPending() != nil || first <= scheduledRound:
 		err = fmt.Errorf("%w: another assignment came first", ErrRedundant)
-	case !found || board.GetPhase() != dkg.PhaseActive:
+	case !isActive:
 		err = fmt.Errorf("epoch %d is not active", epoch)
 	case epoch < scheduledEpoch:
 		err = fmt.Errorf("epoch %d has the successor %d", epoch, scheduledEpoch)
@@ -34,7 +33,6 @@ func (s *State) prepareAssign(assign *peerpb.RegistryAssign) (mutation, error) {
 		return nil, fmt.Errorf("assign rounds %d to %d: %w", first, last, err)
 	}
 	return func(*transaction) {
-		_, hash, _ := board.GetRecord()
 		s.header.Pending = convert.EncodeAssignment(network.SignedAssignment{Assignment: network.Assignment{
 			Index: s.GetEntryCount(), FirstRound: first, LastRound: last, Epoch: epoch, EpochHash: hash, RosterVersion: s.header.GetRosterVersion(),
 		}})
@@ -89,29 +87,36 @@ func (s *State) prepareAssignmentVote(message *tuvalov1.Vote) (mutation, error) 
 		if len(pending.GetSignatures()) < roster.GetRegistryMajority() {
 			return
 		}
-		epoch := network.Epoch(pending.GetEpoch())
-		endorsed, _ := s.boards[epoch].GetEndorsedEpoch()
-		changes.setMessage(formatScheduleEntryKey(pending.GetIndex()), &peerpb.ScheduleEntry{Assignment: pending, Epoch: convert.EncodeEpoch(endorsed)})
-		s.header.GetEpochs()[s.findEpoch(epoch)].LastRound = pending.GetLastRound()
-		s.header.EntryCount++
-		s.header.Pending = nil
+		endorsed, _, _ := s.getActiveEpoch(network.Epoch(pending.GetEpoch()))
+		s.appendEntry(changes, &peerpb.ScheduleEntry{Assignment: pending, Epoch: convert.EncodeEpoch(endorsed)})
 	}, nil
+}
+
+func (s *State) appendEntry(changes *transaction, entry *peerpb.ScheduleEntry) {
+	assignment := entry.GetAssignment()
+	changes.setMessage(formatScheduleEntryKey(assignment.GetIndex()), entry)
+	s.header.GetEpochs()[s.findEpoch(network.Epoch(assignment.GetEpoch()))].LastRound = assignment.GetLastRound()
+	s.header.EntryCount++
+	s.header.Pending = nil
 }
 
 func (s *State) prepareErasureVote(message *peerpb.RegistryErasureVote) (mutation, error) {
 	epoch := network.Epoch(message.GetEpoch())
-	board, err := s.GetBoard(epoch)
-	if err != nil {
+	index := s.findEpoch(epoch)
+	if index < 0 {
+		_, err := s.GetBoard(epoch)
 		return nil, err
 	}
 	// Until a successor is signed, an extension can still move the epoch's last round.
 	if scheduledEpoch, _ := s.GetScheduleEnd(); epoch >= scheduledEpoch {
 		return nil, fmt.Errorf("erase epoch %d: no successor is scheduled", epoch)
 	}
-	index := s.findEpoch(epoch)
 	open, successor := s.header.GetEpochs()[index], s.header.GetEpochs()[index+1]
-	committee := s.boards[network.Epoch(successor.GetEpoch())].GetSession().GetRoster()
-	_, hash, _ := board.GetRecord()
+	committee, err := s.chain.GetRoster(successor.GetRosterVersion())
+	if err != nil {
+		return nil, err
+	}
+	_, hash, _ := s.getActiveEpoch(epoch)
 	vote, err := checkVote(committee.Keypers, open.GetErasureVotes(), message.GetVote(), ComputeErasureDigest(s.chain.ID, hash, network.Round(open.GetLastRound())))
 	if err != nil {
 		return nil, fmt.Errorf("erase epoch %d up to round %d: %w", epoch, open.GetLastRound(), err)

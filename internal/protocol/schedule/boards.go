@@ -24,7 +24,10 @@ const (
 // pruneBoards removes header.Epochs[first:end] with their boards.
 func (s *State) pruneBoards(changes *transaction, first, end int) {
 	for _, open := range s.header.GetEpochs()[first:end] {
-		board := s.boards[network.Epoch(open.GetEpoch())]
+		board, hasBoard := s.boards[network.Epoch(open.GetEpoch())]
+		if !hasBoard {
+			continue
+		}
 		for index, entry := range board.GetEntries() {
 			changes.delete(formatBoardKey(open.GetEpoch(), uint64(index)))
 			if needsCoverageProof(board.GetSession(), entry) {
@@ -133,7 +136,10 @@ func (s *State) ReadBoard(request *peerpb.BoardRequest) (*peerpb.BoardResponse, 
 func (s *State) GetBoardHead() *peerpb.BoardHead {
 	head := &peerpb.BoardHead{Revision: s.GetRevision()}
 	for _, open := range s.header.GetEpochs() {
-		board := s.boards[network.Epoch(open.GetEpoch())]
+		board, hasBoard := s.boards[network.Epoch(open.GetEpoch())]
+		if !hasBoard {
+			continue
+		}
 		summary := &peerpb.BoardSummary{
 			Epoch: open.GetEpoch(), RosterVersion: open.GetRosterVersion(), Phase: uint32(board.GetPhase()), Coverage: open.GetCoverage(),
 		}

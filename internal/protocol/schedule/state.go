@@ -64,6 +64,9 @@ func (s *State) Apply(writer Writer, command *peerpb.RegistryCommand) (refusal, 
 }
 
 func (s *State) prepare(command *peerpb.RegistryCommand) (mutation, error) {
+	if s.IsRestoring() && command.GetRestore() == nil {
+		return nil, ErrRestoring
+	}
 	switch kind := command.GetKind().(type) {
 	case *peerpb.RegistryCommand_BoardEntry, *peerpb.RegistryCommand_CoveredDealing:
 		return s.prepareBoardEntry(GetPostedEntry(command))
@@ -83,6 +86,8 @@ func (s *State) prepare(command *peerpb.RegistryCommand) (mutation, error) {
 		return s.prepareProposal(kind.ProposeRoster)
 	case *peerpb.RegistryCommand_ApproveRoster:
 		return s.prepareApproval(kind.ApproveRoster)
+	case *peerpb.RegistryCommand_Restore:
+		return s.prepareRestore(kind.Restore)
 	}
 	return nil, errors.New("registry command has no known kind")
 }
@@ -114,12 +119,12 @@ func (s *State) GetBoard(epoch network.Epoch) (*dkg.Board, error) {
 	case found:
 		return board, nil
 	case uint64(epoch) <= s.header.GetLastEpoch():
-		return nil, fmt.Errorf("%w: epoch %d is aborted or erased", ErrRedundant, epoch)
+		return nil, fmt.Errorf("%w: epoch %d is aborted or erased, or its board is lost", ErrRedundant, epoch)
 	}
 	return nil, fmt.Errorf("the DKG of epoch %d has not started; the newest is that of epoch %d", epoch, s.header.GetLastEpoch())
 }
 
-// findEpoch returns the index in header.Epochs of an epoch that has a board.
+// findEpoch returns the index in header.Epochs of an epoch that is neither aborted nor erased, or -1.
 func (s *State) findEpoch(epoch network.Epoch) int {
 	return slices.IndexFunc(s.header.GetEpochs(), func(open *peerpb.RegistryEpoch) bool { return open.GetEpoch() == uint64(epoch) })
 }

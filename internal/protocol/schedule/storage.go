@@ -118,6 +118,9 @@ func Load(genesis *network.Chain, reader Reader) (*State, error) {
 }
 
 func (s *State) loadBoard(reader Reader, open *peerpb.RegistryEpoch) error {
+	if open.GetRestoredRecord() != nil {
+		return nil
+	}
 	roster, err := s.chain.GetRoster(open.GetRosterVersion())
 	if err != nil {
 		return err

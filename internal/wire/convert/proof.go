@@ -64,7 +64,7 @@ func (r *Reader) ReadReceipt(message *tuvalov1.Receipt) proof.Receipt {
 // EncodeBidRoot converts a bid root.
 func EncodeBidRoot(root proof.BidRoot) *tuvalov1.BidRoot {
 	return &tuvalov1.BidRoot{
-		Round: uint64(root.Round), BidCount: root.BidCount, Root: root.Root[:],
+		Round: uint64(root.Round), BidCount: root.BidCount, Root: root.Root[:], MayBeIncomplete: root.MayBeIncomplete,
 		Gateway: root.Gateway[:], RosterVersion: root.RosterVersion, Signature: root.Signature[:],
 	}
 }
@@ -75,6 +75,7 @@ func (r *Reader) ReadBidRoot(message *tuvalov1.BidRoot) proof.BidRoot {
 		Round:            network.Round(message.GetRound()),
 		BidCount:         message.GetBidCount(),
 		Root:             ReadFixed[network.Hash](r, "bid root", message.GetRoot()),
+		MayBeIncomplete:  message.GetMayBeIncomplete(),
 		GatewaySignature: r.readGatewaySignature(message),
 	}
 }

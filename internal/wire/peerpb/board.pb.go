@@ -339,6 +339,7 @@ type RegistryCommand struct {
 	//	*RegistryCommand_ApproveRoster
 	//	*RegistryCommand_CoveredStart
 	//	*RegistryCommand_CoveredDealing
+	//	*RegistryCommand_Restore
 	Kind          isRegistryCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -471,6 +472,15 @@ func (x *RegistryCommand) GetCoveredDealing() *RegistryCoveredDealing {
 	return nil
 }
 
+func (x *RegistryCommand) GetRestore() *RegistryRestore {
+	if x != nil {
+		if x, ok := x.Kind.(*RegistryCommand_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 type isRegistryCommand_Kind interface {
 	isRegistryCommand_Kind()
 }
@@ -518,6 +528,10 @@ type RegistryCommand_CoveredDealing struct {
 	CoveredDealing *RegistryCoveredDealing `protobuf:"bytes,10,opt,name=covered_dealing,json=coveredDealing,proto3,oneof"`
 }
 
+type RegistryCommand_Restore struct {
+	Restore *RegistryRestore `protobuf:"bytes,11,opt,name=restore,proto3,oneof"`
+}
+
 func (*RegistryCommand_BoardEntry) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_ErasureVote) isRegistryCommand_Kind() {}
@@ -538,6 +552,62 @@ func (*RegistryCommand_CoveredStart) isRegistryCommand_Kind() {}
 
 func (*RegistryCommand_CoveredDealing) isRegistryCommand_Kind() {}
 
+func (*RegistryCommand_Restore) isRegistryCommand_Kind() {}
+
+// One step of restoring what a lost log had published. The empty message begins a restore.
+type RegistryRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rosters and entries that continue the state, and the newest erasure.
+	Published     *ScheduleUpdate `protobuf:"bytes,1,opt,name=published,proto3" json:"published,omitempty"`
+	IsFinished    bool            `protobuf:"varint,2,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegistryRestore) Reset() {
+	*x = RegistryRestore{}
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegistryRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegistryRestore) ProtoMessage() {}
+
+func (x *RegistryRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegistryRestore.ProtoReflect.Descriptor instead.
+func (*RegistryRestore) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RegistryRestore) GetPublished() *ScheduleUpdate {
+	if x != nil {
+		return x.Published
+	}
+	return nil
+}
+
+func (x *RegistryRestore) GetIsFinished() bool {
+	if x != nil {
+		return x.IsFinished
+	}
+	return false
+}
+
 // Starts a DKG with a board of version 2.
 type RegistryCoveredStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -550,7 +620,7 @@ type RegistryCoveredStart struct {
 
 func (x *RegistryCoveredStart) Reset() {
 	*x = RegistryCoveredStart{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +632,7 @@ func (x *RegistryCoveredStart) String() string {
 func (*RegistryCoveredStart) ProtoMessage() {}
 
 func (x *RegistryCoveredStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +645,7 @@ func (x *RegistryCoveredStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCoveredStart.ProtoReflect.Descriptor instead.
 func (*RegistryCoveredStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegistryCoveredStart) GetEpoch() uint64 {
@@ -609,7 +679,7 @@ type RegistryCoveredDealing struct {
 
 func (x *RegistryCoveredDealing) Reset() {
 	*x = RegistryCoveredDealing{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +691,7 @@ func (x *RegistryCoveredDealing) String() string {
 func (*RegistryCoveredDealing) ProtoMessage() {}
 
 func (x *RegistryCoveredDealing) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +704,7 @@ func (x *RegistryCoveredDealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryCoveredDealing.ProtoReflect.Descriptor instead.
 func (*RegistryCoveredDealing) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegistryCoveredDealing) GetEntry() []byte {
@@ -661,7 +731,7 @@ type RegistryErasureVote struct {
 
 func (x *RegistryErasureVote) Reset() {
 	*x = RegistryErasureVote{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +743,7 @@ func (x *RegistryErasureVote) String() string {
 func (*RegistryErasureVote) ProtoMessage() {}
 
 func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +756,7 @@ func (x *RegistryErasureVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryErasureVote.ProtoReflect.Descriptor instead.
 func (*RegistryErasureVote) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryErasureVote) GetEpoch() uint64 {
@@ -714,7 +784,7 @@ type RegistryAssign struct {
 
 func (x *RegistryAssign) Reset() {
 	*x = RegistryAssign{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +796,7 @@ func (x *RegistryAssign) String() string {
 func (*RegistryAssign) ProtoMessage() {}
 
 func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +809,7 @@ func (x *RegistryAssign) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryAssign.ProtoReflect.Descriptor instead.
 func (*RegistryAssign) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegistryAssign) GetEpoch() uint64 {
@@ -785,13 +855,14 @@ type RegistryHeader struct {
 	ProposalHashes [][]byte `protobuf:"bytes,11,rep,name=proposal_hashes,json=proposalHashes,proto3" json:"proposal_hashes,omitempty"`
 	// The highest version of any board so far. 0 stands for 1.
 	BoardVersion  uint32 `protobuf:"varint,12,opt,name=board_version,json=boardVersion,proto3" json:"board_version,omitempty"`
+	IsRestoring   bool   `protobuf:"varint,13,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegistryHeader) Reset() {
 	*x = RegistryHeader{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +874,7 @@ func (x *RegistryHeader) String() string {
 func (*RegistryHeader) ProtoMessage() {}
 
 func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +887,7 @@ func (x *RegistryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryHeader.ProtoReflect.Descriptor instead.
 func (*RegistryHeader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegistryHeader) GetFormatVersion() uint32 {
@@ -903,22 +974,31 @@ func (x *RegistryHeader) GetBoardVersion() uint32 {
 	return 0
 }
 
+func (x *RegistryHeader) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
+}
+
 type RegistryEpoch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Epoch           uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	RosterVersion   uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	BoardEntryCount uint64                 `protobuf:"varint,3,opt,name=board_entry_count,json=boardEntryCount,proto3" json:"board_entry_count,omitempty"`
 	// The last round of the epoch's signed assignments, or 0.
-	LastRound     uint64         `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	ErasureVotes  []*v1.Vote     `protobuf:"bytes,5,rep,name=erasure_votes,json=erasureVotes,proto3" json:"erasure_votes,omitempty"`
-	Coverage      *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRound    uint64         `protobuf:"varint,4,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	ErasureVotes []*v1.Vote     `protobuf:"bytes,5,rep,name=erasure_votes,json=erasureVotes,proto3" json:"erasure_votes,omitempty"`
+	Coverage     *BoardCoverage `protobuf:"bytes,6,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// Set for a restored epoch, which has no board.
+	RestoredRecord *v1.EndorsedEpoch `protobuf:"bytes,7,opt,name=restored_record,json=restoredRecord,proto3" json:"restored_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RegistryEpoch) Reset() {
 	*x = RegistryEpoch{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1010,7 @@ func (x *RegistryEpoch) String() string {
 func (*RegistryEpoch) ProtoMessage() {}
 
 func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[11]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1023,7 @@ func (x *RegistryEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryEpoch.ProtoReflect.Descriptor instead.
 func (*RegistryEpoch) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegistryEpoch) GetEpoch() uint64 {
@@ -988,6 +1068,13 @@ func (x *RegistryEpoch) GetCoverage() *BoardCoverage {
 	return nil
 }
 
+func (x *RegistryEpoch) GetRestoredRecord() *v1.EndorsedEpoch {
+	if x != nil {
+		return x.RestoredRecord
+	}
+	return nil
+}
+
 type RegistryProposal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Proposer      []byte                 `protobuf:"bytes,1,opt,name=proposer,proto3" json:"proposer,omitempty"`
@@ -998,7 +1085,7 @@ type RegistryProposal struct {
 
 func (x *RegistryProposal) Reset() {
 	*x = RegistryProposal{}
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1097,7 @@ func (x *RegistryProposal) String() string {
 func (*RegistryProposal) ProtoMessage() {}
 
 func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[12]
+	mi := &file_tuvalo_peer_v1_board_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1110,7 @@ func (x *RegistryProposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryProposal.ProtoReflect.Descriptor instead.
 func (*RegistryProposal) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_peer_v1_board_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegistryProposal) GetProposer() []byte {
@@ -1065,7 +1152,7 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\x10_coverage_dealer\"P\n" +
 	"\rBoardResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12%\n" +
-	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\"\xf2\x04\n" +
+	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\"\xaf\x05\n" +
 	"\x0fRegistryCommand\x12!\n" +
 	"\vboard_entry\x18\x01 \x01(\fH\x00R\n" +
 	"boardEntry\x12H\n" +
@@ -1079,8 +1166,13 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\x0eapprove_roster\x18\b \x01(\v2\x1f.tuvalo.v1.ApproveRosterRequestH\x00R\rapproveRoster\x12K\n" +
 	"\rcovered_start\x18\t \x01(\v2$.tuvalo.peer.v1.RegistryCoveredStartH\x00R\fcoveredStart\x12Q\n" +
 	"\x0fcovered_dealing\x18\n" +
-	" \x01(\v2&.tuvalo.peer.v1.RegistryCoveredDealingH\x00R\x0ecoveredDealingB\x06\n" +
-	"\x04kind\"\x8e\x01\n" +
+	" \x01(\v2&.tuvalo.peer.v1.RegistryCoveredDealingH\x00R\x0ecoveredDealing\x12;\n" +
+	"\arestore\x18\v \x01(\v2\x1f.tuvalo.peer.v1.RegistryRestoreH\x00R\arestoreB\x06\n" +
+	"\x04kind\"p\n" +
+	"\x0fRegistryRestore\x12<\n" +
+	"\tpublished\x18\x01 \x01(\v2\x1e.tuvalo.peer.v1.ScheduleUpdateR\tpublished\x12\x1f\n" +
+	"\vis_finished\x18\x02 \x01(\bR\n" +
+	"isFinished\"\x8e\x01\n" +
 	"\x14RegistryCoveredStart\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x129\n" +
@@ -1096,7 +1188,7 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xff\x03\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xa2\x04\n" +
 	"\x0eRegistryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -1112,7 +1204,8 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\aerasure\x18\n" +
 	" \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x12'\n" +
 	"\x0fproposal_hashes\x18\v \x03(\fR\x0eproposalHashes\x12#\n" +
-	"\rboard_version\x18\f \x01(\rR\fboardVersion\"\x88\x02\n" +
+	"\rboard_version\x18\f \x01(\rR\fboardVersion\x12!\n" +
+	"\fis_restoring\x18\r \x01(\bR\visRestoring\"\xcb\x02\n" +
 	"\rRegistryEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12*\n" +
@@ -1120,7 +1213,8 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\n" +
 	"last_round\x18\x04 \x01(\x04R\tlastRound\x124\n" +
 	"\rerasure_votes\x18\x05 \x03(\v2\x0f.tuvalo.v1.VoteR\ferasureVotes\x129\n" +
-	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"_\n" +
+	"\bcoverage\x18\x06 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\x12A\n" +
+	"\x0frestored_record\x18\a \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\x0erestoredRecord\"_\n" +
 	"\x10RegistryProposal\x12\x1a\n" +
 	"\bproposer\x18\x01 \x01(\fR\bproposer\x12/\n" +
 	"\x06change\x18\x02 \x01(\v2\x17.tuvalo.v1.RosterChangeR\x06changeB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -1137,7 +1231,7 @@ func file_tuvalo_peer_v1_board_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_board_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tuvalo_peer_v1_board_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 	(*BoardHead)(nil),               // 0: tuvalo.peer.v1.BoardHead
 	(*BoardSummary)(nil),            // 1: tuvalo.peer.v1.BoardSummary
@@ -1145,43 +1239,49 @@ var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 	(*BoardRequest)(nil),            // 3: tuvalo.peer.v1.BoardRequest
 	(*BoardResponse)(nil),           // 4: tuvalo.peer.v1.BoardResponse
 	(*RegistryCommand)(nil),         // 5: tuvalo.peer.v1.RegistryCommand
-	(*RegistryCoveredStart)(nil),    // 6: tuvalo.peer.v1.RegistryCoveredStart
-	(*RegistryCoveredDealing)(nil),  // 7: tuvalo.peer.v1.RegistryCoveredDealing
-	(*RegistryErasureVote)(nil),     // 8: tuvalo.peer.v1.RegistryErasureVote
-	(*RegistryAssign)(nil),          // 9: tuvalo.peer.v1.RegistryAssign
-	(*RegistryHeader)(nil),          // 10: tuvalo.peer.v1.RegistryHeader
-	(*RegistryEpoch)(nil),           // 11: tuvalo.peer.v1.RegistryEpoch
-	(*RegistryProposal)(nil),        // 12: tuvalo.peer.v1.RegistryProposal
-	(*v1.Vote)(nil),                 // 13: tuvalo.v1.Vote
-	(*v1.ProposeRosterRequest)(nil), // 14: tuvalo.v1.ProposeRosterRequest
-	(*v1.ApproveRosterRequest)(nil), // 15: tuvalo.v1.ApproveRosterRequest
-	(*v1.SignedAssignment)(nil),     // 16: tuvalo.v1.SignedAssignment
-	(*ScheduleErasure)(nil),         // 17: tuvalo.peer.v1.ScheduleErasure
-	(*v1.RosterChange)(nil),         // 18: tuvalo.v1.RosterChange
+	(*RegistryRestore)(nil),         // 6: tuvalo.peer.v1.RegistryRestore
+	(*RegistryCoveredStart)(nil),    // 7: tuvalo.peer.v1.RegistryCoveredStart
+	(*RegistryCoveredDealing)(nil),  // 8: tuvalo.peer.v1.RegistryCoveredDealing
+	(*RegistryErasureVote)(nil),     // 9: tuvalo.peer.v1.RegistryErasureVote
+	(*RegistryAssign)(nil),          // 10: tuvalo.peer.v1.RegistryAssign
+	(*RegistryHeader)(nil),          // 11: tuvalo.peer.v1.RegistryHeader
+	(*RegistryEpoch)(nil),           // 12: tuvalo.peer.v1.RegistryEpoch
+	(*RegistryProposal)(nil),        // 13: tuvalo.peer.v1.RegistryProposal
+	(*v1.Vote)(nil),                 // 14: tuvalo.v1.Vote
+	(*v1.ProposeRosterRequest)(nil), // 15: tuvalo.v1.ProposeRosterRequest
+	(*v1.ApproveRosterRequest)(nil), // 16: tuvalo.v1.ApproveRosterRequest
+	(*ScheduleUpdate)(nil),          // 17: tuvalo.peer.v1.ScheduleUpdate
+	(*v1.SignedAssignment)(nil),     // 18: tuvalo.v1.SignedAssignment
+	(*ScheduleErasure)(nil),         // 19: tuvalo.peer.v1.ScheduleErasure
+	(*v1.EndorsedEpoch)(nil),        // 20: tuvalo.v1.EndorsedEpoch
+	(*v1.RosterChange)(nil),         // 21: tuvalo.v1.RosterChange
 }
 var file_tuvalo_peer_v1_board_proto_depIdxs = []int32{
 	1,  // 0: tuvalo.peer.v1.BoardHead.boards:type_name -> tuvalo.peer.v1.BoardSummary
 	2,  // 1: tuvalo.peer.v1.BoardSummary.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	8,  // 2: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
-	9,  // 3: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
-	13, // 4: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
-	14, // 5: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
-	15, // 6: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
-	6,  // 7: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
-	7,  // 8: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
-	2,  // 9: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	13, // 10: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
-	11, // 11: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
-	16, // 12: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
-	17, // 13: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	13, // 14: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
-	2,  // 15: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	18, // 16: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 2: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
+	10, // 3: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
+	14, // 4: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
+	15, // 5: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
+	16, // 6: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
+	7,  // 7: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
+	8,  // 8: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
+	6,  // 9: tuvalo.peer.v1.RegistryCommand.restore:type_name -> tuvalo.peer.v1.RegistryRestore
+	17, // 10: tuvalo.peer.v1.RegistryRestore.published:type_name -> tuvalo.peer.v1.ScheduleUpdate
+	2,  // 11: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	14, // 12: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
+	12, // 13: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
+	18, // 14: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
+	19, // 15: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	14, // 16: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
+	2,  // 17: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	20, // 18: tuvalo.peer.v1.RegistryEpoch.restored_record:type_name -> tuvalo.v1.EndorsedEpoch
+	21, // 19: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_board_proto_init() }
@@ -1202,6 +1302,7 @@ func file_tuvalo_peer_v1_board_proto_init() {
 		(*RegistryCommand_ApproveRoster)(nil),
 		(*RegistryCommand_CoveredStart)(nil),
 		(*RegistryCommand_CoveredDealing)(nil),
+		(*RegistryCommand_Restore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1209,7 +1310,7 @@ func file_tuvalo_peer_v1_board_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_board_proto_rawDesc), len(file_tuvalo_peer_v1_board_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
