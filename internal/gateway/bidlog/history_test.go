@@ -176,12 +176,15 @@ func TestPowerLossAtEveryWriteLosesNothing(t *testing.T) {
 func TestDamagedIDIndexIsRebuiltToMatchTheModel(t *testing.T) {
 	m := newModel(t, 1)
 	m.Activate()
-	m.submitBids()
+	for len(m.owners) == 0 {
+		m.submitBids()
+	}
 	m.Leader.Restart()
 	directory := m.Leader.Directory
 	names, err := directory.ListFiles("history/ids")
 	require.NoError(t, err)
 	require.NoError(t, faultfs.FlipBit(directory.FS, directory.Join("history/ids", names[0]), 20))
+	m.Leader.Restart() // FlipBit has replaced the file that the index had open.
 	for id, owner := range m.owners {
 		_, err = m.Leader.LookupBid(t.Context(), owner.Sealed.Trader, id)
 	}
