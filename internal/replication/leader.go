@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -10,16 +9,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// leaderState tracks the requests that this replica has accepted as leader.
-type leaderState struct {
-	// pendingProposals can outlive the leadership: the log decides their outcome.
-	pendingProposals []*request
-	pendingReads     []*request
-	readSequence     uint64
-	// shutdownAt is when a graceful shutdown began.
-	shutdownAt time.Time
-}
-
 func (r *replica) isLeader() bool { return r.leaderID == r.id }
 
 // isLeaderReady reports whether this replica leads and has applied all entries
@@ -27,74 +16,24 @@ func (r *replica) isLeader() bool { return r.leaderID == r.id }
 func (r *replica) isLeaderReady() bool { return r.isLeader() && r.applied.GetTerm() == r.term }
 
 func (r *replica) proposeBatch(batch []*request) {
-	entries := make([]*raftpb.Entry, len(batch))
-	for offset, proposal := range batch {
-		entries[offset] = &raftpb.Entry{Data: proposal.command}
-		// r.last is exact: the loop handles Raft's output after every event.
-		proposal.index, proposal.term = r.last.Index+1+uint64(offset), r.term
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id)}
+	for _, proposal := range batch {
+		message.Entries = append(message.Entries, &raftpb.Entry{Data: proposal.command})
 	}
-	if !r.isLeader() || r.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id), Entries: entries}) != nil {
-		r.answerAll(batch, outcomeNotLeader)
+	if !r.isLeader() || r.node.Step(message) != nil {
+		r.pending.answerAll(batch, outcomeNotLeader)
 		return
 	}
-	r.pendingProposals = append(r.pendingProposals, batch...)
-}
-
-// resolveProposals answers the proposals whose fate the applied entries decide.
-func (r *replica) resolveProposals(entries []*raftpb.Entry, results [][]byte) {
-	firstIndex, last := entries[0].GetIndex(), entries[len(entries)-1]
-	r.pendingProposals = slices.DeleteFunc(r.pendingProposals, func(proposal *request) bool {
-		offset := proposal.index - firstIndex
-		switch {
-		case proposal.index < firstIndex:
-			r.group.answerRequest(proposal, outcomeUnknown, nil)
-		case proposal.index <= last.GetIndex() && entries[offset].GetTerm() == proposal.term:
-			r.group.answerRequest(proposal, outcomeDone, results[offset])
-		case proposal.index <= last.GetIndex() || proposal.term < last.GetTerm():
-			// Another entry has its index, or a later term precedes it.
-			r.group.answerRequest(proposal, outcomeNotLeader, nil)
-		default:
-			return false
-		}
-		return true
-	})
+	// r.last is exact: the loop handles Raft's output after every event.
+	r.pending.addProposals(batch, r.term, r.last.Index+1)
 }
 
 func (r *replica) requestReadIndex(batch []*request) {
 	if !r.isLeaderReady() {
-		r.answerAll(batch, outcomeNotLeader)
+		r.pending.answerAll(batch, outcomeNotLeader)
 		return
 	}
-	r.readSequence++
-	for _, read := range batch {
-		read.index = r.readSequence
-	}
-	r.pendingReads = append(r.pendingReads, batch...)
-	r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, r.readSequence))
-}
-
-func (r *replica) resolveReads(state raft.ReadState) {
-	sequence, result := binary.BigEndian.Uint64(state.RequestCtx), binary.BigEndian.AppendUint64(nil, state.Index)
-	for len(r.pendingReads) > 0 && r.pendingReads[0].index <= sequence {
-		r.group.answerRequest(r.pendingReads[0], outcomeDone, result)
-		r.pendingReads = r.pendingReads[1:]
-	}
-}
-
-func (r *replica) answerAll(batch []*request, outcome outcome) {
-	for _, pending := range batch {
-		r.group.answerRequest(pending, outcome, nil)
-	}
-}
-
-func (r *replica) abandonProposals() {
-	r.answerAll(r.pendingProposals, outcomeUnknown)
-	r.pendingProposals = nil
-}
-
-func (r *replica) abandonReads() {
-	r.answerAll(r.pendingReads, outcomeNotLeader)
-	r.pendingReads = nil
+	r.node.ReadIndex(r.pending.addReads(batch))
 }
 
 func (r *replica) getProgress() map[uint64]tracker.Progress {
@@ -131,5 +70,5 @@ func (r *replica) isShutdownComplete() bool {
 	}
 	hasSuccessor := r.leaderID != raft.None && !r.isLeader()
 	hasCandidate := slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool { return p.status.GetCanCampaign() })
-	return hasSuccessor && len(r.pendingProposals) == 0 || !hasCandidate || time.Since(r.shutdownAt) > transferTimeout
+	return hasSuccessor && len(r.pending.proposals) == 0 || !hasCandidate || time.Since(r.shutdownAt) > transferTimeout
 }

@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+)
 
 // MaxCommandSize bounds a command and its result.
 const MaxCommandSize = 8 << 20
@@ -28,18 +32,16 @@ const (
 	blockCacheSize = maxMemTableBytes + 16<<20
 )
 
-// Timing. election.go scales the failure detection from these values.
+// Timing.
 const (
 	// The leader sends a heartbeat on every tick.
-	tickInterval = 50 * time.Millisecond
+	tickInterval = election.TickInterval
 	// Changes are sent at once, and a replica that is not caught up sends its status
 	// on every tick.
 	statusInterval = 250 * time.Millisecond
 	retryInterval  = 20 * time.Millisecond
 	// A peer is live while it is connected and its status is younger than this.
-	peerTimeout      = time.Second
-	minLeaderTimeout = 200 * time.Millisecond
-	maxLeaderTimeout = 2 * time.Second
+	peerTimeout = time.Second
 	// A leader that has not heard from a majority for this long steps down.
 	checkQuorumTimeout = time.Second
 	// A leader whose append has been in progress for this long steps down.

@@ -57,6 +57,14 @@ func (p *peer) getLast() raftlog.Position {
 	return raftlog.Position{Term: p.status.GetLastTerm(), Index: p.status.GetLastIndex()}
 }
 
+// getRoundTrip returns 0 until the peer has answered a status.
+func (p *peer) getRoundTrip() time.Duration {
+	if len(p.roundTrips) == 0 {
+		return 0
+	}
+	return slices.Min(p.roundTrips)
+}
+
 func (p *peer) claimsLeadership() bool { return p.status.GetLeaderId() == p.status.GetRaftId() }
 
 func (g *Group) handleRaftMessage(from network.Identity, payload []byte) {
@@ -154,8 +162,8 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 		r.peerMembership = status.GetMembership()
 	}
 	delete(r.lost, from)
-	r.noticeResignation(previous, status)
-	r.noticeFalseSuspicion(status)
+	r.handleLeaderStepDown(previous, status)
+	r.election.RecordStatus(p.receivedAt, status.GetIncarnation())
 }
 
 func (r *replica) sendStatuses() {

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -62,10 +63,13 @@ type replica struct {
 	cancelRoute       context.CancelFunc
 	isGroupLowOnSpace bool
 
+	election *election.Machine
+	pending  pendingRequests
+	// shutdownAt is when a graceful shutdown began.
+	shutdownAt time.Time
+
 	storageQueues
 	peerTable
-	leaderState
-	electionState
 	recoveryState
 	membershipState
 	waitingState
@@ -93,8 +97,8 @@ func (g *Group) runReplica(ctx context.Context) error {
 	g.mutex.Unlock()
 	g.publishStatus(Status{Term: r.term, AppliedIndex: r.applied.GetIndex(), Waiting: "replica is not running"}, route{})
 	r.cancelRoute()
-	r.abandonProposals()
-	r.abandonReads()
+	r.pending.abandonProposals()
+	r.pending.abandonReads()
 	r.workers.Wait()
 	r.receiver.close()
 	g.isTrusted = r.recovery.IsVerified()
@@ -141,7 +145,7 @@ func (g *Group) newReplica() (*replica, error) {
 	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
 	r.recovery = recovery.NewMachine(g.isTrusted)
 	r.hasDamaged = g.store.hasDamaged
-	r.leaderLostAt, r.timerStartedAt, r.lastTickAt = r.startedAt, r.startedAt, r.startedAt
+	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
 	r.receiver = &snapshotReceiver{replica: r, lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1}
 	for index := applied.GetIndex() + 1; index <= r.last.Index; {
 		entries, err := r.raftLog.Entries(index, r.last.Index+1, maxApplyBytes)
@@ -218,7 +222,7 @@ func (r *replica) runInLoop(ctx context.Context, task func()) error {
 }
 
 func (r *replica) handleTick() {
-	r.measureStall()
+	r.election.Tick(time.Now(), r.getFarthestRoundTrip())
 	if r.isLeader() {
 		// Only a leader ticks Raft. Followers keep its lease until election.go
 		// makes them forget the leader.
@@ -235,9 +239,9 @@ func (r *replica) handleTick() {
 	r.publishMemberReports()
 	r.updateGroupSpace()
 	r.logWaiting()
-	if r.leaderID == raft.None && time.Since(r.leaderLostAt) > noLeaderTimeout {
+	if r.election.GetTimeWithoutLeader(time.Now()) > noLeaderTimeout {
 		r.cancelRoute()
-		r.abandonProposals()
+		r.pending.abandonProposals()
 	}
 	if r.tickCount++; r.tickCount%int(statusInterval/tickInterval) == 0 || !r.isCaughtUp {
 		r.isBroadcastDue = true
@@ -282,8 +286,8 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if message.GetTerm() >= r.term {
-			r.recordLeaderContact(message.GetFrom())
+		if message.GetTerm() >= r.term && message.GetFrom() == r.leaderID {
+			r.election.RecordLeaderContact()
 		}
 		if len(r.queuedAppends) >= maxQueuedAppends && message.GetType() == raftpb.MsgApp {
 			return
@@ -322,7 +326,7 @@ func (r *replica) handleReady() {
 			r.trackPendingMembership(ready.Entries)
 		}
 		for _, state := range ready.ReadStates {
-			r.resolveReads(state)
+			r.pending.resolveReads(state)
 		}
 		if ready.SoftState != nil && ready.Lead != r.leaderID {
 			r.changeLeader(ready.Lead)
@@ -349,17 +353,12 @@ func (r *replica) handleReady() {
 }
 
 func (r *replica) changeLeader(leaderID uint64) {
-	now := time.Now()
-	hadLeader := r.leaderID != raft.None
 	r.leaderID = leaderID
-	r.abandonReads()
+	r.election.SetLeader(time.Now(), leaderID)
+	r.pending.abandonReads()
 	if leaderID == raft.None {
-		if hadLeader {
-			r.leaderLostAt, r.timerStartedAt = now, now
-		}
 		return
 	}
-	r.campaignCount, r.isElectionInProgress, r.lastLeaderID, r.silence = 0, false, leaderID, 0
 	leader := r.group.config.Self
 	if p := r.findPeer(leaderID); p != nil {
 		leader = p.identity

@@ -153,7 +153,7 @@ func (r *replica) runAppendWorker() error {
 
 func (r *replica) finishAppend(batch *appendBatch) {
 	if batch.mustWrite {
-		r.appendTime = (3*r.appendTime + time.Since(r.appendStartedAt)) / 4
+		r.election.RecordAppend(time.Since(r.appendStartedAt))
 	}
 	r.appendStartedAt, r.durableTerm = time.Time{}, batch.metadata.Term
 	if batch.snapshot != nil {
@@ -237,11 +237,11 @@ func (r *replica) finishApply(job applyJob, applied *peerpb.ReplicationAppliedSt
 	// A caller that has its result must find it in the status too.
 	r.publishStatus()
 	if job.snapshot != nil {
-		r.abandonProposals()
+		r.pending.abandonProposals()
 		return
 	}
 	entries := job.message.GetEntries()
-	r.resolveProposals(entries, results)
+	r.pending.resolveProposals(entries, results)
 	for _, entry := range entries {
 		r.applyMembershipChange(entry)
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // maxHandshakeBytes bounds what a handshake reads, and so the certificates that an anonymous
-// client can have parsed during the turn. A peer sends under 4 KiB.
+// client can have parsed while it holds the semaphore. A peer sends under 4 KiB.
 const maxHandshakeBytes = 8 << 10
 
 // PaceDials spreads the handshakes with keypers over up to a second while isPaced
@@ -30,25 +30,25 @@ func (m *Mesh) waitToDial(ctx context.Context, target Peer) {
 	if m.isPaced == nil || target.Role != network.RoleKeyper {
 		return
 	}
-	m.dialTurn <- struct{}{}
+	m.dialSemaphore <- struct{}{}
 	if m.isPaced() {
 		wakeup.Sleep(ctx, min(dialInterval, maxPacingTime/time.Duration(len(*m.peers.Load()))))
 	}
-	<-m.dialTurn
+	<-m.dialSemaphore
 }
 
 // handshakeSocket is a socket whose handshake computes only while it holds the mesh's
-// one turn. Twenty returning peers then delay a live round by one step, not by forty
+// semaphore. Twenty returning peers then delay a live round by one step, not by forty
 // handshakes. See journal/mass-restart.md.
 type handshakeSocket struct {
 	net.Conn
-	// turn is nil outside the handshake.
-	turn      chan struct{}
+	// semaphore is nil outside the handshake.
+	semaphore chan struct{}
 	readCount int
 }
 
 func (s *handshakeSocket) Read(buffer []byte) (int, error) {
-	if s.turn == nil {
+	if s.semaphore == nil {
 		return s.Conn.Read(buffer)
 	}
 	if s.readCount == maxHandshakeBytes {
@@ -61,22 +61,22 @@ func (s *handshakeSocket) Read(buffer []byte) (int, error) {
 
 func (s *handshakeSocket) Write(buffer []byte) (int, error) { return s.transfer(s.Conn.Write, buffer) }
 
-// transfer gives up the turn during call, so a stalled peer delays no other handshake.
+// transfer releases the semaphore during call, so a stalled peer delays no other handshake.
 func (s *handshakeSocket) transfer(call func([]byte) (int, error), buffer []byte) (int, error) {
-	if s.turn != nil {
-		<-s.turn
-		defer func() { s.turn <- struct{}{} }()
+	if s.semaphore != nil {
+		<-s.semaphore
+		defer func() { s.semaphore <- struct{}{} }()
 	}
 	return call(buffer)
 }
 
 // runHandshake runs the handshake of tls.Client or tls.Server, which is newStream, on conn.
 func (m *Mesh) runHandshake(ctx context.Context, conn net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) (*tls.Conn, error) {
-	socket := &handshakeSocket{Conn: conn, turn: m.handshakeTurn}
+	socket := &handshakeSocket{Conn: conn, semaphore: m.handshakeSemaphore}
 	stream := newStream(socket, config)
-	m.handshakeTurn <- struct{}{}
+	m.handshakeSemaphore <- struct{}{}
 	err := stream.HandshakeContext(ctx)
-	socket.turn = nil
-	<-m.handshakeTurn
+	socket.semaphore = nil
+	<-m.handshakeSemaphore
 	return stream, err
 }

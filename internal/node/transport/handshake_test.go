@@ -41,7 +41,7 @@ func TestPacingDelaysOnlyConnectionsToKeypers(t *testing.T) {
 	<-isWaiting
 	<-gatewayConnected
 	if mesh.IsConnected(cluster.Peers[0].Identity) {
-		t.Error("the keyper is connected before its turn")
+		t.Error("the keyper is connected before its dial interval has ended")
 	}
 	close(resume)
 	<-keyperConnected
@@ -51,7 +51,7 @@ func TestIdleSocketsDelayNoHandshake(t *testing.T) {
 	cluster := startCluster(t, network.RoleKeyper, network.RoleKeyper)
 	handler, connected := watchPeer(cluster.Peers[0].Identity)
 	cluster.Meshes[1].HandleConnect(handler)
-	// Each of them would hold the turn until its handshake times out.
+	// Each of them would hold the semaphore until its handshake times out.
 	for range 100 {
 		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", cluster.Peers[0].Address)
 		require.NoError(t, err)

@@ -79,11 +79,11 @@ type Mesh struct {
 	droppedFrames   *prometheus.CounterVec
 	goroutines      sync.WaitGroup
 
-	// handshakeTurn is full while a handshake computes.
-	handshakeTurn chan struct{}
-	// dialTurn is full while a dial waits for its interval.
-	dialTurn chan struct{}
-	isPaced  func() bool
+	// handshakeSemaphore is full while a handshake computes.
+	handshakeSemaphore chan struct{}
+	// dialSemaphore is full while a dial waits for its interval.
+	dialSemaphore chan struct{}
+	isPaced       func() bool
 
 	mutex              sync.Mutex
 	running            bool
@@ -99,7 +99,7 @@ func New(config Config) (*Mesh, error) {
 	}
 	mesh := &Mesh{
 		config: config, self: network.GetIdentity(config.Key), certificate: certificate,
-		handshakeTurn: make(chan struct{}, 1), dialTurn: make(chan struct{}, 1),
+		handshakeSemaphore: make(chan struct{}, 1), dialSemaphore: make(chan struct{}, 1),
 	}
 	mesh.peers.Store(&map[network.Identity]*peer{})
 	mesh.SetPeers(nil)
