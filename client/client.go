@@ -42,6 +42,9 @@ type Options struct {
 	// ReleaseURL makes the client read releases only from the keyper or gateway
 	// that has this base URL.
 	ReleaseURL string
+	// AcceptIncomplete returns rounds that may lack acknowledged bids, with
+	// proof.BidRoot.MayBeIncomplete set, instead of failing with ErrIncomplete.
+	AcceptIncomplete bool
 	// Openers add their cores to the opening of rounds. See LoadOpeners.
 	Openers []Opener
 	// Logger gets a warning if a round is overdue, or an opener fails or lies. The default is slog.Default.

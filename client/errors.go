@@ -115,12 +115,12 @@ func decodeAnswer[Message, Value any](read func(*convert.Reader, Message) Value,
 	return value, markInvalid(reader.Err)
 }
 
-// markExpired wraps the gateways' refusal to read a pruned round in ErrExpired.
+// markExpired wraps the gateways' refusal to read a round in ErrExpired or ErrIncomplete.
 func markExpired(err error) error {
 	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
 		return fmt.Errorf("%w: %w", ErrExpired, err)
 	}
-	return err
+	return markIncomplete(err)
 }
 
 // explainTimeout adds the last failure of a node to the reason why ctx ended.

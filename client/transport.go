@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 )
 
 const maxErrorSize = 64 << 10
@@ -17,7 +19,10 @@ var errRequestTooLarge = errors.New("a proxy refused the request as too large (H
 
 // schemeTransport negotiates the HTTP version over TLS, because a proxy may speak only HTTP/1.1. Plain HTTP
 // leads to a node on loopback, which is known to speak HTTP/2. One http.Transport cannot do both.
-type schemeTransport struct{ secure, plain *http.Transport }
+type schemeTransport struct {
+	secure, plain    *http.Transport
+	acceptIncomplete bool
+}
 
 func newHTTPClient(options Options) *http.Client {
 	if options.Dial == nil {
@@ -39,7 +44,7 @@ func newHTTPClient(options Options) *http.Client {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
 		}
 	}
-	transport := schemeTransport{newTransport(), newTransport()}
+	transport := schemeTransport{newTransport(), newTransport(), options.AcceptIncomplete}
 	transport.plain.Protocols.SetUnencryptedHTTP2(true)
 	transport.secure.Protocols.SetHTTP2(true)
 	transport.secure.Protocols.SetHTTP1(true)
@@ -53,6 +58,10 @@ func (t schemeTransport) RoundTrip(request *http.Request) (*http.Response, error
 	transport := t.secure
 	if request.URL.Scheme == "http" {
 		transport = t.plain
+	}
+	if t.acceptIncomplete {
+		request = request.Clone(request.Context())
+		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil || response.StatusCode == http.StatusOK {

@@ -15,7 +15,9 @@ import (
 )
 
 // attachAdmin adds --admin to command and makes it call run with that URL.
-func attachAdmin(command *cobra.Command, run func(ctx context.Context, url string, arguments []string) error) *cobra.Command {
+func attachAdmin(command *cobra.Command, defaultTimeout time.Duration,
+	run func(ctx context.Context, url string, arguments []string) error,
+) *cobra.Command {
 	url := command.Flags().String("admin", "", "base `URL` of the node's admin listener, on this machine")
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "fail after this time")
 	requireFlags(command, "admin")
@@ -39,7 +41,7 @@ func newAdminCommand() *cobra.Command {
 		Use: "request-dkg", Short: "Ask a registry node for a new key before the regular key change", Args: cobra.NoArgs,
 		Long: "Scheduled rounds keep their key, because bids may be sealed to them. The new key starts after the last scheduled round.",
 	}
-	attachAdmin(requestDKG, func(ctx context.Context, url string, _ []string) error {
+	attachAdmin(requestDKG, defaultTimeout, func(ctx context.Context, url string, _ []string) error {
 		response, err := tuvalov1connect.NewRegistryAdminServiceClient(http.DefaultClient, url).RequestDkg(ctx, connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
 		if err != nil {
 			return err
@@ -53,12 +55,12 @@ func newAdminCommand() *cobra.Command {
 		Use: "declare-lost NAME", Short: "Tell a registry node or gateway that a peer's data is gone for good", Args: cobra.ExactArgs(1),
 		Long: "Lets restarted replicas vote without waiting for that peer. If the peer held the only current copy of an entry, that entry is lost.",
 	}
-	attachAdmin(declareLost, func(ctx context.Context, url string, arguments []string) error {
+	attachAdmin(declareLost, defaultTimeout, func(ctx context.Context, url string, arguments []string) error {
 		request := connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: arguments[0]})
 		if _, err := tuvalov1connect.NewReplicaAdminServiceClient(http.DefaultClient, url).DeclareReplicaLost(ctx, request); err != nil {
 			return err
 		}
 		return printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0])
 	})
-	return newGroup("admin", "Call a running node's admin listener", requestDKG, declareLost)
+	return newGroup("admin", "Call a running node's admin listener", requestDKG, declareLost, newRecoverCommand())
 }

@@ -152,7 +152,7 @@ func newBidCheckCommand() *cobra.Command {
 		Use: "check RECEIPT", Short: "Verify a saved receipt and that its bid is in the closed round", Args: cobra.ExactArgs(1),
 		Long: "Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
 	}
-	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
 		saved, err := loadReceipt(command, arguments[0])
 		if err != nil {
 			return err
@@ -166,6 +166,7 @@ func newBidCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnIfIncomplete(command, inclusion.Root)
 		output := newInclusionOutput(included, inclusion)
 		output["bid_id"], output["receipt"] = saved.BidID, saved
 		err = printResult(command, output, "bid %s %s", saved.BidID, describeInclusion(included, inclusion))
@@ -181,7 +182,7 @@ func newBidInclusionCommand() *cobra.Command {
 		Use: "inclusion ROUND BID_HASH", Short: "Verify whether a closed round holds a bid, without a receipt", Args: cobra.ExactArgs(2),
 		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.",
 	}
-	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
 		var hash network.Hash
 		if err := network.DecodeHex("bid hash", hash[:], []byte(arguments[1])); err != nil {
 			return err
@@ -196,6 +197,7 @@ func newBidInclusionCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnIfIncomplete(command, inclusion.Root)
 		output := newInclusionOutput(included, inclusion)
 		output["bid_hash"] = hash
 		return printResult(command, output, "bid hash %s %s", hash, describeInclusion(included, inclusion))

@@ -109,7 +109,7 @@ func newRoundWatchCommand() *cobra.Command {
 func newRoundOpenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
 	selectRound := addAtFlag(command)
-	return attachSession(command, sessionFlags{key: exchangeKey}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{key: exchangeKey, readsBids: true}, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchange(s.key)
 		if err != nil {
 			return err
@@ -128,6 +128,7 @@ func newRoundOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnIfIncomplete(command, opened.Root)
 		if !isJSON(command) {
 			printNote(command, "round %d has %d bids (bid ID, trader, status, payload)", round, len(opened.Bids))
 		}

@@ -101,7 +101,7 @@ func newRoundStreamCommand() *cobra.Command {
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
 	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
 	isLast := addCountFlag(command)
-	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
 		exchange, err := s.client.NewExchange(s.key)
 		if err != nil {
 			return err
@@ -148,10 +148,12 @@ func isBeforeSchedule(err error) bool {
 func printOpenedRound(s *session, opened *client.OpenedRound) error {
 	output := struct {
 		releaseOutput
-		BidRoot network.Hash `json:"bid_root"`
-		Bids    []bidOutput  `json:"bids"`
-	}{s.describeRelease(opened.Release), opened.Root.Root, make([]bidOutput, len(opened.Bids))}
+		BidRoot         network.Hash `json:"bid_root"`
+		MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
+		Bids            []bidOutput  `json:"bids"`
+	}{s.describeRelease(opened.Release), opened.Root.Root, opened.Root.MayBeIncomplete, make([]bidOutput, len(opened.Bids))}
 	output.ReceivedAt = time.Now().UTC()
+	warnIfIncomplete(s.command, opened.Root)
 	var lines strings.Builder
 	for index, opened := range opened.Bids {
 		if output.Bids[index] = describeBid(opened); !isJSON(s.command) {

@@ -39,6 +39,8 @@ type sessionFlags struct {
 	timeout time.Duration
 	// pinnable adds --node.
 	pinnable bool
+	// readsBids adds --accept-incomplete.
+	readsBids bool
 }
 
 const (
@@ -64,6 +66,10 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	}
 	if flags.pinnable {
 		command.Flags().StringVar(&options.ReleaseURL, "node", "", "read releases only from the keyper or gateway at `URL`")
+	}
+	if flags.readsBids {
+		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
+			"also read rounds that may lack acknowledged bids after a recovery of the gateways")
 	}
 	switch flags.timeout {
 	case noTimeout:

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	stateReady       = "ready"
-	stateNotReady    = "not_ready"
-	stateUnreachable = "unreachable"
+	stateReady         = "ready"
+	stateNotReady      = "not_ready"
+	stateNeedsRecovery = "needs_recovery"
+	stateUnreachable   = "unreachable"
 )
 
 type nodeOutput struct {
@@ -45,6 +46,7 @@ type statusOutput struct {
 	DKGPhase           string       `json:"dkg_phase"`
 	Threshold          int          `json:"threshold"`
 	SpareKeyperCount   int          `json:"spare_keypers"`
+	IncompleteRounds   roundRanges  `json:"incomplete_rounds,omitempty"`
 	Nodes              []nodeOutput `json:"nodes"`
 }
 
@@ -89,6 +91,9 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 			output.LastScheduledRound = max(output.LastScheduledRound, status.GetLastScheduledRound())
 			output.Epoch = max(output.Epoch, status.GetEpoch())
 			output.DKGPhase = cmp.Or(output.DKGPhase, status.GetDkg().GetPhase())
+			if ranges := status.GetIncompleteRounds(); len(ranges) > 0 {
+				output.IncompleteRounds = readRoundRanges(ranges)
+			}
 		}
 	}
 	for _, report := range reports {
@@ -107,7 +112,9 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 			// Rounds before the first scheduled one do not exist, so no node lacks them.
 			position := max(entry.Round, max(status.GetFirstScheduledRound(), 1)-1)
 			entry.Lag = new(output.TriggeredRound - min(position, output.TriggeredRound))
-			if len(entry.Problems) > 0 {
+			if status.GetNeedsRecovery() {
+				entry.State = stateNeedsRecovery
+			} else if len(entry.Problems) > 0 {
 				entry.State = stateNotReady
 			}
 			if report.Role == network.RoleKeyper {
@@ -151,6 +158,9 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 	}
 	if err := table.Flush(); err != nil {
 		return err
+	}
+	if len(output.IncompleteRounds) > 0 {
+		fmt.Fprintf(&text, "\nincomplete     rounds %s may lack acknowledged bids", output.IncompleteRounds)
 	}
 	return printResult(command, output, "%s\nnetwork        %s (roster version %d)\nround          %d (epoch %d), scheduled through %d\nDKG            %s\nspare keypers  %d (threshold %d)",
 		&text, output.NetworkID, output.RosterVersion, output.TriggeredRound, output.Epoch, output.LastScheduledRound, cmp.Or(output.DKGPhase, "unknown"), output.SpareKeyperCount, output.Threshold)

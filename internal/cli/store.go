@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -23,6 +24,9 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, replication.Verify, registry.Verify, gateway.Verify,
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, registrysync.Subdirectory)
+	},
+	func(directory *datadir.Directory) ([]datadir.Damage, error) {
+		return datadir.VerifyFiles(directory, founding.Subdirectory)
 	},
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
@@ -180,7 +181,10 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.role == network.RoleRegistry {
 		return registry.Setup(runtime)
 	}
-	if n.follower, err = registrysync.New(runtime); err != nil || n.role == network.RoleGateway || n.isPassive {
+	if n.follower, err = registrysync.New(runtime); err != nil || n.role == network.RoleGateway {
+		return err
+	}
+	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err
 	}
 	n.manager, err = epochkeys.New(runtime, n.follower, n)

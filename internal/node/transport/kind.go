@@ -78,6 +78,12 @@ const (
 	KindCountersignature
 )
 
+// The keypers' records of the groups' founding.
+const (
+	KindRegistryFounding Kind = 58 + iota
+	KindGatewayFounding
+)
+
 // Releases and range sync: 64 to 95.
 const (
 	KindRelease Kind = 64 + iota
@@ -114,6 +120,10 @@ var kindSpecs = [256]kindSpec{
 	KindClockRequest:     {"clock request", Live, anyRole, 0},
 	KindBidSet:           {"bid set", Live, gateways, 512},
 	KindCountersignature: {"countersignature", Live, registries, 512},
+
+	// The groups' founding.
+	KindRegistryFounding: {"registry founding", Live, registries, 8},
+	KindGatewayFounding:  {"gateway founding", Live, gateways, 8},
 
 	// Releases and range sync.
 	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10},

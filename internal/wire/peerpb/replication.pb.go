@@ -95,7 +95,7 @@ func (x *ReplicationMember) GetSettings() []byte {
 // A Raft configuration with the identity behind each Raft ID.
 type ReplicationMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen at random by the bootstrap; never changes.
+	// Chosen at random by the bootstrap and by each rebuild.
 	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// 1 after the bootstrap; each change adds 1.
 	Version uint64               `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
@@ -103,7 +103,11 @@ type ReplicationMembership struct {
 	// The version of the roster that the last change followed.
 	RosterVersion uint64 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	// The format that the group has activated. 0 means 1.
-	Format        uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,5,opt,name=format,proto3" json:"format,omitempty"`
+	// 0 until an operator rebuilds the group. Each rebuild raises it.
+	Generation uint64 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The rebuilt group has not yet had a majority of the desired voters.
+	IsRebuilding  bool `protobuf:"varint,11,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +175,20 @@ func (x *ReplicationMembership) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *ReplicationMembership) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *ReplicationMembership) GetIsRebuilding() bool {
+	if x != nil {
+		return x.IsRebuilding
+	}
+	return false
 }
 
 // Stored in the state database with every applied batch.
@@ -728,13 +746,18 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1a\n" +
-	"\bsettings\x18\x04 \x01(\fR\bsettings\"\xc8\x01\n" +
+	"\bsettings\x18\x04 \x01(\fR\bsettings\"\x8d\x02\n" +
 	"\x15ReplicationMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12;\n" +
 	"\amembers\x18\x03 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\amembers\x12%\n" +
 	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12\x16\n" +
-	"\x06format\x18\x05 \x01(\rR\x06format\"\xcd\x01\n" +
+	"\x06format\x18\x05 \x01(\rR\x06format\x12\x1e\n" +
+	"\n" +
+	"generation\x18\n" +
+	" \x01(\x04R\n" +
+	"generation\x12#\n" +
+	"\ris_rebuilding\x18\v \x01(\bR\fisRebuilding\"\xcd\x01\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +

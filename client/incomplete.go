@@ -1,0 +1,27 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+)
+
+// ErrIncomplete marks a request about a round that may lack acknowledged bids, because the
+// gateways were recovered from a lost majority. Options.AcceptIncomplete reads such a round.
+var ErrIncomplete = errors.New("incomplete round")
+
+// markIncomplete wraps the gateways' refusal of such a round in ErrIncomplete.
+func markIncomplete(err error) error {
+	if refusal, isRefusal := errors.AsType[*connect.Error](err); isRefusal {
+		for _, detail := range refusal.Details() {
+			if detail.Type() == string(proto.MessageName(&tuvalov1.IncompleteRounds{})) {
+				return fmt.Errorf("%w: %w", ErrIncomplete, err)
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package registrysync
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// FetchFromAll imports the rosters, the newest entries and the erasure of every peer. It returns
+// the names of the latest roster's nodes that did not answer before ctx ended. It fails unless a
+// threshold of the keypers did, which shares a correct keyper with any threshold that released a round.
+func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err error) {
+	var mutex sync.Mutex
+	var fetches sync.WaitGroup
+	hasAnswered := map[network.Identity]bool{f.runtime.Self: true}
+	for _, peer := range f.ListPeers(network.Roles...) {
+		fetches.Go(func() {
+			isComplete := f.fetchUntilCurrent(ctx, peer)
+			mutex.Lock()
+			defer mutex.Unlock()
+			hasAnswered[peer] = isComplete
+		})
+	}
+	fetches.Wait()
+	return checkAnswers(f.GetChain().GetLatestRoster(), hasAnswered)
+}
+
+func checkAnswers(roster *network.Roster, hasAnswered map[network.Identity]bool) (silentNames []string, err error) {
+	keyperCount := 0
+	for _, role := range network.Roles {
+		for _, member := range roster.GetMembers(role) {
+			if !hasAnswered[member.Identity] {
+				silentNames = append(silentNames, member.Name)
+			} else if role == network.RoleKeyper {
+				keyperCount++
+			}
+		}
+	}
+	if keyperCount < roster.Threshold {
+		err = fmt.Errorf("%d keypers supplied their copy of the schedule, expected at least %d; no answer from %s",
+			keyperCount, roster.Threshold, strings.Join(silentNames, ", "))
+	}
+	return silentNames, err
+}
+
+func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity) bool {
+	acceptAny := func([]*network.ScheduleEntry) bool { return true }
+	for {
+		head := f.GetHead()
+		if !f.fetchUpdate(ctx, []network.Identity{peer}, &peerpb.ScheduleRequest{Head: head}, acceptAny) {
+			return false
+		}
+		// Only verified data advances the head, so a lying peer cannot prolong this loop.
+		if !isAhead(f.GetHead(), head) {
+			return true
+		}
+	}
+}
