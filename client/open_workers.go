@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,8 +60,10 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 		session := &openerSession{opening: o, endpoint: opener}
 		workers = append(workers, keyWorker{opener.member.URL, getProfile(opener.member.URL, initialRemoteSpeed), session.deriveKeys})
 	}
-	if !o.isLive {
-		return workers // The program's cores are worth taking for latency, but not for a replay.
+	// The program's cores are worth taking for a live round's latency, but for a replay only as a last resort.
+	isAvailable := func(worker keyWorker) bool { return worker.profile.IsAvailable(time.Now()) }
+	if !o.isLive && slices.ContainsFunc(workers, isAvailable) {
+		return workers
 	}
 	speed := kernelCoreSpeed
 	if len(kernel.Supported) == 0 {

@@ -229,10 +229,7 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	}
 	r.store.enqueue(output.Records, output.Shares)
 	if output.BacklogAdvanced {
-		if until := r.busyUntil.Load(); until == nil || now.After(*until) {
-			r.backlogStart.Store(uint64(r.view.Load().releasedThrough) + 1)
-		}
-		r.busyUntil.Store(new(now.Add(backlogYieldTime)))
+		r.noteBacklogProgress(now)
 	}
 	r.publish(output.Keys)
 	for _, envelope := range output.Messages {
@@ -289,6 +286,13 @@ func (r *Releaser) GetDurableThrough() network.Round {
 		return durable.Intersect(roundset.New(first, roundset.MaxRound))[0].Last
 	}
 	return 0
+}
+
+func (r *Releaser) noteBacklogProgress(now time.Time) {
+	if until := r.busyUntil.Load(); until == nil || now.After(*until) {
+		r.backlogStart.Store(uint64(r.view.Load().releasedThrough) + 1)
+	}
+	r.busyUntil.Store(new(now.Add(backlogYieldTime)))
 }
 
 // YieldToBacklog waits while a large backlog is advancing. Its releases are due

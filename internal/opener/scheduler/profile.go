@@ -57,6 +57,9 @@ func (p *Profile) Suspend(retryAt time.Time) {
 	p.retryAt = retryAt
 }
 
+// IsAvailable reports whether the worker can get a part at now.
+func (p *Profile) IsAvailable(now time.Time) bool { return !now.Before(p.getEstimate().retryAt) }
+
 func (p *Profile) getEstimate() estimate {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

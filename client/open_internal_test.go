@@ -1,0 +1,42 @@
+package client
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+)
+
+func TestLaterRoundsShareAByteBudget(t *testing.T) {
+	const mebibyte = 1 << 20
+	listFetchedSizes := func(isLive bool, sizes ...uint64) (fetched []uint64) {
+		var pending []*pendingRound
+		for _, size := range sizes {
+			round := &pendingRound{throttle: newThrottle(allowance{})}
+			round.byteCount.Store(size * mebibyte)
+			round.isLive.Store(isLive)
+			pending = append(pending, round)
+		}
+		divideAllowances(pending)
+		for index, round := range pending {
+			fetched = append(fetched, min(round.allowance.Load().byteCount/mebibyte, sizes[index]))
+		}
+		return fetched
+	}
+	require.Equal(t, []uint64{2000, 20, 12, 0}, listFetchedSizes(false, 2000, 20, 2000, 1))
+	require.Equal(t, []uint64{2000, 4, 700, 320, 0}, listFetchedSizes(true, 2000, 4, 700, 700, 4))
+}
+
+func FuzzParseRange(f *testing.F) {
+	smallest := append([]byte{1}, make([]byte, 462)...)
+	f.Add(bytes.Repeat(smallest, 2), uint32(len(smallest)), uint32(len(smallest)))
+	f.Fuzz(func(t *testing.T, data []byte, firstSize, secondSize uint32) {
+		if parsed, err := parseRange(&bid.Target{}, data, []uint32{firstSize, secondSize}); err == nil {
+			require.Equal(t, bid.Buffer(data), append(parsed.bids[0].buffer, parsed.bids[1].buffer...))
+			_, err := parsed.bids[1].buffer.Decrypt(bid.Key{})
+			require.ErrorIs(t, err, bid.ErrInvalid)
+		}
+	})
+}

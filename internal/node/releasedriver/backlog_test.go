@@ -1,0 +1,27 @@
+package releasedriver
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestOnlyTheKeysOfABacklogYieldToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		releaser, start := &Releaser{}, time.Now()
+		keys := map[network.Round]network.G2{9: {}, 10: {}}
+		for _, releasedThrough := range []network.Round{9, 500} {
+			releaser.view.Store(&view{releasedThrough: releasedThrough, keys: keys})
+			releaser.noteBacklogProgress(start)
+		}
+		for index, expected := range []time.Duration{0, backlogYieldTime} {
+			_, err := releaser.WaitKey(t.Context(), network.Round(9+index))
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(start))
+		}
+	})
+}

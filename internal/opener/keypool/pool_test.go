@@ -1,0 +1,51 @@
+package keypool
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
+	pool, now := New(1), time.Now()
+	var thread sync.WaitGroup
+	thread.Go(func() { pool.Run(t.Context(), slog.Default()) })
+	t.Cleanup(thread.Wait)
+
+	var order []string
+	isRunning, mayContinue := make(chan struct{}), make(chan struct{})
+	pool.StartJob(t.Context(), NewPriority(3, false, 5000, now), 2, func(index int) {
+		if order = append(order, "running replay"); index == 0 {
+			close(isRunning)
+			<-mayContinue
+		}
+	})
+	<-isRunning
+	startJob := func(ctx context.Context, name string, priority Priority) *Job {
+		return pool.StartJob(ctx, priority, 1, func(int) { order = append(order, name) })
+	}
+	later := now.Add(time.Second)
+	last := startJob(t.Context(), "later replay", NewPriority(1, false, 5000, later))
+	startJob(t.Context(), "one old bid", NewPriority(2, false, 1, later))
+	startJob(t.Context(), "second part of round 9", NewPriority(9, true, 64, later))
+	startJob(t.Context(), "first part of round 9", NewPriority(9, true, 64, now))
+	startJob(t.Context(), "round 10", NewPriority(10, true, 64, later))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancelled := startJob(ctx, "cancelled", NewPriority(10, true, 64, now))
+	cancel()
+	require.ErrorIs(t, cancelled.Wait(), context.Canceled)
+
+	close(mayContinue)
+	require.NoError(t, last.Wait())
+	require.Equal(t, []string{
+		"running replay", "round 10", "first part of round 9", "second part of round 9", "one old bid", "running replay", "later replay",
+	}, order)
+	require.Zero(t, pool.CountQueuedTasks())
+}

@@ -1,0 +1,125 @@
+package opener
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+type fixture struct {
+	*networktest.Network
+	url    string
+	sealed *bid.Sealed
+	// request asks for the key of sealed, and has the round key.
+	request *tuvalov1.DeriveBidKeysRequest
+}
+
+func startOpener(t *testing.T) *fixture {
+	f := &fixture{Network: networktest.New(t, networktest.Options{})}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	config := Config{Genesis: f.Genesis, Key: f.DeriveKey("opener"), Listener: listener, ThreadCount: 2, Logger: slog.New(slog.DiscardHandler)}
+	var server errgroup.Group
+	server.Go(func() error { return Run(t.Context(), config) })
+	t.Cleanup(func() { require.NoError(t, server.Wait()) })
+	f.url = "https://" + listener.Addr().String()
+
+	target, roundKey := bid.NewTarget(f.Chain.ID, f.GetEntry(2).Epoch, 2), f.ComputeRelease(2).Key
+	sealer, err := bid.NewSealer(target)
+	require.NoError(t, err)
+	f.sealed, err = sealer.Encapsulate(f.DeriveKey("trader")).Seal(bid.ID{}, []byte("1250"))
+	require.NoError(t, err)
+	f.request = &tuvalov1.DeriveBidKeysRequest{
+		Round:          &tuvalov1.OpenerRound{NetworkId: target.NetworkID[:], Round: 2, EpochHash: target.EpochHash[:], RoundKey: roundKey[:]},
+		Encapsulations: keypool.AppendEncapsulation(nil, f.sealed.Trader, f.sealed.Point),
+	}
+	return f
+}
+
+func createCertificate(t *testing.T, key ed25519.PrivateKey) tls.Certificate {
+	certificate, err := pinnedtls.CreateCertificate(key)
+	require.NoError(t, err)
+	return certificate
+}
+
+func (f *fixture) connect(t *testing.T, certificate tls.Certificate) tuvalov1connect.OpenerServiceClient {
+	config := pinnedtls.CreateConfig(certificate, "", func(network.Identity) bool { return true })
+	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	t.Cleanup(transport.CloseIdleConnections)
+	return tuvalov1connect.NewOpenerServiceClient(&http.Client{Transport: transport}, f.url)
+}
+
+func TestARequestGetsTheRoundKeyFromAnotherCall(t *testing.T) {
+	f := startOpener(t)
+	service, keyless := f.connect(t, createCertificate(t, f.ExchangeKey)), proto.CloneOf(f.request)
+	keyless.Round.RoundKey = nil
+	decryptBid := func() error {
+		response, err := service.DeriveBidKeys(t.Context(), connect.NewRequest(keyless))
+		if err == nil {
+			_, err = f.sealed.Decrypt(bid.Key(response.Msg.GetKeys()))
+		}
+		return err
+	}
+	var early errgroup.Group
+	early.Go(decryptBid)
+	_, err := service.SetRoundKey(t.Context(), connect.NewRequest(&tuvalov1.SetRoundKeyRequest{Round: keyless.Round}))
+	require.ErrorContains(t, err, "round_key is missing")
+	_, err = service.SetRoundKey(t.Context(), connect.NewRequest(&tuvalov1.SetRoundKeyRequest{Round: f.request.Round}))
+	require.NoError(t, err)
+	require.NoError(t, early.Wait())
+	require.NoError(t, decryptBid(), "a request that the key has overtaken")
+}
+
+func TestOnlyTheExchangeIsServed(t *testing.T) {
+	f := startOpener(t)
+	copied := createCertificate(t, f.ExchangeKey)
+	copied.PrivateKey = f.DeriveKey("trader")
+	for name, certificate := range map[string]tls.Certificate{
+		"none": {}, "gateway": createCertificate(t, f.Gateways[0].Key), "the exchange's without its key": copied,
+	} {
+		_, err := f.connect(t, certificate).DeriveBidKeys(t.Context(), connect.NewRequest(f.request))
+		require.Error(t, err, name)
+	}
+	_, err := f.connect(t, createCertificate(t, f.ExchangeKey)).DeriveBidKeys(t.Context(), connect.NewRequest(f.request))
+	require.NoError(t, err)
+	require.ErrorContains(t, Run(t.Context(), Config{Genesis: f.Genesis, Key: f.ExchangeKey}), "a key of its own")
+}
+
+func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
+	f := startOpener(t)
+	service, otherKey := f.connect(t, createCertificate(t, f.ExchangeKey)), f.ComputeRelease(3).Key
+	_, err := service.DeriveBidKeys(t.Context(), connect.NewRequest(f.request))
+	require.NoError(t, err)
+	type request = *tuvalov1.DeriveBidKeysRequest
+	for expected, edit := range map[string]func(request){
+		"encapsulations has 79 bytes":     func(r request) { r.Encapsulations = r.Encapsulations[1:] },
+		"encapsulations has 327760 bytes": func(r request) { r.Encapsulations = make([]byte, 4097*keypool.EncapsulationSize) },
+		"network_id":                      func(r request) { r.Round = nil },
+		"the opener's network file":       func(r request) { r.Round.NetworkId[0] ^= 1 },
+		"epoch_hash":                      func(r request) { r.Round.EpochHash = nil },
+		"round_key differs":               func(r request) { r.Round.RoundKey = otherKey[:] },
+		"key of round 4":                  func(r request) { r.Round.Round, r.Round.RoundKey = 4, make([]byte, len(otherKey)) },
+	} {
+		edited := proto.CloneOf(f.request)
+		edit(edited)
+		_, err := service.DeriveBidKeys(t.Context(), connect.NewRequest(edited))
+		require.ErrorContains(t, err, expected)
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+	}
+}

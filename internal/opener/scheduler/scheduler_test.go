@@ -1,0 +1,96 @@
+package scheduler
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+)
+
+// In a script, workers are the letters from a on, and a part has the size 1000.
+const (
+	scriptPartSize = 1000
+	scriptMinGain  = 2 * time.Millisecond
+)
+
+type scriptState struct {
+	config    Config
+	scheduler *Scheduler
+	now       time.Time
+}
+
+// TestScripts runs the files in testdata, whose commands are:
+//
+//	workers MS...      new profiles that are presumed to need that many milliseconds per part
+//	job PARTS [MAX [CACHING]]   a new job on those profiles, with MaxRequestCount and CachingCount
+//	start              the workers can begin
+//	advance MS         time passes
+//	[!] answer a0...   worker a answers part 0, which is, or is not, the first answer
+//	failure a0...      that request fails
+//	plan [a0...]       Plan returns exactly these assignments
+//	finish             every part is answered
+func TestScripts(t *testing.T) {
+	commands := map[string]func(*testscript.TestScript, bool, []string){}
+	for _, name := range strings.Fields("workers job start advance answer failure plan finish") {
+		commands[name] = func(script *testscript.TestScript, isNegated bool, arguments []string) {
+			script.Value("state").(*scriptState).runCommand(script, name, isNegated, arguments)
+		}
+	}
+	testscript.Run(t, testscript.Params{Dir: "testdata", Cmds: commands, Setup: func(environment *testscript.Env) error {
+		environment.Values["state"] = &scriptState{now: time.Unix(1, 0)}
+		return nil
+	}})
+}
+
+func (s *scriptState) runCommand(script *testscript.TestScript, name string, isNegated bool, arguments []string) {
+	var numbers []int
+	var assignments []Assignment
+	for _, argument := range arguments {
+		number, err := strconv.Atoi(strings.TrimLeft(argument, "abcd"))
+		script.Check(err)
+		numbers, assignments = append(numbers, number), append(assignments, Assignment{number, int(argument[0] - 'a')})
+	}
+	switch name {
+	case "workers":
+		s.config.Profiles = nil
+		for _, milliseconds := range numbers {
+			s.config.Profiles = append(s.config.Profiles, NewProfile(scriptPartSize*1000/float64(milliseconds)))
+		}
+	case "job":
+		numbers = append(numbers, []int{100, 0}[len(numbers)-1:]...)
+		s.config.MaxRequestCount, s.config.CachingCount = numbers[1], numbers[2]
+		s.scheduler = New(s.config)
+		for range numbers[0] {
+			s.scheduler.AddPart(scriptPartSize)
+		}
+	case "start":
+		s.scheduler.Start(s.now)
+	case "advance":
+		s.now = s.now.Add(time.Duration(numbers[0]) * time.Millisecond)
+	case "answer":
+		for index, assignment := range assignments {
+			if isFirst := s.scheduler.HandleAnswer(s.now, assignment); isFirst == isNegated {
+				script.Fatalf("HandleAnswer(%s) is %t", arguments[index], isFirst)
+			}
+		}
+	case "failure":
+		for _, assignment := range assignments {
+			s.scheduler.HandleFailure(s.now, assignment)
+		}
+	case "plan":
+		var planned []string
+		for _, assignment := range s.scheduler.Plan(s.now, scriptMinGain) {
+			planned = append(planned, fmt.Sprintf("%c%d", 'a'+assignment.Worker, assignment.Part))
+		}
+		if actual, expected := strings.Join(planned, " "), strings.Join(arguments, " "); actual != expected {
+			script.Fatalf("plan is %q, expected %q", actual, expected)
+		}
+	case "finish":
+		if s.scheduler.Finish(); !s.scheduler.HasAllAnswers() {
+			script.Fatalf("a part is unanswered")
+		}
+	}
+}
