@@ -74,6 +74,12 @@ func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
 	if !known {
 		reason = fmt.Errorf("refusal reason %d", refusal.GetReason())
 	}
+	switch refusal.GetLimit() {
+	case tuvalov1.Limit_LIMIT_GATEWAY_LOAD:
+		reason = ErrOverloaded
+	case tuvalov1.Limit_LIMIT_DISK_SPACE:
+		reason = ErrLowOnSpace
+	}
 	return &RefusalError{Reason: reason, Message: refusal.GetMessage(), LastScheduledRound: network.Round(refusal.GetLastScheduledRound())}
 }
 

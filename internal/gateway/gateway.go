@@ -72,7 +72,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.trees = bidtree.NewCache(g.log)
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
-		IsLowOnSpace: func() bool { return g.group.GetStatus().IsLowOnSpace },
+		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
@@ -90,6 +90,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })
 	nodeRuntime.Go("retention", func(ctx context.Context) error { return g.runRetention(ctx, retentionRounds) })
 	nodeRuntime.Go("opening", g.opener.Run)
+	nodeRuntime.Go("admission", g.admitter.Run)
 	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
 	nodeRuntime.Go("attestation pulls", g.archive.RunPuller)
 

@@ -10,7 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -37,8 +36,7 @@ func convertError(err error) error {
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, registrysync.ErrBeforeSchedule), errors.Is(err, opening.ErrNoSuchBid):
 		code = connect.CodeNotFound
-	case errors.Is(err, admission.ErrOverloaded), errors.Is(err, admission.ErrLowOnSpace),
-		errors.Is(err, replication.ErrOverloaded):
+	case errors.Is(err, replication.ErrOverloaded):
 		code = connect.CodeResourceExhausted
 	}
 	return connect.NewError(code, err)

@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Limit int32
+
+const (
+	Limit_LIMIT_UNSPECIFIED Limit = 0
+	// The trader's bids per second, bytes per second or share of the round.
+	Limit_LIMIT_TRADER Limit = 1
+	// The gateway is overloaded. It has not looked whether another request has stored the bid.
+	Limit_LIMIT_GATEWAY_LOAD Limit = 2
+	Limit_LIMIT_DISK_SPACE   Limit = 3
+)
+
+// Enum value maps for Limit.
+var (
+	Limit_name = map[int32]string{
+		0: "LIMIT_UNSPECIFIED",
+		1: "LIMIT_TRADER",
+		2: "LIMIT_GATEWAY_LOAD",
+		3: "LIMIT_DISK_SPACE",
+	}
+	Limit_value = map[string]int32{
+		"LIMIT_UNSPECIFIED":  0,
+		"LIMIT_TRADER":       1,
+		"LIMIT_GATEWAY_LOAD": 2,
+		"LIMIT_DISK_SPACE":   3,
+	}
+)
+
+func (x Limit) Enum() *Limit {
+	p := new(Limit)
+	*p = x
+	return p
+}
+
+func (x Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_tuvalo_v1_gateway_proto_enumTypes[0].Descriptor()
+}
+
+func (Limit) Type() protoreflect.EnumType {
+	return &file_tuvalo_v1_gateway_proto_enumTypes[0]
+}
+
+func (x Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Limit.Descriptor instead.
+func (Limit) EnumDescriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{0}
+}
+
 type RefusalReason int32
 
 const (
@@ -86,11 +140,11 @@ func (x RefusalReason) String() string {
 }
 
 func (RefusalReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_tuvalo_v1_gateway_proto_enumTypes[0].Descriptor()
+	return file_tuvalo_v1_gateway_proto_enumTypes[1].Descriptor()
 }
 
 func (RefusalReason) Type() protoreflect.EnumType {
-	return &file_tuvalo_v1_gateway_proto_enumTypes[0]
+	return &file_tuvalo_v1_gateway_proto_enumTypes[1]
 }
 
 func (x RefusalReason) Number() protoreflect.EnumNumber {
@@ -99,7 +153,7 @@ func (x RefusalReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RefusalReason.Descriptor instead.
 func (RefusalReason) EnumDescriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{0}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{1}
 }
 
 type SubmitBidsRequest struct {
@@ -382,8 +436,10 @@ type Refusal struct {
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Set for REFUSAL_REASON_UNSCHEDULED.
 	LastScheduledRound uint64 `protobuf:"varint,3,opt,name=last_scheduled_round,json=lastScheduledRound,proto3" json:"last_scheduled_round,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set for REFUSAL_REASON_RATE_LIMITED.
+	Limit         Limit `protobuf:"varint,4,opt,name=limit,proto3,enum=tuvalo.v1.Limit" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -435,6 +491,13 @@ func (x *Refusal) GetLastScheduledRound() uint64 {
 		return x.LastScheduledRound
 	}
 	return 0
+}
+
+func (x *Refusal) GetLimit() Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Limit_LIMIT_UNSPECIFIED
 }
 
 type LookupBidRequest struct {
@@ -2192,11 +2255,12 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\bbid_hash\x18\x05 \x01(\fR\abidHash\x12\x18\n" +
 	"\agateway\x18\x06 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\a \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\b \x01(\fR\tsignature\"\x87\x01\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\"\xaf\x01\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
-	"\x14last_scheduled_round\x18\x03 \x01(\x04R\x12lastScheduledRound\"_\n" +
+	"\x14last_scheduled_round\x18\x03 \x01(\x04R\x12lastScheduledRound\x12&\n" +
+	"\x05limit\x18\x04 \x01(\x0e2\x10.tuvalo.v1.LimitR\x05limit\"_\n" +
 	"\x10LookupBidRequest\x12\x16\n" +
 	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x15\n" +
 	"\x06bid_id\x18\x02 \x01(\fR\x05bidId\x12\x1c\n" +
@@ -2307,7 +2371,12 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"R\n" +
 	"\x17SetCutoffMarginResponse\x12\x1b\n" +
 	"\tmargin_ms\x18\x01 \x01(\rR\bmarginMs\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision*\x87\x03\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision*^\n" +
+	"\x05Limit\x12\x15\n" +
+	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
+	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\x87\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2354,107 +2423,109 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_gateway_proto_rawDescData
 }
 
-var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
-	(RefusalReason)(0),              // 0: tuvalo.v1.RefusalReason
-	(*SubmitBidsRequest)(nil),       // 1: tuvalo.v1.SubmitBidsRequest
-	(*SubmitBidsResponse)(nil),      // 2: tuvalo.v1.SubmitBidsResponse
-	(*Verdict)(nil),                 // 3: tuvalo.v1.Verdict
-	(*Receipt)(nil),                 // 4: tuvalo.v1.Receipt
-	(*Refusal)(nil),                 // 5: tuvalo.v1.Refusal
-	(*LookupBidRequest)(nil),        // 6: tuvalo.v1.LookupBidRequest
-	(*LookupBidResponse)(nil),       // 7: tuvalo.v1.LookupBidResponse
-	(*BidRoot)(nil),                 // 8: tuvalo.v1.BidRoot
-	(*GetBidRootRequest)(nil),       // 9: tuvalo.v1.GetBidRootRequest
-	(*GetBidRootResponse)(nil),      // 10: tuvalo.v1.GetBidRootResponse
-	(*MerkleLeaf)(nil),              // 11: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),     // 12: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),    // 13: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),        // 14: tuvalo.v1.GetProofsRequest
-	(*GetProofsResponse)(nil),       // 15: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                   // 16: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),        // 17: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),       // 18: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),               // 19: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),            // 20: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),    // 21: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),   // 22: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),       // 23: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),      // 24: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                  // 25: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),    // 26: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),   // 27: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),             // 28: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),            // 29: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),    // 30: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),   // 31: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),      // 32: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),     // 33: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),  // 34: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil), // 35: tuvalo.v1.SetCutoffMarginResponse
-	(*Anchor)(nil),                  // 36: tuvalo.v1.Anchor
-	(*Release)(nil),                 // 37: tuvalo.v1.Release
-	(*Attestation)(nil),             // 38: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 39: tuvalo.v1.SignedBidSet
+	(Limit)(0),                      // 0: tuvalo.v1.Limit
+	(RefusalReason)(0),              // 1: tuvalo.v1.RefusalReason
+	(*SubmitBidsRequest)(nil),       // 2: tuvalo.v1.SubmitBidsRequest
+	(*SubmitBidsResponse)(nil),      // 3: tuvalo.v1.SubmitBidsResponse
+	(*Verdict)(nil),                 // 4: tuvalo.v1.Verdict
+	(*Receipt)(nil),                 // 5: tuvalo.v1.Receipt
+	(*Refusal)(nil),                 // 6: tuvalo.v1.Refusal
+	(*LookupBidRequest)(nil),        // 7: tuvalo.v1.LookupBidRequest
+	(*LookupBidResponse)(nil),       // 8: tuvalo.v1.LookupBidResponse
+	(*BidRoot)(nil),                 // 9: tuvalo.v1.BidRoot
+	(*GetBidRootRequest)(nil),       // 10: tuvalo.v1.GetBidRootRequest
+	(*GetBidRootResponse)(nil),      // 11: tuvalo.v1.GetBidRootResponse
+	(*MerkleLeaf)(nil),              // 12: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),     // 13: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),    // 14: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),        // 15: tuvalo.v1.GetProofsRequest
+	(*GetProofsResponse)(nil),       // 16: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                   // 17: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),        // 18: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),       // 19: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),               // 20: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),            // 21: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),    // 22: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),   // 23: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),       // 24: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),      // 25: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                  // 26: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),    // 27: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),   // 28: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),             // 29: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),            // 30: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),    // 31: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),   // 32: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),      // 33: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),     // 34: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),  // 35: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil), // 36: tuvalo.v1.SetCutoffMarginResponse
+	(*Anchor)(nil),                  // 37: tuvalo.v1.Anchor
+	(*Release)(nil),                 // 38: tuvalo.v1.Release
+	(*Attestation)(nil),             // 39: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 40: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
-	3,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
-	4,  // 1: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
-	5,  // 2: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
-	0,  // 3: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
-	4,  // 4: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
-	8,  // 5: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
-	8,  // 6: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	11, // 7: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	36, // 8: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	16, // 9: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	37, // 10: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	38, // 11: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	38, // 12: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	36, // 13: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	19, // 14: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	20, // 15: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	37, // 16: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	8,  // 17: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	39, // 18: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	36, // 19: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	20, // 20: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	25, // 21: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	28, // 22: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 23: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	28, // 24: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	29, // 25: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	25, // 26: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	1,  // 27: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	6,  // 28: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	12, // 29: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	9,  // 30: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	14, // 31: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	17, // 32: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	21, // 33: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	23, // 34: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	26, // 35: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	30, // 36: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	32, // 37: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	34, // 38: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	2,  // 39: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	7,  // 40: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	13, // 41: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	10, // 42: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	15, // 43: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	18, // 44: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	22, // 45: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	24, // 46: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	27, // 47: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	31, // 48: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	33, // 49: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	35, // 50: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	39, // [39:51] is the sub-list for method output_type
-	27, // [27:39] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
+	5,  // 1: tuvalo.v1.Verdict.receipt:type_name -> tuvalo.v1.Receipt
+	6,  // 2: tuvalo.v1.Verdict.refusal:type_name -> tuvalo.v1.Refusal
+	1,  // 3: tuvalo.v1.Refusal.reason:type_name -> tuvalo.v1.RefusalReason
+	0,  // 4: tuvalo.v1.Refusal.limit:type_name -> tuvalo.v1.Limit
+	5,  // 5: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
+	9,  // 6: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
+	9,  // 7: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
+	12, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	37, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	17, // 10: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	38, // 11: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	39, // 12: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	39, // 13: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	37, // 14: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	20, // 15: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	21, // 16: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	38, // 17: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	9,  // 18: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	40, // 19: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	37, // 20: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	21, // 21: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	26, // 22: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	29, // 23: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	30, // 24: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	29, // 25: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	30, // 26: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	26, // 27: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 28: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	7,  // 29: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	13, // 30: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	10, // 31: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	15, // 32: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	18, // 33: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	22, // 34: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	24, // 35: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	27, // 36: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	31, // 37: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	33, // 38: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	35, // 39: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	3,  // 40: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	8,  // 41: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	14, // 42: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	11, // 43: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	16, // 44: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	19, // 45: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	23, // 46: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	25, // 47: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	28, // 48: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	32, // 49: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	34, // 50: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	36, // 51: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2472,7 +2543,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,

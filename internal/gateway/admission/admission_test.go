@@ -4,8 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"net/netip"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,7 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const stored Reason = ""
+const stored = bidlog.VerdictStored
 
 // fakeSchedule knows rounds up to localLast, and up to 200 after SyncSchedule.
 type fakeSchedule struct {
@@ -32,10 +35,17 @@ func (s *fakeSchedule) SyncSchedule(context.Context) error               { s.loc
 func (s *fakeSchedule) Probe(ctx context.Context) (network.Round, error) { return s.probe(ctx) }
 
 // newAdmitter returns a gateway whose replica has applied nothing and whose probe finds round 4 due.
-func newAdmitter(cluster *bidlogtest.Cluster) (*Admitter, *bidlogtest.Replica, *fakeSchedule) {
+func newAdmitter(t testing.TB, cluster *bidlogtest.Cluster) (*Admitter, *bidlogtest.Replica, *fakeSchedule) {
 	replica := cluster.AddReplica()
 	schedule := &fakeSchedule{cluster, 100, func(context.Context) (network.Round, error) { return 4, nil }}
-	return New(Config{Chain: cluster.Chain, Log: replica.Log, Schedule: schedule, IsLowOnSpace: func() bool { return false }, DefaultBidsPerSecond: 1000}), replica, schedule
+	admitter := New(Config{
+		Chain: cluster.Chain, Log: replica.Log, Schedule: schedule, GetSpace: func() Space { return Space{} },
+		DefaultBidsPerSecond: 1000, CoreCount: 8,
+	})
+	var running sync.WaitGroup
+	running.Go(func() { _ = admitter.Run(t.Context()) }) // It returns only its context's error.
+	t.Cleanup(running.Wait)
+	return admitter, replica, schedule
 }
 
 func getBytes(submissions ...*bidlog.Submission) (bids [][]byte) {
@@ -45,24 +55,18 @@ func getBytes(submissions ...*bidlog.Submission) (bids [][]byte) {
 	return bids
 }
 
-func requireReasons(t *testing.T, admitter *Admitter, bids [][]byte, expected ...Reason) []Outcome {
+// requireVerdicts treats a duplicate as stored.
+func requireVerdicts(t *testing.T, admitter *Admitter, bids [][]byte, expected ...bidlog.Verdict) []Outcome {
 	t.Helper()
-	outcomes, err := admitter.SubmitBids(t.Context(), bids)
-	if err != nil {
-		t.Fatal(err)
-	}
-	actual := make([]Reason, len(outcomes))
+	outcomes, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, bids)
+	require.NoError(t, err)
+	actual := make([]bidlog.Verdict, len(outcomes))
 	for i, outcome := range outcomes {
-		if !outcome.decided {
-			t.Fatalf("bid %d has no verdict", i)
-		}
-		if outcome.Refusal != nil {
-			actual[i] = outcome.Refusal.Reason
+		if actual[i] = outcome.Verdict; outcome.Verdict.IsStored() {
+			actual[i] = stored
 		}
 	}
-	if !slices.Equal(actual, expected) {
-		t.Fatalf("got reasons %q, expected %q", actual, expected)
-	}
+	require.Equal(t, expected, actual)
 	return outcomes
 }
 
@@ -70,7 +74,7 @@ func TestEachBadBidGetsItsReasonAndAffectsNoOther(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	trader := cluster.EnrollTrader("trader", 0)
 	cluster.CloseRounds(4, 3)
-	admitter, _, _ := newAdmitter(cluster)
+	admitter, _, _ := newAdmitter(t, cluster)
 	seal := func(round network.Round, id byte) *bid.Sealed {
 		return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), bid.ID{id}, nil).Sealed
 	}
@@ -82,44 +86,42 @@ func TestEachBadBidGetsItsReasonAndAffectsNoOther(t *testing.T) {
 	flipped := slices.Clone(seal(5, 3).Bytes())
 	flipped[200] ^= 1
 
-	outcomes := requireReasons(t, admitter, [][]byte{
+	outcomes := requireVerdicts(t, admitter, [][]byte{
 		withInteger(1, 201), withInteger(1, 0), withInteger(1, 1<<63), withInteger(1, 1<<64-1), withInteger(9, 2),
 		nil, identityPoint.Bytes(), make([]byte, bid.MaxSealedSize+1), flipped, outsider.Sealed.Bytes(),
 		seal(4, 4).Bytes(), seal(5, 1).Bytes(), seal(6, 1).Bytes(),
 	},
-		ReasonUnscheduled, ReasonUnscheduled, ReasonUnscheduled, ReasonUnscheduled, ReasonWrongEpoch,
-		ReasonMalformed, ReasonMalformed, ReasonOversized, ReasonBadSignature, ReasonNotEnrolled,
-		ReasonTooLate, stored, ReasonIDConflict)
-	if last := outcomes[0].Refusal.LastScheduledRound; last != 200 {
-		t.Errorf("LastScheduledRound is %d, expected 200", last)
-	}
+		bidlog.VerdictUnscheduled, bidlog.VerdictUnscheduled, bidlog.VerdictUnscheduled, bidlog.VerdictUnscheduled, bidlog.VerdictWrongEpoch,
+		bidlog.VerdictMalformed, bidlog.VerdictMalformed, bidlog.VerdictOversized, bidlog.VerdictBadSignature, bidlog.VerdictNotEnrolled,
+		bidlog.VerdictTooLate, stored, bidlog.VerdictIDConflict)
+	require.Contains(t, outcomes[0].Explanation, "rounds 1 to 200")
 }
 
 func TestLaggingGatewayRefusesNothingFalsely(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	trader := cluster.EnrollTrader("trader", 1)
 	bids := cluster.SealMany(cluster.NewSealer(150).Encapsulate(trader), 3)
-	admitter, _, _ := newAdmitter(cluster)
+	admitter, _, _ := newAdmitter(t, cluster)
 	// The replica lacks the enrolment, and the schedule lacks the round.
-	requireReasons(t, admitter, getBytes(bids[0]), stored)
+	requireVerdicts(t, admitter, getBytes(bids[0]), stored)
 	// The budget is spent, but the replica does not know that the bid is stored.
 	cluster.Submit(bids[1])
-	requireReasons(t, admitter, getBytes(bids[0], bids[1]), stored, stored)
+	requireVerdicts(t, admitter, getBytes(bids[0], bids[1]), stored, stored)
 
 	require.NoError(t, cluster.Leader.RevokeTraders(t.Context(), []network.Identity{network.GetIdentity(trader)}))
-	empty, _, _ := newAdmitter(cluster)
-	requireReasons(t, empty, getBytes(bids...), stored, stored, ReasonNotEnrolled)
+	empty, _, _ := newAdmitter(t, cluster)
+	requireVerdicts(t, empty, getBytes(bids...), stored, stored, bidlog.VerdictNotEnrolled)
 }
 
 func TestDueRoundAdmitsNothingAndIsTooLateOnlyAfterItsClose(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	bids := cluster.SealMany(cluster.NewSealer(4).Encapsulate(cluster.EnrollTrader("trader", 0)), 2)
-	admitter, replica, schedule := newAdmitter(cluster)
+	admitter, replica, schedule := newAdmitter(t, cluster)
 	replica.CatchUp()
 
 	ctx, cancel := context.WithCancel(t.Context())
 	schedule.probe = func(context.Context) (network.Round, error) { cancel(); return 4, nil }
-	if outcomes, err := admitter.SubmitBids(ctx, getBytes(bids...)); !errors.Is(err, context.Canceled) {
+	if outcomes, err := admitter.SubmitBids(ctx, netip.Prefix{}, getBytes(bids...)); !errors.Is(err, context.Canceled) {
 		t.Fatalf("before the close: got %v, %v, expected no verdict", outcomes, err)
 	}
 
@@ -130,23 +132,23 @@ func TestDueRoundAdmitsNothingAndIsTooLateOnlyAfterItsClose(t *testing.T) {
 		replica.CatchUp()
 		return 4, nil
 	}
-	requireReasons(t, admitter, getBytes(bids...), stored, ReasonTooLate)
+	requireVerdicts(t, admitter, getBytes(bids...), stored, bidlog.VerdictTooLate)
 }
 
 func TestFailedProbeStoresNothing(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	bids := cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 1)), 1)
-	admitter, _, schedule := newAdmitter(cluster)
+	admitter, _, schedule := newAdmitter(t, cluster)
 	working := schedule.probe
 	schedule.probe = func(context.Context) (network.Round, error) { return 0, context.DeadlineExceeded }
-	if _, err := admitter.SubmitBids(t.Context(), getBytes(bids...)); !errors.Is(err, context.DeadlineExceeded) {
+	if _, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...)); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, ErrNothingStored) {
 		t.Fatalf("got %v, expected the probe's error", err)
 	}
 	if lookup, err := cluster.Leader.LookupBid(t.Context(), bids[0].Sealed.Trader, bids[0].Sealed.ID); err != nil || lookup.Found {
 		t.Fatalf("got %+v, %v, expected no stored bid", lookup, err)
 	}
 	schedule.probe = working
-	requireReasons(t, admitter, getBytes(bids...), stored)
+	requireVerdicts(t, admitter, getBytes(bids...), stored)
 }
 
 func TestOnlyNewBidsConsumeTheBudget(t *testing.T) {
@@ -156,49 +158,41 @@ func TestOnlyNewBidsConsumeTheBudget(t *testing.T) {
 	cluster.CloseRounds(4, 3)
 	forged := slices.Clone(bids[0].Sealed.Bytes())
 	forged[len(forged)-1] ^= 1
-	admitter, _, _ := newAdmitter(cluster)
+	admitter, _, _ := newAdmitter(t, cluster)
 	// The replica never applies the first bid, so each replay goes through the log.
 	for range 10 {
-		requireReasons(t, admitter, append(getBytes(bids[0], bids[0], late[0]), forged), stored, stored, ReasonTooLate, ReasonBadSignature)
+		requireVerdicts(t, admitter, append(getBytes(bids[0], bids[0], late[0]), forged), stored, stored, bidlog.VerdictTooLate, bidlog.VerdictBadSignature)
 	}
-	requireReasons(t, admitter, getBytes(bids[1], bids[2]), stored, stored)
-	outcomes, err := admitter.SubmitBids(t.Context(), getBytes(bids[3:]...))
+	requireVerdicts(t, admitter, getBytes(bids[1], bids[2]), stored, stored)
+	outcomes, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids[3:]...))
 	require.NoError(t, err)
 	for i, outcome := range outcomes[3:] {
-		if outcome.Refusal == nil || outcome.Refusal.Reason != ReasonRateLimited {
-			t.Fatalf("bid %d beyond the burst: got %+v, expected %s", i, outcome.Refusal, ReasonRateLimited)
-		}
+		require.Equal(t, bidlog.VerdictRateLimited, outcome.Verdict, "bid %d beyond the burst", i)
 	}
 }
 
-func TestOverloadIsRefusedAtOnce(t *testing.T) {
+func TestLateBidDelaysNoOtherBidOfItsBatch(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
-	bids := getBytes(cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)...)
-	admitter, _, schedule := newAdmitter(cluster)
-	var secondErr error
-	schedule.probe = func(ctx context.Context) (network.Round, error) {
-		_, secondErr = admitter.SubmitBids(ctx, make([][]byte, maxInFlightBytes/minBidWeight))
-		return 4, nil
-	}
-	requireReasons(t, admitter, bids, stored)
-	if !errors.Is(secondErr, ErrOverloaded) {
-		t.Fatalf("got %v, expected ErrOverloaded", secondErr)
-	}
-	if _, err := admitter.SubmitBids(t.Context(), make([][]byte, maxInFlightBytes/minBidWeight)); err != nil {
-		t.Fatalf("after the overload: %v", err)
-	}
+	trader := cluster.EnrollTrader("trader", 0)
+	admitter, replica, _ := newAdmitter(t, cluster)
+	replica.CatchUp()
+	// Round 4 is due and never closes, so its bid gets no verdict.
+	late := newOutcomes(cluster.Seal(cluster.NewSealer(4).Encapsulate(trader), bid.ID{1}, nil).Sealed, 1)
+	timely := newOutcomes(cluster.Seal(cluster.NewSealer(5).Encapsulate(trader), bid.ID{2}, nil).Sealed, 1)
+	admitter.queue.addGroups(map[flowKey][]*Outcome{{}: late, {trader: network.Identity{1}}: timely}, time.Now())
+	<-timely[0].request.done
+	require.Equal(t, stored, timely[0].Verdict)
+	require.False(t, late[0].request.hasFailed())
 }
 
 func TestLowSpaceRefusesOnlyNewBids(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	trader := cluster.EnrollTrader("trader", 0)
-	admitter, _, _ := newAdmitter(cluster)
+	admitter, _, _ := newAdmitter(t, cluster)
 	encapsulation := cluster.NewSealer(9).Encapsulate(trader)
 	first, second := getBytes(cluster.Seal(encapsulation, bid.ID{1}, nil)), getBytes(cluster.Seal(encapsulation, bid.ID{2}, nil))
-	requireReasons(t, admitter, first, stored)
-	admitter.IsLowOnSpace = func() bool { return true }
-	requireReasons(t, admitter, first, stored)
-	if _, err := admitter.SubmitBids(t.Context(), second); !errors.Is(err, ErrLowOnSpace) {
-		t.Fatalf("got %v, expected ErrLowOnSpace", err)
-	}
+	requireVerdicts(t, admitter, first, stored)
+	admitter.GetSpace = func() Space { return Space{IsLow: true} }
+	requireVerdicts(t, admitter, first, stored)
+	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
 }

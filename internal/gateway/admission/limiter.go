@@ -1,77 +1,133 @@
 package admission
 
 import (
+	"fmt"
 	"maps"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// limiterPruneInterval is how often the budgets of idle traders are dropped.
-const limiterPruneInterval = time.Minute
+const (
+	// sustainedBytesPerBid, times a trader's bid rate, is its byte rate. A burst may consist of the largest bids.
+	sustainedBytesPerBid = 1 << 10
+	// One round takes roundShareSeconds of a trader's sustained bytes, and at least minRoundShare. Rounds are open
+	// for about an hour, in which a trader could otherwise fill one alone.
+	roundShareSeconds = 60
+	minRoundShare     = 12_000 * minBidWeight
+	// limiterPruneInterval is how often closed rounds and the budgets of idle traders are dropped.
+	limiterPruneInterval = 20 * time.Second
+)
 
-// limiter holds each trader's budget at this gateway: a token bucket with one second of burst.
+// limiter holds each trader's budgets at this gateway: bids per second, bytes per second and bytes per round.
 //
-// A bid reserves a token while it is in flight and pays it only once it has been
+// A bid reserves its part while it is in flight and pays only once it has been
 // stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
 type limiter struct {
 	mutex   sync.Mutex
 	budgets map[network.Identity]*budget
-	// inFlight counts the copies of each bid, which share one reserved token.
+	// inFlight counts the copies of each bid, which share one reservation.
 	inFlight map[network.Hash]int
 	prunedAt time.Time
 }
 
 type budget struct {
-	bucket        *rate.Limiter
-	reservedCount int
+	bids, bytes                  *rate.Limiter
+	reservedCount, reservedBytes int
+	// roundWeights includes the reservations.
+	roundWeights map[network.Round]int
 }
 
 func newLimiter() *limiter {
 	return &limiter{budgets: map[network.Identity]*budget{}, inFlight: map[network.Hash]int{}}
 }
 
-// reserveToken reports whether the trader's budget allows the bid. If so, the caller must call settleToken.
-func (l *limiter) reserveToken(trader network.Identity, hash network.Hash, bidsPerSecond uint32, now time.Time) bool {
+// reserveBudgets splits outcomes by whether their traders' budgets allow them, and explains the limited ones.
+// Unless it is 0, maxBytesPerBid lowers sustainedBytesPerBid. The caller must pass reserved to settleBudgets.
+func (l *limiter) reserveBudgets(outcomes []*Outcome, maxBytesPerBid float64, now time.Time) (reserved, limited []*Outcome) {
+	if maxBytesPerBid == 0 || maxBytesPerBid > sustainedBytesPerBid {
+		maxBytesPerBid = sustainedBytesPerBid
+	}
+	reserved = make([]*Outcome, 0, len(outcomes))
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if now.Sub(l.prunedAt) > limiterPruneInterval {
-		l.prunedAt = now
-		maps.DeleteFunc(l.budgets, func(_ network.Identity, idle *budget) bool {
-			return idle.reservedCount == 0 && idle.bucket.TokensAt(now) >= float64(idle.bucket.Burst())
-		})
-	}
-	current := l.budgets[trader]
-	if current == nil {
-		current = &budget{}
-		l.budgets[trader] = current
-	}
-	if current.bucket == nil || current.bucket.Limit() != rate.Limit(bidsPerSecond) {
-		current.bucket = rate.NewLimiter(rate.Limit(bidsPerSecond), int(bidsPerSecond))
-	}
-	if l.inFlight[hash] == 0 {
-		if current.bucket.TokensAt(now) < float64(current.reservedCount+1) {
-			return false
+	for _, outcome := range outcomes {
+		current := l.budgets[outcome.Sealed.Trader]
+		if current == nil {
+			current = &budget{roundWeights: map[network.Round]int{}}
+			l.budgets[outcome.Sealed.Trader] = current
 		}
-		current.reservedCount++
+		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid, now)
+		if l.inFlight[outcome.Hash] == 0 {
+			if limit := current.findExceededLimit(outcome, now); limit != "" {
+				outcome.Explanation = fmt.Sprintf("trader %s exceeds its limit of %s", outcome.Sealed.Trader, limit)
+				limited = append(limited, outcome)
+				continue
+			}
+			current.addReservations(outcome, 1)
+		}
+		l.inFlight[outcome.Hash]++
+		reserved = append(reserved, outcome)
 	}
-	l.inFlight[hash]++
-	return true
+	return reserved, limited
 }
 
-// settleToken ends a reservation, and takes the token if the bid was stored as new.
-func (l *limiter) settleToken(trader network.Identity, hash network.Hash, stored bool, now time.Time) {
+func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64, now time.Time) {
+	bytesPerSecond := rate.Limit(float64(bidsPerSecond) * bytesPerBid)
+	if b.bids == nil || b.bids.Burst() != bidsPerSecond {
+		b.bids = rate.NewLimiter(rate.Limit(bidsPerSecond), bidsPerSecond)
+		b.bytes = rate.NewLimiter(bytesPerSecond, bidsPerSecond*bid.MaxSealedSize)
+	} else if b.bytes.Limit() != bytesPerSecond {
+		b.bytes.SetLimitAt(now, bytesPerSecond)
+	}
+}
+
+// findExceededLimit describes the limit that outcome would exceed, or returns "".
+func (b *budget) findExceededLimit(outcome *Outcome, now time.Time) string {
+	roundShare := max(b.bids.Burst()*sustainedBytesPerBid*roundShareSeconds, minRoundShare)
+	switch {
+	case b.bids.TokensAt(now) < float64(b.reservedCount+1):
+		return fmt.Sprintf("%d bids per second", b.bids.Burst())
+	case b.bytes.TokensAt(now) < float64(b.reservedBytes+len(outcome.Sealed.Bytes())):
+		return fmt.Sprintf("%.0f bytes per second, which follows from its bid rate and the free disk space", b.bytes.Limit())
+	case b.roundWeights[outcome.Sealed.Round]+getWeight(outcome) > roundShare:
+		return fmt.Sprintf("%d bytes in one round, where a bid counts as at least %d", roundShare, minBidWeight)
+	}
+	return ""
+}
+
+func (b *budget) addReservations(outcome *Outcome, count int) {
+	b.reservedCount += count
+	b.reservedBytes += count * len(outcome.Sealed.Bytes())
+	b.roundWeights[outcome.Sealed.Round] += count * getWeight(outcome)
+}
+
+// settleBudgets ends the reservations, and charges those of them that were stored as new.
+func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough network.Round, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	current := l.budgets[trader]
-	if stored {
-		current.bucket.ReserveN(now, 1)
+	for _, outcome := range stored {
+		current := l.budgets[outcome.Sealed.Trader]
+		current.bids.ReserveN(now, 1)
+		current.bytes.ReserveN(now, len(outcome.Sealed.Bytes()))
+		current.roundWeights[outcome.Sealed.Round] += getWeight(outcome)
 	}
-	if l.inFlight[hash]--; l.inFlight[hash] == 0 {
-		delete(l.inFlight, hash)
-		current.reservedCount--
+	for _, outcome := range reserved {
+		if l.inFlight[outcome.Hash]--; l.inFlight[outcome.Hash] == 0 {
+			delete(l.inFlight, outcome.Hash)
+			l.budgets[outcome.Sealed.Trader].addReservations(outcome, -1)
+		}
+	}
+	if now.Sub(l.prunedAt) > limiterPruneInterval {
+		l.prunedAt = now
+		isFull := func(bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) }
+		maps.DeleteFunc(l.budgets, func(_ network.Identity, idle *budget) bool {
+			maps.DeleteFunc(idle.roundWeights, func(round network.Round, weight int) bool { return round <= closedThrough || weight == 0 })
+			return idle.reservedCount == 0 && len(idle.roundWeights) == 0 && isFull(idle.bids) && isFull(idle.bytes)
+		})
 	}
 }

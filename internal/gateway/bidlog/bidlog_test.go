@@ -86,7 +86,7 @@ func TestBidsThatRaceAfterTheirStandingsWereReadAreStoredOnce(t *testing.T) {
 func TestFullRoundRefusesOnlyNewBids(t *testing.T) {
 	cluster := bidlogtest.NewLegacyCluster(t)
 	bids := cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 2)
-	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, bidlog.MaxRoundBids-1), nil))
+	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, 500_000-1), nil))
 	requireVerdicts(t, cluster.Submit(bids[0], bids[1], bids[0]), bidlog.VerdictStored, bidlog.VerdictRoundFull, bidlog.VerdictDuplicate)
 }
 
@@ -95,7 +95,7 @@ func TestOneTraderCannotFillARound(t *testing.T) {
 	sealer := cluster.NewSealer(5)
 	flood := cluster.SealMany(sealer.Encapsulate(cluster.EnrollTrader("flooder", 0)), 20)
 	rival := cluster.SealMany(sealer.Encapsulate(cluster.EnrollTrader("rival", 0)), 1)
-	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, bidlog.MaxRoundBids-20), nil))
+	require.NoError(t, cluster.Leader.Store.Set(binary.BigEndian.AppendUint64([]byte{'r'}, 5), binary.BigEndian.AppendUint64(nil, 500_000-20), nil))
 	expected := slices.Concat(slices.Repeat([]bidlog.Verdict{bidlog.VerdictStored}, 4), slices.Repeat([]bidlog.Verdict{bidlog.VerdictRoundFull}, 16))
 	requireVerdicts(t, cluster.Submit(flood...), expected...)
 	requireVerdicts(t, cluster.Submit(rival...), bidlog.VerdictStored)

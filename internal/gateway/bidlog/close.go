@@ -38,6 +38,11 @@ const timelyOpeningRounds = 4
 
 func (m *Machine) applyClose(batch *pebble.Batch, item closeItem) error {
 	closed := max(m.progress.ClosedThrough, item.Triggered)
+	if m.progress.Format == SegmentFormat && closed > m.progress.ClosedThrough {
+		if err := deleteReservations(batch, m.progress.ClosedThrough+1, closed); err != nil {
+			return err
+		}
+	}
 	m.progress.ClosedThrough = closed
 	maps.DeleteFunc(m.openRounds, func(round network.Round, _ *openRound) bool { return round <= closed })
 	if err := m.window.trim(batch, closed); err != nil {

@@ -23,7 +23,6 @@ type Machine struct {
 	window        idWindow
 	// recentIDs is used in LegacyFormat only.
 	recentIDs *recentIDs
-	quota     roundQuota
 
 	traders    traderTable
 	incomplete incompleteRounds
@@ -49,7 +48,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	view, err := ReadView(state)
-	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.quota.load(state), m.window.load(state)); err != nil {
+	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.window.load(state)); err != nil {
 		return err
 	}
 	m.loadCount.Add(1)

@@ -159,7 +159,7 @@ func (m *Machine) purgeBids(batch *pebble.Batch) error {
 		round := decodeRound(key[1:])
 		progress.PurgeRound, progress.PurgeIndex = round, header.Index+1
 		remaining--
-		if header.Index >= firstReservedIndex {
+		if header.Index >= legacyQuota.openBids {
 			if err := batch.Delete(makeReservedKey(round, header.Trader), nil); err != nil {
 				return false, err
 			}

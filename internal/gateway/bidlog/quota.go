@@ -1,37 +1,49 @@
 package bidlog
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// MaxRoundBids is the number of bids that one round holds. It decides verdicts,
-// so it is the same on every replica and not configurable.
-const MaxRoundBids = 500_000
-
-// Beyond firstReservedIndex a round takes at most maxReservedBids further bids of
-// each trader, so that one trader cannot shut the others out of an auction.
+// The largest round. The limits decide verdicts, so they are the same on every replica and not configurable.
 const (
-	firstReservedIndex = 400_000
-	maxReservedBids    = 4
+	MaxRoundBids  = 1_100_000
+	MaxRoundBytes = 2 << 30
+)
+
+// roundQuota bounds a round. Its first part is open to anyone. The rest takes at most maxReservedBids
+// bids of each trader, so that a few traders cannot shut the others out of an auction.
+type roundQuota struct{ openBids, maxBids, openBytes, maxBytes uint64 }
+
+const maxReservedBids = 4
+
+var (
+	segmentQuota = roundQuota{openBids: 1_000_000, maxBids: MaxRoundBids, openBytes: 3 << 29, maxBytes: MaxRoundBytes}
+	// legacyQuota gives the verdicts of released gateways, which did not count a round's bytes.
+	legacyQuota = roundQuota{openBids: 400_000, maxBids: 500_000, openBytes: MaxRoundBytes, maxBytes: MaxRoundBytes}
 )
 
 func makeReservedKey(round network.Round, trader network.Identity) []byte {
 	return append(makeRoundKey(prefixReserved, round), trader[:]...)
 }
 
-// roundQuota decides whether an open round has room for a bid. It belongs to the goroutine that applies commands.
-type roundQuota struct{}
-
-// load rebuilds the quota's memory from state.
-func (*roundQuota) load(pebble.Reader) error { return nil }
-
-// reserveBid charges sealed to its round, which holds bidCount bids, unless the round has no room for it.
-func (*roundQuota) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, bidCount uint64) (hasRoom bool, err error) {
-	if bidCount < firstReservedIndex || bidCount >= MaxRoundBids {
-		return bidCount < MaxRoundBids, nil
+// reserveBid charges sealed to its round, unless the round has no room for it.
+// A refusal does not depend on the bid's own size, so it is final.
+func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *openRound) (hasRoom bool, err error) {
+	quota, byteCount := legacyQuota, uint64(0)
+	if !open.isLegacy {
+		quota, byteCount = segmentQuota, m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Size
+	}
+	switch {
+	case open.bidCount < quota.openBids && byteCount < quota.openBytes:
+		return true, nil
+	case open.bidCount >= quota.maxBids || byteCount+uint64(bid.MaxSealedSize) > quota.maxBytes:
+		return false, nil
 	}
 	key := makeReservedKey(sealed.Round, sealed.Trader)
 	count, err := readUint64(batch, key)
@@ -39,4 +51,17 @@ func (*roundQuota) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, bidCount 
 		return false, err
 	}
 	return true, batch.Set(key, appendUint64(nil, count+1), nil)
+}
+
+// deleteReservations deletes the traders' counts in the rounds first to last, which are closing.
+func deleteReservations(batch *pebble.Batch, first, last network.Round) error {
+	var keys [][]byte
+	err := scanRange(batch, makeRoundKey(prefixReserved, first), makeRoundKey(prefixReserved, last+1), func(key, _ []byte) (bool, error) {
+		keys = append(keys, slices.Clone(key))
+		return true, nil
+	})
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = batch.Delete(keys[index], nil)
+	}
+	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -46,6 +47,10 @@ func (l *Log) Submit(ctx context.Context, submissions []*Submission) ([]Verdict,
 	verdicts := slices.Repeat([]Verdict{verdictCheckAgain}, len(submissions))
 	for {
 		if err := l.proposeUndecided(ctx, submissions, verdicts); err != nil {
+			isUnsent := errors.Is(err, replication.ErrNoLeader) || errors.Is(err, replication.ErrOverloaded)
+			if isUnsent && !slices.Contains(verdicts, VerdictStored) {
+				err = fmt.Errorf("%w: %w", ErrNotProposed, err)
+			}
 			return nil, fmt.Errorf("replicate %d bids: %w", len(submissions), err)
 		}
 		if !slices.Contains(verdicts, verdictCheckAgain) {
@@ -211,7 +216,7 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, standing Sta
 		}
 		m.openRounds[sealed.Round] = open
 	}
-	if hasRoom, err := m.quota.reserveBid(batch, sealed, open.bidCount); err != nil || !hasRoom {
+	if hasRoom, err := m.reserveBid(batch, sealed, open); err != nil || !hasRoom {
 		return VerdictRoundFull, nil, err
 	}
 	if open.bidCount++; !open.isChanged {

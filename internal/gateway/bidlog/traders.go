@@ -77,6 +77,12 @@ func (l *Log) RevokeTraders(ctx context.Context, identities []network.Identity) 
 	return proposeItems(ctx, l, commandRevoke, identities...)
 }
 
+// IsEnrolled reports whether this replica, which may lag, knows identity as a trader.
+func (l *Log) IsEnrolled(identity network.Identity) bool {
+	_, isEnrolled := l.machine.traders.getRateLimit(identity)
+	return isEnrolled
+}
+
 // ListTraders returns at most limit traders whose identity sorts above after. It is linearizable.
 func (l *Log) ListTraders(ctx context.Context, after []byte, limit int) (traders []Trader, err error) {
 	if err := l.WaitCurrent(ctx); err != nil {

@@ -1,6 +1,8 @@
 package bidlog
 
 import (
+	"errors"
+
 	"github.com/tuvalo-exchange/tuvalo/bid"
 )
 
@@ -19,6 +21,24 @@ const (
 	VerdictNotEnrolled
 	VerdictRoundFull
 )
+
+// The refusals that admission gives without the log.
+const (
+	VerdictMalformed Verdict = iota + 32
+	VerdictOversized
+	VerdictBadSignature
+	VerdictUnscheduled
+	VerdictWrongEpoch
+	VerdictRateLimited
+	VerdictOverloaded
+	VerdictLowOnSpace
+)
+
+// IsStored reports whether the bid is in the log.
+func (v Verdict) IsStored() bool { return v == VerdictStored || v == VerdictDuplicate }
+
+// ErrNotProposed marks a failed Submit that has stored nothing.
+var ErrNotProposed = errors.New("not proposed")
 
 // Standing is what a replica's state says about a bid.
 type Standing struct {

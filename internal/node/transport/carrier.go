@@ -10,13 +10,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
 	// maxHandshakes bounds the connections that are not authenticated yet. The
-	// oldest is closed to make room, so idle sockets cannot keep a peer out.
+	// address that has the most loses its oldest, so idle sockets cannot keep a peer out.
 	maxHandshakes    = 2048
 	acceptRetryDelay = 50 * time.Millisecond
 )
@@ -75,8 +76,9 @@ func (m *Mesh) accept(ctx context.Context) {
 		config.NextProtos = append(config.NextProtos, m.listProtocols(lane)...)
 	}
 	defer context.AfterFunc(ctx, func() { m.config.Listener.Close() })()
-	cancelHandshakes := make([]context.CancelFunc, min(cmp.Or(m.config.MaxHandshakes, maxHandshakes), maxHandshakes))
-	for index := 0; ; index = (index + 1) % len(cancelHandshakes) {
+	capacity := min(cmp.Or(m.config.MaxHandshakes, maxHandshakes), maxHandshakes)
+	handshakes := fairshare.NewPool(int64(capacity), func(fairshare.Client) {})
+	for {
 		socket, err := m.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -87,22 +89,22 @@ func (m *Mesh) accept(ctx context.Context) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if cancel := cancelHandshakes[index]; cancel != nil {
-			cancel()
-		}
-		handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		cancelHandshakes[index] = cancel
+		// An eviction closes the socket at once. A cancellation would let this loop outrun the closing.
+		lease := handshakes.NewLease(fairshare.ParseClient(socket.RemoteAddr().String()), func() { socket.Close() })
+		lease.Grow(1)
 		m.goroutines.Go(func() {
+			defer lease.Release()
+			handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			defer cancel()
 			defer socket.Close()
-			if err := m.serveSocket(handshakeContext, socket, config); err != nil {
+			if err := m.serveSocket(handshakeContext, socket, config, lease); err != nil {
 				m.config.Log.Debug("refused peer connection", "address", socket.RemoteAddr(), "error", err)
 			}
 		})
 	}
 }
 
-func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, config *tls.Config) error {
+func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, config *tls.Config, lease *fairshare.Lease) error {
 	stream, err := m.runHandshake(handshakeContext, socket, tls.Server, config)
 	if err != nil {
 		return err
@@ -117,6 +119,7 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
 	}
 	lane := Lane(protocolIndex / WireLevel)
+	lease.Release()
 	source.serve(newFramedConnection(stream, socket, lane), lane)
 	return nil
 }

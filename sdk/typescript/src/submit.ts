@@ -1,8 +1,8 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
 import { ConnectError } from "@connectrpc/connect";
 import { Scope } from "./deadline.js";
-import { hasCause, HttpStatusError, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
-import { type Refusal, RefusalReason as WireReason, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
+import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
+import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
@@ -39,7 +39,8 @@ function hasStoredNothing(error: Error): boolean {
 
 function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal): Error {
   const reason = (WireReason[refusal.reason]?.toLowerCase() ?? "unspecified") as RefusalReason;
-  const error = new RefusalError(reason, refusal.message, Number(refusal.lastScheduledRound) || undefined);
+  const limit = (refusal.limit ? WireLimit[refusal.limit]?.toLowerCase() : undefined) as Limit | undefined;
+  const error = new RefusalError(reason, refusal.message, Number(refusal.lastScheduledRound) || undefined, limit);
   return reason !== "expired" && (unansweredCount === 0 || FINAL_REASONS.has(reason)) ? error : new UnknownOutcomeError(bid, error);
 }
 
@@ -98,7 +99,7 @@ export class Submitter {
       await this.nodes.call(scope, { roles: ["gateways"], extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
-          if (verdicts.some(({ outcome }) => outcome.case === "refusal" && outcome.value.reason === WireReason.RATE_LIMITED)) overloaded = gateway;
+          if (verdicts.some(({ outcome }) => outcome.case === "refusal" && outcome.value.limit === WireLimit.GATEWAY_LOAD)) overloaded = gateway;
         } catch (error) {
           if (hasCause(error, isTooLarge) && waiting.size > 1) return;
           if (!signal.aborted) for (const submission of waiting) submission.scope.recordFailure(gateway.name, error);

@@ -75,7 +75,8 @@ const (
 // BidServiceClient is a client for the tuvalo.v1.BidService service.
 type BidServiceClient interface {
 	// Idempotent on (trader, bid ID). Each bid has its own verdict. If the call
-	// itself fails, the outcome is unknown: submit the same bytes again.
+	// itself fails, the outcome is unknown: submit the same bytes again. An error
+	// with the header "Tuvalo-Nothing-Stored: true" has stored none of the bids.
 	SubmitBids(context.Context, *connect.Request[v1.SubmitBidsRequest]) (*connect.Response[v1.SubmitBidsResponse], error)
 	// Looks up the outcome of a submission.
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)
@@ -155,7 +156,8 @@ func (c *bidServiceClient) GetBidRoot(ctx context.Context, req *connect.Request[
 // BidServiceHandler is an implementation of the tuvalo.v1.BidService service.
 type BidServiceHandler interface {
 	// Idempotent on (trader, bid ID). Each bid has its own verdict. If the call
-	// itself fails, the outcome is unknown: submit the same bytes again.
+	// itself fails, the outcome is unknown: submit the same bytes again. An error
+	// with the header "Tuvalo-Nothing-Stored: true" has stored none of the bids.
 	SubmitBids(context.Context, *connect.Request[v1.SubmitBidsRequest]) (*connect.Response[v1.SubmitBidsResponse], error)
 	// Looks up the outcome of a submission.
 	LookupBid(context.Context, *connect.Request[v1.LookupBidRequest]) (*connect.Response[v1.LookupBidResponse], error)

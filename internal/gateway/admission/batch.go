@@ -1,0 +1,278 @@
+package admission
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// batchTimeout bounds a batch's waits for the registry and the other gateways.
+	batchTimeout = 5 * time.Second
+	// chunkSize bids are checked on one core.
+	chunkSize = 2 * bid.BatchSize
+)
+
+// ForEachChunk calls process on consecutive chunks of items, in parallel if there are several.
+func ForEachChunk[T any](items []T, process func(chunk []T)) {
+	var others sync.WaitGroup
+	defer others.Wait()
+	for ; len(items) > chunkSize; items = items[chunkSize:] {
+		chunk := items[:chunkSize]
+		others.Go(func() { process(chunk) })
+	}
+	process(items)
+}
+
+func keepUndecided(outcomes []*Outcome) []*Outcome {
+	return slices.DeleteFunc(outcomes, func(outcome *Outcome) bool { return outcome.Verdict != 0 })
+}
+
+// failUndecided fails the requests that still wait for one of outcomes, if err is set.
+func failUndecided(outcomes []*Outcome, err error) {
+	for _, outcome := range outcomes {
+		if err != nil && outcome.Verdict == 0 {
+			outcome.request.fail(err)
+		}
+	}
+}
+
+// batch is the bids that share one probe.
+type batch struct {
+	*Admitter
+	// probed is closed once dueRound or probeErr is set.
+	probed   chan struct{}
+	dueRound network.Round
+	probeErr error
+	tasks    sync.WaitGroup
+}
+
+// processBatch decides every one of outcomes or fails its request. It reports the CPU time of the checks to onChecked.
+func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChecked func(time.Duration)) {
+	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	b := &batch{Admitter: a, probed: make(chan struct{})}
+	// The probe's round trip overlaps the checks.
+	go func() {
+		defer close(b.probed)
+		b.dueRound, b.probeErr = a.Schedule.Probe(ctx)
+	}()
+	var checkTime atomic.Int64
+	ForEachChunk(outcomes, func(chunk []*Outcome) {
+		start := time.Now()
+		a.checkBids(chunk)
+		checkTime.Add(int64(time.Since(start)))
+	})
+	onChecked(time.Duration(checkTime.Load()))
+	b.admitBids(ctx, keepUndecided(outcomes), false)
+	b.tasks.Wait()
+	cancel()
+	<-b.probed
+}
+
+// checkBids refuses the bids whose signature or point is invalid.
+func (a *Admitter) checkBids(outcomes []*Outcome) {
+	bids := make([]*bid.Sealed, len(outcomes))
+	for i, outcome := range outcomes {
+		bids[i] = outcome.Sealed
+	}
+	points, hasValidPoint := bid.DecodePoints(bids)
+	for i, outcome := range outcomes {
+		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]
+		if err := outcome.Sealed.VerifySignature(a.Chain.ID); err != nil {
+			outcome.decide(bidlog.VerdictBadSignature, err.Error())
+		} else if !hasValidPoint[i] {
+			outcome.decide(bidlog.VerdictMalformed, "U is not the canonical encoding of a non-identity point of G1")
+		}
+	}
+}
+
+// admitBids takes checked bids. Unless isCurrent is set, a trader or round that this replica does not know
+// sends a bid through it again, after a catch-up that the other bids do not wait for.
+func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bool) {
+	if !isCurrent {
+		var unknown []*Outcome
+		_, lastScheduled := b.Schedule.GetScheduledRange()
+		outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+			isUnknown := outcome.Sealed.Round > lastScheduled || !b.Log.IsEnrolled(outcome.Sealed.Trader)
+			if isUnknown {
+				unknown = append(unknown, outcome)
+			}
+			return isUnknown
+		})
+		b.startTask(unknown, func() error {
+			err := b.catchUp(ctx, unknown, lastScheduled)
+			if err == nil {
+				b.admitBids(ctx, slices.Clone(unknown), true)
+			}
+			return err
+		})
+	}
+	err := b.applyStatuses(outcomes)
+	if err == nil {
+		err = b.checkSchedule(ctx, outcomes)
+	}
+	if outcomes = keepUndecided(outcomes); err != nil {
+		failUndecided(outcomes, err)
+		return
+	}
+
+	space := b.GetSpace()
+	reserved, limited := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
+	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
+	timely := b.selectTimely(ctx, reserved)
+	if space.IsLow {
+		for _, outcome := range timely {
+			outcome.Explanation = "the gateways' disks are nearly full; no new bid is stored until space is added or bids expire"
+		}
+		b.refuseUnlessStored(ctx, timely, bidlog.VerdictLowOnSpace)
+		timely = nil
+	}
+	timely = slices.DeleteFunc(timely, func(outcome *Outcome) bool { return !outcome.request.addProposed(1) })
+	verdicts, err := b.proposeBids(ctx, timely)
+	var stored []*Outcome
+	for i, verdict := range verdicts {
+		if verdict == bidlog.VerdictStored {
+			stored = append(stored, timely[i])
+		}
+	}
+	// The budgets are settled first, so that a trader's next bid finds no stale reservation.
+	b.limiter.settleBudgets(reserved, stored, b.Log.GetProgress().ClosedThrough, time.Now())
+	for i, verdict := range verdicts {
+		timely[i].decideByLog(verdict)
+	}
+	failUndecided(timely, err)
+}
+
+// startTask runs decide, which takes over outcomes, beside the rest of the batch.
+func (b *batch) startTask(outcomes []*Outcome, decide func() error) {
+	if len(outcomes) > 0 {
+		b.tasks.Go(func() { failUndecided(outcomes, decide()) })
+	}
+}
+
+func (b *batch) catchUp(ctx context.Context, outcomes []*Outcome, lastScheduled network.Round) error {
+	if slices.ContainsFunc(outcomes, func(outcome *Outcome) bool { return outcome.Sealed.Round > lastScheduled }) {
+		if err := b.Schedule.SyncSchedule(ctx); err != nil {
+			return fmt.Errorf("catch up with the schedule: %w", err)
+		}
+	}
+	return b.Log.WaitCurrent(ctx)
+}
+
+func getSubmissions(outcomes []*Outcome) []*bidlog.Submission {
+	submissions := make([]*bidlog.Submission, len(outcomes))
+	for i, outcome := range outcomes {
+		submissions[i] = &outcome.Submission
+	}
+	return submissions
+}
+
+// applyStatuses decides the bids that this replica's state decides.
+func (b *batch) applyStatuses(outcomes []*Outcome) error {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	statuses, err := b.Log.ReadStandings(getSubmissions(outcomes))
+	if err != nil {
+		return err
+	}
+	for i, outcome := range outcomes {
+		if statuses[i].Verdict == bidlog.VerdictStored {
+			outcome.bidsPerSecond = cmp.Or(statuses[i].BidsPerSecond, b.DefaultBidsPerSecond)
+		} else {
+			outcome.decideByLog(statuses[i].Verdict)
+		}
+	}
+	return nil
+}
+
+// checkSchedule refuses the undecided bids whose (round, epoch) is not in the schedule.
+func (b *batch) checkSchedule(ctx context.Context, outcomes []*Outcome) error {
+	first, last := b.Schedule.GetScheduledRange()
+	for _, outcome := range outcomes {
+		sealed := outcome.Sealed
+		if outcome.Verdict != 0 {
+			continue
+		}
+		if sealed.Round < first || sealed.Round > last {
+			b.refuseUnscheduled(outcome)
+			continue
+		}
+		entry, err := b.Schedule.FetchEntry(ctx, sealed.Round)
+		if err != nil {
+			return err
+		}
+		if epoch := entry.Assignment.Epoch; sealed.Epoch != epoch {
+			outcome.decide(bidlog.VerdictWrongEpoch,
+				fmt.Sprintf("round %d belongs to epoch %d, but the bid is sealed to epoch %d", sealed.Round, epoch, sealed.Epoch))
+		}
+	}
+	return nil
+}
+
+// refuseUnlessStored gives verdict to those of outcomes that no other gateway has stored.
+func (b *batch) refuseUnlessStored(ctx context.Context, outcomes []*Outcome, verdict bidlog.Verdict) {
+	b.startTask(outcomes, func() error {
+		if err := b.Log.WaitCurrent(ctx); err != nil {
+			return err
+		}
+		err := b.applyStatuses(outcomes)
+		for _, outcome := range outcomes {
+			if err == nil && outcome.Verdict == 0 {
+				outcome.decide(verdict, outcome.Explanation)
+			}
+		}
+		return err
+	})
+}
+
+// selectTimely waits for the probe and returns the bids that made the cutoff. It takes over the others.
+func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely []*Outcome) {
+	if len(outcomes) == 0 {
+		return nil
+	}
+	if <-b.probed; b.probeErr != nil {
+		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", b.probeErr))
+		return nil
+	}
+	var late []*Outcome
+	var lastLateRound network.Round
+	timely, dueRound := make([]*Outcome, 0, len(outcomes)), b.dueRound
+	for _, outcome := range outcomes {
+		if round := outcome.Sealed.Round; round > dueRound {
+			timely = append(timely, outcome)
+		} else {
+			late, lastLateRound = append(late, outcome), max(lastLateRound, round)
+		}
+	}
+	b.startTask(late, func() error {
+		// An earlier copy of a late bid may be in flight until the close. After it, the state decides them all.
+		if err := b.Log.WaitClosed(ctx, lastLateRound); err != nil {
+			return err
+		}
+		return b.applyStatuses(late)
+	})
+	return timely
+}
+
+func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome) ([]bidlog.Verdict, error) {
+	if len(outcomes) == 0 {
+		return nil, nil
+	}
+	verdicts, err := b.Log.Submit(ctx, getSubmissions(outcomes))
+	if errors.Is(err, bidlog.ErrNotProposed) {
+		for _, outcome := range outcomes {
+			outcome.request.addProposed(-1)
+		}
+	}
+	return verdicts, err
+}
