@@ -1,6 +1,10 @@
 package transport
 
-import "net"
+import (
+	"net"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
 
 // Kinds that exist only in tests.
 const (
@@ -23,4 +27,12 @@ func Ping(conn net.Conn) error {
 		_, err = framed.receive(admitControl)
 	}
 	return err
+}
+
+// OverrideWireLevel treats a connected peer as if the handshake had agreed on level.
+func (m *Mesh) OverrideWireLevel(peer network.Identity, level int) { m.getSession(peer).level = level }
+
+// SendUnchecked queues a message of any kind on the live lane.
+func (m *Mesh) SendUnchecked(to network.Identity, kind Kind, payload []byte) bool {
+	return m.getSession(to).links[Live].queue.push(frame{frameType: frameMessage, kind: kind, payload: payload})
 }
