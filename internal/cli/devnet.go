@@ -37,10 +37,14 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&options.NonVotingGatewayCount, "non-voting-gateways", 0, "number of further gateways that only add opening capacity")
 	flags.DurationVar(&options.EpochDuration, "epoch-duration", 0, "time between key changes (default 1h)")
 	flags.DurationVar(&options.Period, "period", 0, "time between rounds (default 1s)")
+	margin := flags.Duration("cutoff-margin", network.DefaultCutoffMargin, "how long before its trigger a round closes; 0 turns anchors off")
 	requireFlags(command, "dir")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := refuseZeroFlags(command, "keypers", "threshold", "registries", "gateways", "epoch-duration", "period"); err != nil {
 			return err
+		}
+		if flags.Changed("cutoff-margin") {
+			options.CutoffMargin = margin
 		}
 		options.OnExit = func(node *devnet.Node, err error) {
 			if command.Context().Err() == nil {

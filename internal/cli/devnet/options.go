@@ -34,6 +34,8 @@ type Options struct {
 	NonVotingGatewayCount int
 	Period                time.Duration
 	EpochDuration         time.Duration
+	// CutoffMargin, if set, replaces the margin of a new or resumed devnet.
+	CutoffMargin *time.Duration
 	// Age moves the genesis time of a new devnet into the past.
 	Age time.Duration
 
@@ -66,6 +68,11 @@ func (o Options) applyDefaults() (Options, error) {
 	} {
 		if limit.value < limit.minimum || limit.value > limit.maximum {
 			return o, fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
+		}
+	}
+	if o.CutoffMargin != nil {
+		if err := network.CheckCutoffMargin(*o.CutoffMargin); err != nil {
+			return o, err
 		}
 	}
 	return o, descriptor.CheckDurations(o.Period, o.EpochDuration)

@@ -46,6 +46,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 		}
 	}
 	exchange, err := connection.NewExchange(c.ExchangeKey)
+	if err == nil && c.options.CutoffMargin != nil {
+		err = exchange.SetCutoffMargin(ctx, *c.options.CutoffMargin)
+	}
 	if err != nil {
 		return err
 	}
