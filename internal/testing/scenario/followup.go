@@ -110,6 +110,9 @@ func resubmitBid(ctx context.Context, service tuvalov1connect.BidServiceClient, 
 	for _, verdict := range response.Msg.GetVerdicts() {
 		if receipt := verdict.GetReceipt(); receipt != nil {
 			followUp.Receipt = new(new(convert.Reader).ReadReceipt(receipt))
+		} else if verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD {
+			// The gateway has not looked at the bid, so this is no answer.
+			return connect.NewError(connect.CodeResourceExhausted, nil)
 		} else {
 			reason := verdict.GetRefusal().GetReason()
 			followUp.Refusal, followUp.Expired = reason.String(), reason == tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED
