@@ -3,6 +3,9 @@ package operationstest_test
 import (
 	"errors"
 	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +50,16 @@ func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 	d.runCommand("proof verify proof.json --network network.json")
 }
 
+func (d *deployment) fetchGauge(node *operatedNode, name string) int {
+	page, err := node.fetchAdminPage("/metrics")
+	require.NoError(d, err)
+	match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(page)
+	require.NotNil(d, match, "%s has no metric %s", node.Name, name)
+	value, err := strconv.Atoi(match[1])
+	require.NoError(d, err)
+	return value
+}
+
 // By the time it returns, no node accepts its peer connections.
 func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T) {
 	d := newDeployment(t)
@@ -63,12 +76,14 @@ func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T
 	added := d.createNode(network.RoleKeyper, "acme", "")
 	d.startNodes(added)
 	d.changeRoster(formatReplacement([]*operatedNode{removed}, []*operatedNode{added}), listKeyDirectories(remaining...)...)
-	wait.Until(d, wait.NewCheck("the new committee to be in effect", func() bool {
-		d.runCommand("round get +1 %s", networkFlags)
-		return d.fetchTakeoverStatus().InEffect
-	}))
-	// Six seconds are longer than an erasure and the disconnection that follows it.
-	d.runCommand("round get +24 %s", networkFlags)
+	lastOldEpoch := d.fetchGauge(founders[network.RoleRegistry][0], "tuvalo_dkg_epoch")
+	for _, node := range slices.Concat(founders[network.RoleRegistry], founders[network.RoleGateway], remaining) {
+		wait.Until(d, wait.NewCheck("the erasure of the old committee's last epoch", func() bool {
+			return d.fetchGauge(node, "tuvalo_erased_epoch") >= lastOldEpoch
+		}))
+	}
+	// Five seconds are longer than the disconnection that follows an erasure.
+	d.runCommand("round get +20 %s", networkFlags)
 
 	d.startNodes(removed)
 	d.waitForReadiness("the node is retired", removed)

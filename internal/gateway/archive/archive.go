@@ -40,6 +40,7 @@ type Schedule interface {
 	GetChain() *network.Chain
 	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
 	GetScheduledRange() (first, last network.Round)
+	GetOldestRosterVersion() uint64
 }
 
 // Config holds an Archive's dependencies.

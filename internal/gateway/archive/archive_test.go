@@ -31,8 +31,10 @@ type fixture struct {
 func (f *fixture) WaitRelease(_ context.Context, round network.Round) (network.Release, error) {
 	return network.Release{Round: round, Epoch: 1, Key: network.G2{byte(round)}}, nil
 }
-func (f *fixture) GetReleasedThrough() network.Round              { return f.releasedThrough }
-func (f *fixture) GetChain() *network.Chain                       { return f.Chain }
+func (f *fixture) GetReleasedThrough() network.Round { return f.releasedThrough }
+func (f *fixture) GetChain() *network.Chain          { return f.Chain }
+func (f *fixture) GetOldestRosterVersion() uint64    { return 0 }
+
 func (f *fixture) GetScheduledRange() (first, last network.Round) { return 1, 10_000 }
 func (f *fixture) FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error) {
 	return &network.ScheduleEntry{Epoch: f.GetEpoch(1).Verified}, nil

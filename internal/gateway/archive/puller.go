@@ -71,7 +71,7 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			}
 		}
 		now := time.Now()
-		if age := now.Sub(savedAt); age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper(pullers) {
+		if age := now.Sub(savedAt); age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper() {
 			savedAt = now
 			a.saveCursors(ctx, pullers)
 		}

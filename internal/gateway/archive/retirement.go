@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -33,16 +34,12 @@ func (a *Archive) CheckArchived(ctx context.Context, round network.Round) error 
 	return nil
 }
 
-// hasRetiringKeyper reports whether a keyper that the newest roster lacks is still connected.
-func (a *Archive) hasRetiringKeyper(pullers map[network.Identity]*keyperPuller) bool {
-	roster := a.Schedule.GetChain().GetLatestRoster()
-	if len(pullers) == len(roster.Keypers) {
-		return false
-	}
-	for identity := range pullers {
-		if _, found := roster.FindMember(network.RoleKeyper, identity); !found && a.IsConnected(identity) {
-			return true
-		}
-	}
-	return false
+// hasRetiringKeyper reports whether a keyper that the newest roster lacks has an epoch that is not erased.
+func (a *Archive) hasRetiringKeyper() bool {
+	chain := a.Schedule.GetChain()
+	oldest, err := chain.GetRoster(a.Schedule.GetOldestRosterVersion())
+	return err == nil && slices.ContainsFunc(oldest.Keypers, func(member network.Member) bool {
+		_, found := chain.GetLatestRoster().FindMember(network.RoleKeyper, member.Identity)
+		return !found
+	})
 }
