@@ -30,9 +30,9 @@ type AuditedBid struct {
 // Audit is what a verified export shows.
 type Audit struct {
 	BidSet
-	// Opening also says whether the round is anchored. If it is not, only Gateway vouches for the bid set.
-	Opening *Opening
-	Gateway network.Identity
+	// Opening also says whether the round is anchored. If it is not, only a gateway vouches for the bid set.
+	Opening    *Opening
+	SignedRoot BidRoot
 
 	chain *network.Chain
 	// bidHashes ascend.
@@ -111,7 +111,8 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 	}
 	opening, err := e.Proof.Verify(chain, entry)
 	if err == nil {
-		err = e.BidSet.Verify(chain)
+		stated := BidSet{Round: e.Root.Round, BidCount: e.Root.BidCount, Root: e.Root.Root, OrderHash: e.BidSet.OrderHash}
+		err = errors.Join(e.BidSet.Verify(chain), e.Root.Verify(chain), e.BidSet.checkEqual(stated, "the signed root"))
 	}
 	if err == nil && opening.Anchored {
 		err = e.BidSet.checkEqual(*opening.BidSet, "the anchor")
@@ -120,7 +121,7 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 		return nil, nil, err
 	}
 	opener, err := bid.NewOpener(bid.NewTarget(chain.ID, entry.Epoch, opening.Round), opening.Key)
-	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, Gateway: e.BidSet.Gateway, chain: chain}, opener, err
+	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, chain: chain}, opener, err
 }
 
 // readBatches passes the non-empty lines of input to handle, without their quotes.

@@ -63,10 +63,13 @@ func (a *auction) signAnchor(bids []*bid.Sealed, signers ...uint16) *Anchor {
 func (a *auction) exportBids(t testing.TB, bids []*bid.Sealed, anchor *Anchor) string {
 	proof := *newProof(a.Network, auditedRound)
 	proof.Anchor = anchor
+	set, version := ComputeBidSet(auditedRound, listHashes(bids)), a.Chain.GetLatestRoster().Version
+	root := set.GetRoot()
+	root.Sign(a.Gateways[0].Key, a.Chain.ID, version)
 	var output bytes.Buffer
 	require.NoError(t, ExportRound(&output, RoundExport{
 		Chain: a.Chain, Entry: a.GetEntry(auditedRound), Proof: proof,
-		BidSet: SignBidSet(ComputeBidSet(auditedRound, listHashes(bids)), a.Gateways[0].Key, a.Chain.ID, a.Chain.GetLatestRoster().Version),
+		BidSet: SignBidSet(set, a.Gateways[0].Key, a.Chain.ID, version), Root: root,
 		GetBid: func(index int) (*bid.Sealed, error) { return bids[index], nil },
 	}))
 	return output.String()

@@ -27,6 +27,7 @@ type exportedRound struct {
 	FormatVersion int             `json:"format_version"`
 	NetworkID     network.Hash    `json:"network_id"`
 	BidSet        SignedBidSet    `json:"bid_set"`
+	Root          BidRoot         `json:"root"`
 	Proof         Proof           `json:"proof"`
 	Schedule      ScheduleRecords `json:"schedule"`
 }
@@ -39,6 +40,8 @@ type RoundExport struct {
 	// Proof holds the round key and, if the round has one, the anchor.
 	Proof  Proof
 	BidSet SignedBidSet
+	// Root says whether the round may be incomplete.
+	Root BidRoot
 	// GetBid returns the sealed bid at an index of the commit order.
 	GetBid func(index int) (*bid.Sealed, error)
 }
@@ -48,7 +51,7 @@ func ExportRound(output io.Writer, round RoundExport) error {
 	buffered := bufio.NewWriterSize(output, streamBufferSize)
 	err := json.NewEncoder(buffered).Encode(exportHeader{&exportedRound{
 		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID,
-		BidSet: round.BidSet, Proof: round.Proof, Schedule: *NewScheduleRecords(round.Chain, round.Entry),
+		BidSet: round.BidSet, Root: round.Root, Proof: round.Proof, Schedule: *NewScheduleRecords(round.Chain, round.Entry),
 	}})
 	var line []byte
 	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {

@@ -1,10 +1,15 @@
 package proof
 
 import (
+	"crypto/sha256"
 	"encoding/json"
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,5 +46,26 @@ func TestVectors(t *testing.T) {
 		"network_id": n.Chain.ID, "genesis_roster_hash": n.Genesis.Roster.ComputeHash(),
 		"roster_change": change, "roster_change_hash": change.Roster.ComputeHash(), "approval_digest": network.ComputeApprovalDigest(n.Chain.ID, &change.Roster),
 		"rounds": rounds, "receipt": receipt, "bid_hashes": tree.bidHashes, "inclusions": inclusions,
+	})
+}
+
+func TestAnchorVectors(t *testing.T) {
+	n := networktest.New(t, networktest.Options{Registries: 5})
+	receipt := Receipt{Round: 7, Epoch: 1, Trader: network.GetIdentity(n.DeriveKey("trader")), BidID: [16]byte{1}, BidHash: network.Hash{3}}
+	receipt.Sign(n.Gateways[0].Key, n.Chain.ID, 0)
+	proveBid := func(bidHashes []network.Hash) Inclusion {
+		tree := NewBidTree(bidHashes)
+		inclusion := Inclusion{Root: tree.ComputeRoot(7), Leaves: tree.Prove(receipt.BidHash)}
+		inclusion.Root.Sign(n.Gateways[0].Key, n.Chain.ID, 0)
+		return inclusion
+	}
+	bidHashes := []network.Hash{{3}, {1}, {2}}
+	set, inclusion := ComputeBidSet(7, bidHashes), proveBid(bidHashes)
+	require.EqualValues(t, sha256.Sum256(slices.Concat(bidHashes[0][:], bidHashes[1][:], bidHashes[2][:])), set.OrderHash)
+	inclusion.Anchor = &Anchor{BidSet: set, Signatures: networktest.SignVotes(n.Registries, 4, set.ComputeAnchorDigest(n.Chain.ID))}
+	inclusion.Schedule = NewScheduleRecords(n.Chain, n.GetEntry(7))
+	n.CheckVectors("../testdata/vectors/anchor.json", map[string]any{
+		"genesis": n.Genesis, "receipt": receipt, "bid_hashes": bidHashes, "signed_bid_set": SignBidSet(set, n.Gateways[0].Key, n.Chain.ID, 0),
+		"inclusion": inclusion, "inclusion_without_the_bid": proveBid(bidHashes[1:]),
 	})
 }

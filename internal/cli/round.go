@@ -43,7 +43,8 @@ func (b bidOutput) String() string {
 }
 
 func newRoundCommand() *cobra.Command {
-	return newGroup("round", "Read releases and open rounds", newRoundGetCommand(), newRoundWatchCommand(), newRoundOpenCommand(), newRoundStreamCommand())
+	return newGroup("round", "Read releases, and open, export and audit rounds",
+		newRoundGetCommand(), newRoundWatchCommand(), newRoundOpenCommand(), newRoundStreamCommand(), newRoundExportCommand(), newRoundAuditCommand())
 }
 
 func newRoundGetCommand() *cobra.Command {
@@ -106,8 +107,8 @@ func newRoundWatchCommand() *cobra.Command {
 	})
 }
 
-func newRoundOpenCommand() *cobra.Command {
-	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
+// attachOpening makes command open the round of its argument and pass it to use.
+func attachOpening(command *cobra.Command, use func(*session, *client.OpenedRound) error) *cobra.Command {
 	selectRound := addAtFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, readsBids: true}, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchange(s.key)
@@ -129,8 +130,16 @@ func newRoundOpenCommand() *cobra.Command {
 			return err
 		}
 		warnIfIncomplete(command, opened.Root)
+		return use(s, opened)
+	})
+}
+
+func newRoundOpenCommand() *cobra.Command {
+	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
+	return attachOpening(command, func(_ *session, opened *client.OpenedRound) error {
 		if !isJSON(command) {
-			printNote(command, "round %d has %d bids (bid ID, trader, status, payload)", round, len(opened.Bids))
+			printNote(command, "round %d has %d bids (bid ID, trader, status, payload) and is %s",
+				opened.Release.Round, len(opened.Bids), describeAnchor(opened.Anchor != nil))
 		}
 		buffer := bufio.NewWriter(command.OutOrStdout())
 		command.SetOut(buffer)

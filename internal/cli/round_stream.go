@@ -100,6 +100,7 @@ func newRoundStreamCommand() *cobra.Command {
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
 	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
+	exportRound := addExportFlag(command)
 	isLast := addCountFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
 		exchange, err := s.client.NewExchange(s.key)
@@ -132,6 +133,9 @@ func newRoundStreamCommand() *cobra.Command {
 			if err := printOpenedRound(s, opened); err != nil {
 				return err
 			}
+			if err := exportRound(s, opened); err != nil {
+				return ignoreInterrupt(command, err)
+			}
 			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1); err != nil || isLast() {
 				return err
 			}
@@ -149,9 +153,10 @@ func printOpenedRound(s *session, opened *client.OpenedRound) error {
 	output := struct {
 		releaseOutput
 		BidRoot         network.Hash `json:"bid_root"`
+		Anchored        bool         `json:"anchored"`
 		MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
 		Bids            []bidOutput  `json:"bids"`
-	}{s.describeRelease(opened.Release), opened.Root.Root, opened.Root.MayBeIncomplete, make([]bidOutput, len(opened.Bids))}
+	}{s.describeRelease(opened.Release), opened.Root.Root, opened.Anchor != nil, opened.Root.MayBeIncomplete, make([]bidOutput, len(opened.Bids))}
 	output.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	var lines strings.Builder
@@ -160,5 +165,6 @@ func printOpenedRound(s *session, opened *client.OpenedRound) error {
 			fmt.Fprintf(&lines, "\n  %s", output.Bids[index])
 		}
 	}
-	return printResult(s.command, output, "round %d  due %s  %d bids%s", output.Round, formatTime(output.TriggerTime), len(output.Bids), &lines)
+	return printResult(s.command, output, "round %d  due %s  %d bids  %s%s",
+		output.Round, formatTime(output.TriggerTime), len(output.Bids), describeAnchor(output.Anchored), &lines)
 }

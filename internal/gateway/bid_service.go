@@ -73,6 +73,9 @@ func (s bidService) GetInclusion(ctx context.Context, request *connect.Request[t
 	if err == nil {
 		err = s.signRoot(&inclusion.Root)
 	}
+	if err == nil {
+		inclusion.Anchor, err = s.anchors.WaitAnchor(ctx, round)
+	}
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -17,15 +17,19 @@ const (
 	retentionInterval = time.Second
 )
 
-// runCloser closes every triggered round. Any gateway may propose the close, because a trigger is verified.
+// runCloser makes the leader close each round at its cutoff. Any gateway
+// may close a round that is still open after its trigger, because a trigger is verified.
 func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error {
 	for {
-		var retry <-chan time.Time
+		changed := g.log.WatchProgress()
+		last, wait := g.cutoff.findLastRound()
 		latest, receivedAt := g.follower.GetTrigger()
-		if triggered, closed := latest.GetRound(), g.log.GetProgress().ClosedThrough; closed < triggered {
-			retry = time.After(closeRetryInterval)
-			status := g.group.GetStatus()
-			if status.IsLeader || (status.CaughtUp && (time.Since(receivedAt) >= followerCloseDelay || closed+1 < triggered)) {
+		if triggered, closed := latest.GetRound(), g.log.GetProgress().ClosedThrough; closed < last {
+			wait = closeRetryInterval
+			isOverdue := closed+1 < triggered || (closed < triggered && time.Since(receivedAt) >= followerCloseDelay)
+			if status := g.group.GetStatus(); status.IsLeader {
+				g.proposeClose(ctx, last)
+			} else if status.CaughtUp && isOverdue {
 				g.proposeClose(ctx, triggered)
 			}
 		}
@@ -33,20 +37,21 @@ func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error
 		case <-ctx.Done():
 			return nil
 		case <-triggers:
-		case <-retry:
+		case <-changed:
+		case <-time.After(wait):
 		}
 	}
 }
 
-func (g *gateway) proposeClose(ctx context.Context, triggered network.Round) {
+func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	err := g.log.CloseRounds(ctx, triggered, g.releaser.GetReleasedThrough())
+	err := g.log.CloseRounds(ctx, last, g.releaser.GetReleasedThrough())
 	if err == nil {
-		err = g.log.WaitClosed(ctx, triggered)
+		err = g.log.WaitClosed(ctx, last)
 	}
 	if err != nil {
-		g.runtime.Log.Debug("close not applied yet", "round", triggered, "error", err)
+		g.runtime.Log.Debug("close not applied yet", "round", last, "error", err)
 	}
 }
 

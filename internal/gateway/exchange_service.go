@@ -66,10 +66,14 @@ func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, 
 	if err := g.signRoot(&root); err != nil {
 		return nil, err
 	}
+	anchor, err := g.anchors.FindAnchor(summary.BidSet)
+	if err != nil {
+		return nil, err
+	}
 	bidSet, err := g.encodeSignedBidSet(summary.BidSet)
 	return &tuvalov1.RoundSummary{
 		Release: convert.EncodeRelease(summary.Release), Root: convert.EncodeBidRoot(root), StripeBidCount: summary.BidCount,
-		BidSet: bidSet,
+		BidSet: bidSet, Anchor: convert.EncodeAnchor(anchor),
 	}, err
 }
 

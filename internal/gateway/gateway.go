@@ -18,6 +18,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
@@ -50,6 +51,8 @@ type gateway struct {
 	admitter *admission.Admitter
 	opener   *opening.Service
 	archive  *archive.Archive
+	cutoff   *cutoffClock
+	anchors  *anchoring.Service
 	metrics  *metrics
 }
 
@@ -70,6 +73,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	}
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
 	g.trees = bidtree.NewCache(g.log)
+	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group.IsLeader)
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),

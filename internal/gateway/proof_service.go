@@ -22,8 +22,13 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 	if err != nil {
 		return nil, convertError(err)
 	}
-	if !request.Msg.GetIncludeLaterAttestations() {
-		for i := range proofs {
+	anchors, err := s.anchors.ListAnchors(ctx, first, len(proofs))
+	if err != nil {
+		return nil, convertError(err)
+	}
+	for i := range proofs {
+		proofs[i].Anchor = anchors[i]
+		if !request.Msg.GetIncludeLaterAttestations() {
 			proofs[i].LaterAttestations = nil
 		}
 	}

@@ -14,11 +14,13 @@ export interface ScheduleEntry {
   epoch: number;
   epochHash: Uint8Array;
   publicKey: Uint8Array;
+  assignment: SignedAssignment;
+  record: EndorsedEpoch;
   keypers: Member[];
 }
 
 /** Requires at least `minimum` votes on `digest`, all valid and by distinct members. */
-async function verifyVotes(subject: string, members: Member[], votes: Vote[], digest: Bytes, minimum: number): Promise<void> {
+export async function verifyVotes(subject: string, members: Member[], votes: Vote[], digest: Bytes, minimum: number): Promise<void> {
   if (votes.length < minimum) throw new VerificationError(`${subject}: ${votes.length} signatures, expected at least ${minimum}`);
   if (new Set(votes.map((vote) => vote.index)).size < votes.length || votes.some((vote) => vote.index >= members.length)) {
     throw new VerificationError(`${subject}: a signer index is repeated or not below the member count ${members.length}`);
@@ -30,7 +32,7 @@ async function verifyVotes(subject: string, members: Member[], votes: Vote[], di
 }
 
 export class Chain {
-  readonly #versions: { roster: Roster; hash: Bytes }[];
+  readonly #versions: { roster: Roster; hash: Bytes; change?: RosterChange }[];
 
   constructor(readonly genesis: Genesis) {
     this.#versions = [{ roster: genesis.roster, hash: computeRosterHash(genesis.roster) }];
@@ -45,6 +47,10 @@ export class Chain {
     return this.#versions[this.#versions.length - 1].roster;
   }
 
+  listChanges(): RosterChange[] {
+    return this.#versions.flatMap(({ change }) => change ?? []);
+  }
+
   getRoster(version: number | bigint): Roster {
     const known = this.#versions[Number(version)];
     if (!known) throw new UnknownRosterError(`unknown roster version ${version}`);
@@ -52,7 +58,8 @@ export class Chain {
   }
 
   /** Verifies the successor of roster `version` and appends it, unless a concurrent call has done so. */
-  async extend(version: number, { roster: next, approvals, exchangeApproval }: RosterChange): Promise<void> {
+  async extend(version: number, change: RosterChange): Promise<void> {
+    const { roster: next, approvals, exchangeApproval } = change;
     const { roster: current, hash: currentHash } = this.#versions[version];
     const subject = `roster version ${version + 1}`;
     if (next?.version !== current.version + 1n || !equalBytes(next.previous, currentHash)) {
@@ -72,7 +79,7 @@ export class Chain {
     if (changesGateways && !(await verifySignature(this.genesis.exchange, digest, exchangeApproval))) {
       throw new VerificationError(`${subject} changes the gateways without a valid approval of the exchange`);
     }
-    this.#versions[version + 1] ??= { roster: next, hash };
+    this.#versions[version + 1] ??= { roster: next, hash, change };
   }
 
   /** Checks that a threshold of the committee endorsed the epoch, and returns its hash. */
@@ -106,6 +113,6 @@ export class Chain {
     await verifyVotes(subject, registries, assignment.signatures, digest.sum(), Math.floor(registries.length / 2) + 1);
     const rounds = { firstRound: Number(assignment.firstRound), lastRound: Number(assignment.lastRound) };
     const { keypers } = this.getRoster(record.rosterVersion);
-    return { ...rounds, epoch: Number(record.epoch), epochHash, publicKey: record.publicKey, keypers };
+    return { ...rounds, epoch: Number(record.epoch), epochHash, publicKey: record.publicKey, assignment, record, keypers };
   }
 }

@@ -1,5 +1,6 @@
 import { Code } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { fetchAnchor, verifyAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
@@ -7,6 +8,7 @@ import { Scope } from "./deadline.js";
 import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
+import { encodeScheduleRecords, parseReceipt } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
 import { ALL_ROLES, clampTimeUntil, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
@@ -73,11 +75,20 @@ export class Client {
     return this.#genesis.findRoundAt(time);
   }
 
-  /** Returns the round `offset` rounds after the latest trigger that a node reports. It does not use the local clock. */
+  /**
+   * Returns the round `offset` rounds after the latest cutoff that a node reports, so 1 is the first round that
+   * still takes bids. 0 is the latest triggered round. It does not use the local clock.
+   */
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const status = await this.#run(options, (scope) => this.#schedule.fetchStatus(scope));
-    return this.#genesis.checkRound(Number(status.triggeredRound) + offset);
+    const current = Math.max(Number(status.triggeredRound), offset > 0 ? Number(status.cutoffRound) : 0);
+    return this.#genesis.checkRound(current + offset);
+  }
+
+  /** Asks a gateway how long before its trigger time a round stops taking bids. */
+  async getCutoffMarginMs(options?: CallOptions): Promise<number> {
+    return (await this.#run(options, (scope) => this.#schedule.fetchStatus(scope, ["gateways"]))).cutoffMarginMs;
   }
 
   /** Verifies the round's epoch and does the expensive part of sealing, before the payload is known. */
@@ -122,8 +133,9 @@ export class Client {
     );
   }
 
-  /** Checks a saved receipt. It contacts a node only if the receipt names a roster version that this client lacks. */
-  async verifyReceipt(receipt: Receipt, options?: CallOptions): Promise<void> {
+  /** Checks a saved receipt in any form of `parseReceipt`. It contacts a node only if the receipt names a roster version that this client lacks. */
+  async verifyReceipt(saved: Receipt | string | object, options?: CallOptions): Promise<void> {
+    const receipt = parseReceipt(saved);
     const verify = () => verifyReceipt(this.#nodes.chain, receipt);
     await verify().catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
@@ -139,12 +151,16 @@ export class Client {
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
     const fetchInclusion = async (scope: Scope) => {
-      await this.#schedule.waitEntry(scope, round);
+      const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
         const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal });
         const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
-        return inclusion;
+        // A gateway that has changed the round would call it unanchored.
+        const message = answer.anchor ?? (await fetchAnchor(this.#nodes, signal, entry, round));
+        const anchor = message && (await verifyAnchor(this.#nodes.chain, entry, inclusion.root, message));
+        const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
+        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchor !== undefined, anchor, schedule };
       });
     };
     return this.#run(options, fetchInclusion, dueAtMs).catch((error: unknown) => {

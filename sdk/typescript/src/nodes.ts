@@ -6,6 +6,7 @@ import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
 import { HttpStatusError, UnknownRosterError, VerificationError } from "./errors.js";
+import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
 import { BidService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
@@ -37,6 +38,7 @@ export interface Endpoint {
   schedule: Client<typeof ScheduleService>;
   rounds: Client<typeof RoundService>;
   bids: Client<typeof BidService>;
+  anchors: Client<typeof AnchorService>;
   /** A fixed random rank, so that clients spread over the nodes while each keeps to one warm connection. */
   rank: number;
   /** The sequence number of the node's last failure, or 0 while it is healthy. */
@@ -98,12 +100,13 @@ export class NodePool {
     };
   }
 
-  #getEndpoint({ name, url }: Member): Endpoint {
+  getEndpoint({ name, url }: Member): Endpoint {
     let endpoint = this.#endpoints.get(url);
     if (!endpoint) {
       const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#fetch });
       const [node, schedule] = [createClient(NodeService, transport), createClient(ScheduleService, transport)];
-      endpoint = { name, node, schedule, rounds: createClient(RoundService, transport), bids: createClient(BidService, transport), rank: Math.random(), lastFailure: 0 };
+      const [rounds, bids] = [createClient(RoundService, transport), createClient(BidService, transport)];
+      endpoint = { name, node, schedule, rounds, bids, anchors: createClient(AnchorService, transport), rank: Math.random(), lastFailure: 0 };
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;
@@ -113,7 +116,7 @@ export class NodePool {
   listCandidates(roles: Role[], committee: Member[] = []): Endpoint[] {
     const roster = this.chain.getLatestRoster();
     const groups = roles.flatMap((role) => (role === "keypers" ? [committee, this.#listRecentKeypers()] : [roster[role]]));
-    const endpoints = groups.flatMap((members) => members.map((member) => this.#getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
+    const endpoints = groups.flatMap((members) => members.map((member) => this.getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
     return [...new Set(endpoints)].toSorted((a, b) => a.lastFailure - b.lastFailure);
   }
 

@@ -22,9 +22,9 @@ export class Schedule {
   constructor(private readonly nodes: NodePool) {}
 
   /** Returns the unsigned report of a node of this network that sees current triggers. */
-  fetchStatus(scope: Scope): Promise<NodeStatus> {
+  fetchStatus(scope: Scope, roles = ALL_ROLES): Promise<NodeStatus> {
     const { networkId } = this.nodes.chain.genesis;
-    return this.nodes.call(scope, { roles: ALL_ROLES }, async (endpoint, signal) => {
+    return this.nodes.call(scope, { roles }, async (endpoint, signal) => {
       const { status } = await endpoint.node.getStatus({}, { signal });
       if (!status || !equalBytes(status.networkId, networkId)) {
         throw new VerificationError(`the node does not belong to network ${encodeHex(networkId)}, which the network file defines`);

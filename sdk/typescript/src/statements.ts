@@ -2,6 +2,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes } from "@noble/hashes/utils.js";
+import type { Anchor } from "./anchor.js";
 import { BID_ID_SIZE } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
 import { prepareKeyCheck } from "./curve.js";
@@ -36,11 +37,23 @@ export interface Receipt extends GatewaySignature {
   bidHash: string;
 }
 
-/** A verified proof that a bid is, or is not, in a closed round. */
-export interface Inclusion {
+/** A verified proof that a bid is, or is not, in a closed round. `tuvalo verify` checks its JSON offline. */
+export interface Inclusion extends MerkleProof {
+  bidHash: string;
+  /** True if `anchor` shows that the round's bids were fixed before its trigger time. */
+  anchored: boolean;
+  anchor: Anchor | undefined;
+  /** The signed records between the network file and the round. */
+  schedule: object;
+}
+
+export interface MerkleProof {
   included: boolean;
-  /** `root` is the RFC 6962 Merkle root of the round's bid hashes in ascending order. */
-  root: GatewaySignature & { round: number; bidCount: number; root: string };
+  /**
+   * `root` is the RFC 6962 Merkle root of the round's bid hashes in ascending order. `mayBeIncomplete` means that
+   * the gateways were recovered from a lost majority, so the round may lack acknowledged bids.
+   */
+  root: GatewaySignature & { round: number; bidCount: number; root: string; mayBeIncomplete: boolean };
   /** The bid's own leaf or, if it is absent, its at most two neighbours. */
   leaves: { index: number; bidHash: string; path: string[] }[];
 }
@@ -105,11 +118,12 @@ function computeMerkleRoot(bidHash: Uint8Array, index: bigint, size: bigint, pat
   return child && sha256(concatBytes(Uint8Array.of(1), isLeft ? child : sibling, isLeft ? sibling : child));
 }
 
-export async function verifyInclusion(chain: Chain, round: number, bidHash: string, { root, leaves }: wire.GetInclusionResponse): Promise<Inclusion> {
+export async function verifyInclusion(chain: Chain, round: number, bidHash: string, { root, leaves }: wire.GetInclusionResponse): Promise<MerkleProof> {
   const subject = `bid root of round ${round}`;
   if (root?.round !== BigInt(round) || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
-  const signed = { round, bidCount: Number(root.bidCount), root: encodeHex(root.root), ...decodeGatewaySignature(root) };
-  await verifyGatewaySignature(chain, subject, chain.startDigest("tuvalo/bid-root/v1").addUint64(round).addUint64(root.bidCount).addFixed(root.root), signed);
+  const signed = { round, bidCount: Number(root.bidCount), root: encodeHex(root.root), mayBeIncomplete: root.mayBeIncomplete, ...decodeGatewaySignature(root) };
+  const domain = root.mayBeIncomplete ? "tuvalo/incomplete-bid-root/v1" : "tuvalo/bid-root/v1";
+  await verifyGatewaySignature(chain, subject, chain.startDigest(domain).addUint64(round).addUint64(root.bidCount).addFixed(root.root), signed);
   const decoded = leaves.map((leaf) => {
     const computed = leaf.index < root.bidCount && leaf.bidHash.length === HASH_SIZE && computeMerkleRoot(leaf.bidHash, leaf.index, root.bidCount, leaf.path);
     if (!computed || !equalBytes(computed, root.root)) throw new VerificationError(`${subject}: the path of leaf ${leaf.index} does not lead to it`);

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func newRoundExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "export N|+N|latest", Short: "Write a round's sealed bids, proof and anchor, for \"round audit\"", Args: cobra.MaximumNArgs(1),
+		Long:    "The file holds the round key, so whoever has it can read every bid of the round.",
+		Example: "  tuvalo round export 42 --network network.json --key exchange.key -o round-42.jsonl",
+	}
+	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
+	return attachOpening(command, func(s *session, opened *client.OpenedRound) error {
+		if err := s.exportRound(*outputPath, opened); err != nil {
+			return err
+		}
+		printNote(command, "exported the %d bids of round %d", len(opened.Bids), opened.Release.Round)
+		return nil
+	})
+}
+
+func (s *session) exportRound(path string, opened *client.OpenedRound) error {
+	ctx, cancel := s.waitForRound(opened.Release.Round)
+	defer cancel()
+	return writePrivateOutput(s.command, path, func(output io.Writer) error { return s.client.ExportRound(ctx, output, opened) })
+}
+
+// writePrivateOutput is writeOutput for a file that only its owner may read.
+func writePrivateOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	return writeOutput(command, path, func(output io.Writer) error {
+		if file, isFile := output.(interface{ Chmod(os.FileMode) error }); isFile && path != "" {
+			if err := file.Chmod(0o600); err != nil {
+				return err
+			}
+		}
+		return write(output)
+	})
+}
+
+// addExportFlag adds --export-dir to "round stream". The result exports one round, if the flag is set.
+func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
+	directory := command.Flags().String("export-dir", "", "also write each round to `DIRECTORY`/round-N.jsonl, as \"round export\" does")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *directory == "" {
+			return nil
+		}
+		return os.MkdirAll(*directory, 0o700)
+	}
+	return func(s *session, opened *client.OpenedRound) error {
+		if *directory == "" {
+			return nil
+		}
+		round := opened.Release.Round
+		// A stream has no timeout, but it must not hang in silence.
+		defer time.AfterFunc(defaultTimeout, func() { printNote(command, "waiting for the proof of round %d, to export it", round) }).Stop()
+		path := filepath.Join(*directory, fmt.Sprintf("round-%d.jsonl", round))
+		return writePrivateOutput(command, path, func(output io.Writer) error { return s.client.ExportRound(s.ctx, output, opened) })
+	}
+}
+
+type auditOutput struct {
+	proof.BidSet
+	Anchored        bool      `json:"anchored"`
+	MayBeIncomplete bool      `json:"may_be_incomplete,omitzero"`
+	TriggerTime     time.Time `json:"trigger_time"`
+	OpenedAt        time.Time `json:"opened_at"`
+}
+
+func newRoundAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "audit FILE", Short: "Verify an exported round offline, and recompute its bids", Args: cobra.ExactArgs(1),
+		Long: "Prints the bids as \"round open\" does, and then the verdict. It fails if a bid was added, dropped, reordered\n" +
+			"or changed. The printed bids are the round's only if the exit status is 0.",
+	}
+	networkPath := addNetworkFlag(command)
+	receiptPaths := command.Flags().StringArray("receipt", nil, "also fail if the round lacks the bid of the receipt in `FILE` (repeatable)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := network.LoadGenesis(*networkPath)
+		receipts := make([]*proof.Receipt, len(*receiptPaths))
+		for index := 0; index < len(receipts) && err == nil; index++ {
+			receipts[index], err = loadReceipt(command, (*receiptPaths)[index])
+		}
+		if err != nil {
+			return err
+		}
+		buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+		command.SetOut(buffer)
+		if err := errors.Join(auditFile(command, genesis, arguments[0], receipts), buffer.Flush()); err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		return nil
+	}
+	return command
+}
+
+func auditFile(command *cobra.Command, genesis *network.Genesis, path string, receipts []*proof.Receipt) error {
+	input, err := openInput(command, path)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	audit, err := proof.AuditRound(command.Context(), genesis, input, func(audited proof.AuditedBid) error {
+		output := describeBid(client.OpenedBid{
+			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
+		})
+		return printResult(command, output, "%s", output)
+	})
+	if err != nil {
+		return err
+	}
+	warnIfIncomplete(command, audit.SignedRoot)
+	for _, receipt := range receipts {
+		if included, err := audit.CheckReceipt(receipt); err != nil {
+			return err
+		} else if !included {
+			return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+		}
+	}
+	opening := audit.Opening
+	output := auditOutput{audit.BidSet, opening.Anchored, audit.SignedRoot.MayBeIncomplete, opening.TriggerTime, opening.OpenedAt}
+	return printResult(command, output, "valid: round %d opened by %s with %d bids, %s",
+		audit.Round, formatTime(opening.OpenedAt), audit.BidCount, describeAnchor(opening.Anchored))
+}

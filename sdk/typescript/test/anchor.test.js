@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create, toBinary, toJson } from "@bufbuild/protobuf";
+import { verifyAnchor } from "../dist/anchor.js";
+import { Chain } from "../dist/chain.js";
+import { GetCountersignatureResponseSchema } from "../dist/generated/tuvalo/v1/anchor_pb.js";
+import { GetInclusionResponseSchema, ReceiptSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
+import { AnchorSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
+import { GetAssignmentResponseSchema, GetRosterChangesResponseSchema } from "../dist/generated/tuvalo/v1/node_pb.js";
+import { Genesis } from "../dist/genesis.js";
+import { Client, parseReceipt, VerificationError } from "../dist/index.js";
+import { convertMessage, listMutations, readVectors } from "./support/vectors.js";
+
+const { genesis, receipt, inclusion, inclusion_without_the_bid: forgedInclusion } = readVectors("anchor");
+const anchorJson = { bid_set: inclusion.anchor, signatures: inclusion.anchor.signatures };
+const { epoch, assignment } = inclusion.schedule;
+const scheduleAnswer = convertMessage(GetAssignmentResponseSchema, { assignment, epoch: { ...epoch.record, endorsements: epoch.endorsements } });
+
+/** Returns a client whose gateways answer `inclusionJson`, and whose registry nodes hold `signatures`. */
+function createClient(inclusionJson, signatures) {
+  const fetch = async (url) => {
+    const vote = signatures.find(({ index }) => url.startsWith(`${genesis.roster.registries[index].url}/`));
+    const countersignature = vote ? { offer: anchorJson, signature: vote.signature } : {};
+    const [schema, message] = {
+      GetAssignment: [GetAssignmentResponseSchema, scheduleAnswer],
+      GetRosterChanges: [GetRosterChangesResponseSchema, create(GetRosterChangesResponseSchema)],
+      GetInclusion: [GetInclusionResponseSchema, convertMessage(GetInclusionResponseSchema, inclusionJson)],
+      GetCountersignature: [GetCountersignatureResponseSchema, convertMessage(GetCountersignatureResponseSchema, countersignature)],
+    }[new URL(url).pathname.split("/").at(-1)];
+    return new Response(toBinary(schema, message), { headers: { "content-type": "application/proto" } });
+  };
+  return new Client(genesis, { fetch });
+}
+
+test("an anchor verifies, and no changed or shortened copy does", async () => {
+  const [chain, anchor] = [new Chain(new Genesis(genesis)), convertMessage(AnchorSchema, anchorJson)];
+  const entry = await chain.verifyEntry(receipt.round, scheduleAnswer.assignment, scheduleAnswer.epoch);
+  const verify = (message) => verifyAnchor(chain, entry, { ...inclusion.root, bidCount: inclusion.root.bid_count }, message);
+  assert.equal((await verify(anchor)).orderHash, inclusion.anchor.order_hash);
+  for (const [path, mutated] of listMutations(anchor)) await assert.rejects(verify(mutated), VerificationError, path);
+  await assert.rejects(verify({ ...anchor, signatures: anchor.signatures.slice(1) }), /3 signatures, expected at least 4/);
+});
+
+test("gateways can neither hide an anchor nor drop a bid from an anchored round", async () => {
+  const check = (json, signatures) => createClient(json, signatures).checkInclusion(parseReceipt(receipt));
+  const withoutAnchor = { ...inclusion, anchor: undefined };
+  assert.equal((await check({ ...inclusion, anchor: anchorJson }, [])).anchored, true);
+  assert.equal((await check(withoutAnchor, anchorJson.signatures)).anchored, true);
+  assert.equal((await check(withoutAnchor, anchorJson.signatures.slice(1))).anchored, false);
+  assert.equal((await check(forgedInclusion, [])).included, false);
+  const forged = createClient(forgedInclusion, anchorJson.signatures).checkInclusion(parseReceipt(receipt), { timeoutMs: 2000 });
+  await assert.rejects(forged, /its anchor states other bids/);
+});
+
+test("a receipt of the CLI or the HTTP API verifies", async () => {
+  const httpReceipt = toJson(ReceiptSchema, convertMessage(ReceiptSchema, receipt));
+  const cliText = `\uFEFF${JSON.stringify({ ...receipt, trigger_time: "2026-01-01T00:00:06Z" })}\r\n`;
+  for (const saved of [cliText, { receipt, included: true }, httpReceipt, { verdicts: [{ refusal: {} }, { receipt: httpReceipt }] }]) {
+    assert.deepEqual(parseReceipt(saved), parseReceipt(receipt));
+    await new Client(genesis).verifyReceipt(saved);
+  }
+  await assert.rejects(new Client(genesis).verifyReceipt({ ...httpReceipt, round: "8" }), VerificationError);
+  assert.throws(() => parseReceipt("null"), /not a receipt/);
+});
