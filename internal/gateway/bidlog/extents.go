@@ -11,7 +11,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var sequenceKey = []byte{prefixArchiveExtent}
+var (
+	sequenceKey = []byte{prefixArchiveExtent}
+	forkKey     = []byte{prefixBidsExtent}
+)
 
 const extentSize = 3*8 + hashSize
 
@@ -31,6 +34,9 @@ func ReadView(state pebble.Reader) (view bidstore.View, err error) {
 		Extents: map[bidstore.SegmentID]bidstore.Extent{},
 	}
 	view.Sequence, err = readUint64(state, sequenceKey)
+	err = errors.Join(err, readValue(state, forkKey, binary.Size(view.Fork), func(value []byte) {
+		_, _ = binary.Decode(value, binary.BigEndian, &view.Fork) // readValue has checked the size.
+	}))
 	for kind, prefix := range extentPrefixes {
 		err = errors.Join(err, scanRange(state, makeRoundKey(prefix, 0), []byte{prefix + 1}, func(key, value []byte) (bool, error) {
 			if len(value) != extentSize {
@@ -51,6 +57,12 @@ func (m *Machine) saveExtent(batch *pebble.Batch, id bidstore.SegmentID) error {
 	extent := m.store.GetExtent(id)
 	value := appendUint64(appendUint64(appendUint64(make([]byte, 0, extentSize), extent.Count), extent.Size), extent.Sequence)
 	return batch.Set(makeRoundKey(extentPrefixes[id.Kind], id.Round), append(value, extent.RunningHash[:]...), nil)
+}
+
+// startFork lets a replica that returns after a rebuild tell which of its segments may differ from the group's.
+func (m *Machine) startFork(batch *pebble.Batch, lastRound network.Round) error {
+	value, err := binary.Append(nil, binary.BigEndian, m.store.StartFork(lastRound))
+	return errors.Join(err, batch.Set(forkKey, value, nil))
 }
 
 // appendArchive cannot tell whether the archive already holds data, so readers must skip repetitions.

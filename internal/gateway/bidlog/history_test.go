@@ -194,6 +194,41 @@ func TestDamagedIDIndexIsRebuiltToMatchTheModel(t *testing.T) {
 	m.checkReplica(m.Leader, false)
 }
 
+func TestReplicaThatWasAheadOfARebuildMatchesTheModel(t *testing.T) {
+	// The same seed gives both groups the same commands until the rebuild.
+	old, rebuilt := newModel(t, 1), newModel(t, 1)
+	rebuilt.template = old.template
+	for _, m := range []*model{old, rebuilt} {
+		m.Activate()
+		for range 60 {
+			m.commitCommand()
+		}
+	}
+	for index := range uint64(20) {
+		old.Submit(forgeBid(old.template, old.closed+1+network.Round(index%8), bid.NewID(), index))
+	}
+	old.Leader.Restart()
+	_, err := rebuilt.Leader.Propose(t.Context(), bidlog.EncodeIncompleteRounds(old.closed+1, old.closed+100))
+	require.NoError(t, err)
+	for range 4 {
+		rebuilt.submitBids()
+	}
+
+	returned := rebuilt.AddReplica()
+	returned.History, returned.Directory = nil, old.Leader.Directory
+	returned.Restart()
+	returned.InstallSnapshot(rebuilt.Leader)
+	rebuilt.checkReplica(returned, true)
+	returned.Backfill(rebuilt.Leader)
+	rebuilt.checkReplica(returned, false)
+	names, err := returned.Directory.ListFiles("history")
+	require.NoError(t, err)
+	require.Contains(t, names[len(names)-1], "superseded-")
+	kept, err := returned.Directory.ListFiles("history/" + names[len(names)-1])
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(kept), 8)
+}
+
 func TestMigrationLeavesAStateThatDoesNotGrow(t *testing.T) {
 	m := newModel(t, 1)
 	for range 150 {

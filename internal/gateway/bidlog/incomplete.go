@@ -36,6 +36,9 @@ func EncodeIncompleteRounds(first, last network.Round) []byte {
 }
 
 func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, rounds roundset.Range) error {
+	if err := m.startFork(batch, rounds.Last); err != nil {
+		return err
+	}
 	m.incomplete.Store(new(m.incomplete.Load().Union(roundset.New(rounds.First, rounds.Last))))
 	return batch.Set(appendUint64(makeRoundKey(prefixIncomplete, rounds.First), rounds.Last), nil, nil)
 }

@@ -18,6 +18,7 @@
 //	'k' keyper  the round through which that keyper's attestations have no hole
 //	'o' round   for a range of rounds that opened late and ends here: the closed round then; the range's first round
 //	's' round   the extent of an unsettled round's bids
+//	's'         the last rebuild's bidstore.Fork
 //	'e' round   the extent of an archive segment
 //	'e'         the store's sequence
 //	'w' ...     the ID window; see id_window.go

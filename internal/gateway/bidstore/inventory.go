@@ -19,6 +19,7 @@ type View struct {
 	OpenedThrough, SettledThrough, ExpiredThrough network.Round
 	// Extents holds the archive segments and the unsettled rounds, unless they are empty.
 	Extents map[SegmentID]Extent
+	Fork    Fork
 }
 
 // Rounds is a set of segments.
@@ -65,11 +66,14 @@ type Inventory struct {
 	// SettledThrough is a round that was settled at Sequence, so that no later record belongs to its bids.
 	SettledThrough network.Round
 	Missing        Rounds
+	// ForkID names the history in which Sequence counts.
+	ForkID uint64
 }
 
 // FindMissing returns the segments that view names and the disk may not hold in full.
 // The result can include rounds without bids, because only the archive tells those apart.
 func (n Inventory) FindMissing(view View) Rounds {
+	n.followFork(view.Fork)
 	var rounds []network.Round
 	var archives []roundset.Set
 	for id, extent := range view.Extents {
@@ -89,6 +93,7 @@ func (n Inventory) FindMissing(view View) Rounds {
 // skipTo accounts for the records between the inventory and view, which were never appended here.
 // An older view takes nothing back: the disk still holds what it held.
 func (n *Inventory) skipTo(view View) {
+	n.followFork(view.Fork)
 	missing := n.FindMissing(view)
 	n.Missing = Rounds{n.Missing.Bids.Union(missing.Bids), n.Missing.Archive.Union(missing.Archive)}
 	n.advanceTo(view)
@@ -110,9 +115,11 @@ func (n *Inventory) markComplete(kind Kind, segments roundset.Set, view View) {
 	*missing = missing.Subtract(segments)
 }
 
-// Encode returns the sequence, the settled round, and for each set its number of ranges and their bounds, 8 bytes each.
+// Encode returns the sequence, the settled round, the fork ID, and for each set
+// its number of ranges and their bounds, 8 bytes each.
 func (n Inventory) Encode() []byte {
 	data := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, n.Sequence), uint64(n.SettledThrough))
+	data = binary.BigEndian.AppendUint64(data, n.ForkID)
 	for _, set := range []roundset.Set{n.Missing.Bids, n.Missing.Archive} {
 		data = binary.BigEndian.AppendUint64(data, uint64(len(set)))
 		for _, span := range set {
@@ -131,7 +138,7 @@ func ParseInventory(data []byte) (Inventory, error) {
 		}
 		return word
 	}
-	inventory := Inventory{Sequence: readWord(), SettledThrough: network.Round(readWord())}
+	inventory := Inventory{Sequence: readWord(), SettledThrough: network.Round(readWord()), ForkID: readWord()}
 	for _, set := range []*roundset.Set{&inventory.Missing.Bids, &inventory.Missing.Archive} {
 		lowest := network.Round(1)
 		for count := readWord(); count > 0 && isValid; count-- {

@@ -2,6 +2,7 @@ package bidstore
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -72,9 +73,15 @@ func (s *Store) listRemovalCandidates(after, through network.Round) (rounds []ne
 		}
 		return rounds, nil
 	}
+	rounds, err = s.listRounds()
+	return slices.DeleteFunc(rounds, func(round network.Round) bool { return round > through }), err
+}
+
+// listRounds returns the rounds that have a file.
+func (s *Store) listRounds() (rounds []network.Round, err error) {
 	names, err := s.directory.ListFiles(bidsDirectory)
 	for _, name := range names {
-		if round, err := strconv.ParseUint(name, 10, 64); err == nil && network.Round(round) <= through {
+		if round, err := strconv.ParseUint(name, 10, 64); err == nil {
 			rounds = append(rounds, network.Round(round))
 		}
 	}

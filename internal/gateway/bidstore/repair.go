@@ -82,8 +82,8 @@ func (s *Store) finishRepair(id SegmentID, generation uint64, empty roundset.Set
 // Prefetch is Repair for a view that is not loaded yet, such as that of a received snapshot. A settled round
 // needs its archive segment first. It changes no inventory: after Load, Repair finds nothing to fetch.
 func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fetch) (err error) {
-	if view.checkRetained(id) != nil {
-		return nil
+	if err := s.setAsideDivergedRounds(view.Fork); err != nil || view.checkRetained(id) != nil {
+		return err
 	}
 	extents := view.Extents
 	if archive := GetArchiveID(id.Round); view.isSettled(id) {

@@ -120,6 +120,9 @@ func (s *Store) Load(view View) error {
 			return err
 		}
 	}
+	if err := s.setAsideDivergedRounds(view.Fork); err != nil {
+		return err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.view = view

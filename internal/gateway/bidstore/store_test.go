@@ -227,7 +227,7 @@ func FuzzPeerData(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(chunk)
 	f.Add(chunk[:testRecordSize+9])
-	f.Add(Inventory{1, 2, Inventory{}.FindMissing(peer.view)}.Encode())
+	f.Add(Inventory{1, 2, Inventory{}.FindMissing(peer.view), 3}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if inventory, err := ParseInventory(data); err == nil {
 			require.Equal(t, data, inventory.Encode())

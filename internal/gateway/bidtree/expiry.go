@@ -37,9 +37,13 @@ func (c *Cache) ExpireNext(ctx context.Context, retentionRounds uint64) (bool, e
 	commands.SetLimit(maxExpiryCommands + 1)
 	commands.Go(func() error {
 		for _, step := range steps {
-			root, err := c.WaitRoot(ctx, step.Round)
-			if err != nil {
-				return err
+			// The archive has the root of a settled round, which therefore expires even if no gateway can read it.
+			root := proof.BidRoot{Round: step.Round}
+			if step.Round > c.log.GetProgress().SettledThrough {
+				var err error
+				if root, err = c.WaitRoot(ctx, step.Round); err != nil {
+					return err
+				}
 			}
 			for i := uint64(0); i < step.CommandCount && ctx.Err() == nil; i++ {
 				startCommand(ctx, commands, func(ctx context.Context) error { return c.log.ExpireRounds(ctx, root.Round, root.Root) })
