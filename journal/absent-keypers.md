@@ -18,9 +18,9 @@ something that exists only for a cheated dealing, and a cheating dealer supplies
 only the commitments, which give the share times the generator of G1; a key share needs the scalar. The fix has to come before the
 key is fixed.
 
-## Options
+## Options, before anything was built
 
-None was built. Costs are computed for 64/43 from two measurements on a loaded Zen 5 core: 58 to 69 µs for a multiple of the
+These costs were computed for 64/43 from two measurements on a loaded Zen 5 core: 58 to 69 µs for a multiple of the
 generator and 91 to 101 µs for a multiple of another G1 point. Today's DKG takes 12 CPU-seconds in all.
 
 | Option | Closes the gap | Cost |
@@ -48,14 +48,52 @@ two multiplications, 0.16 ms, costs the dealer twice that, and takes about 64 by
 If only the five registry nodes verify, which is enough because the proofs protect availability and not secrecy, the middle row
 makes a DKG with 21 absent keypers about 53 CPU-seconds.
 
-## Decision
+The first release kept the limit and documented it. That underrated it: no 21 liars are needed. With 21 keypers away, one dealer
+cheats them all, endorses and disappears, and 63 honest keypers then hold 42 shares for good.
 
-The limit stays, and SECURITY.md states it. The proofs for absent keypers are the option to build, but as a protocol version of
-its own and with a review:
+## The scheme
 
-- They add two phases and three kinds of entry. A released registry node or keyper refuses those, so a rolling upgrade needs a
-  switch in the replicated state.
-- A dealer must keep its polynomial until the proof, and must never answer two challenges for one commitment, also after a restart
-  or on a rolled-back board. Both halves of one repetition reveal the share, which turns a loss of availability against 21
-  liars into a loss of secrecy against 42.
-- The seconds of verification fall on the nodes that tick, exactly while 21 keypers are down.
+| Scheme | For one dealing with 21 absent | Verdict |
+|---|---|---|
+| Groth's chunked ElGamal | About 25 kB; 14 ms to verify (estimates) | Not built. Its range proof is approximate, so a bad dealer can cost its victim 2^25 additions for each of 16 chunks. With 21 such dealers that is hours, and the round is due in 3 s |
+| ElGamal chunks with exact range proofs | Seconds to prove 5,376 bits (estimate) | Not built. Bulletproofs of our own are the opposite of easy to get right |
+| Cut-and-choose over a Shamir sharing, 64 of 132 opened | Half of the work below, the same size (estimate) | Not built. Batching its recipients needs a union bound over 2^128 subsets |
+| Binary cut-and-choose, one proof per recipient | 172 kB; 430 ms to verify (the table above) | Too slow |
+| **The same with shared ephemeral keys and one weighted check** | **102 kB; 243 ms to prove, 112 ms to verify, 0.9 ms to decrypt** | Built |
+
+The measured row is `go test ./internal/crypto/dkg -bench Coverage -cpu 1` on a loaded Zen 5. Three things made it small enough:
+
+- The two halves of a repetition are two pads on one ciphertext, so a recipient costs 32 bytes a repetition instead of 64.
+- One random linear combination checks all recipients, which leaves one multiplication per recipient and repetition.
+- Those 128 multiplications have one base. With a table and affine additions that share their inversions, each takes about 33 µs
+  instead of 95. We had guessed 11: a field multiplication takes 50 ns here, not 30. Half of the profile is that multiplication.
+
+## Where the proofs go
+
+The plan was a fourth phase, after the reviews, for those that had not reviewed. Writing down the upgrade showed three faults in it.
+
+- Dealers without a proof would have to be excluded, which changes the key. A keyper of the first release cannot follow that, so an
+  old keyper that was away would come back without a share, exactly when it is needed.
+- A dealer would have to keep its polynomial for the proof. With exactly 43 dealers, any restart aborts the DKG.
+- Every keyper would download 4.4 MB that only a cheated one needs.
+
+So the leader names the absent keypers when the DKG starts, and the registry takes a dealing only with its proof, which it stores
+beside the board. The entries are byte for byte those of the first release. The price is a retry if a keyper fails between the start and its
+review: in `bad-dealers`, the kill of 21 keypers hit such a DKG, and the retry started 0.6 s after the abort. Liars can fall silent one at a time,
+which gives 21 retries of up to 17 s, within the 12 minutes by which an hourly DKG starts early. Covering everyone after the second
+abort would end that, but makes a board of 268 MB at 256 keypers.
+
+A node's version is its own claim, so the choice of the board's version is a one-way switch. Otherwise one liar among 43 present keypers
+could claim the old version and get the old board.
+
+## Results
+
+`scenarios/bad-dealers.toml` on one busy 32-core machine, one run each: 21 dealers cheat 21 absent keypers and disappear when those return.
+
+| Board | DKG with 21 absent | Release p99 meanwhile | After the liars disappear |
+|---|---|---|---|
+| Version 1 | 0.4 to 0.5 s | 54 ms | No round until they return; 13 violations |
+| Version 2 | 1.5 to 1.9 s | 69 ms | 1,323 shares recovered; slowest release 85 ms |
+
+The simulation had hidden the fault: its healing step skipped cheated keypers, as the documented limit allowed. Without that exemption, random
+faults still recovered only one share in 100 seeds. One seed in eight now stages the attack, which gives about 50.
