@@ -9,7 +9,7 @@ cp -r deploy/systemd/. "$unit_directory"
 # systemd-analyze requires the program of ExecStart to exist.
 sed -i "s|/usr/local/bin/tuvalo|$PWD/bin/tuvalo|" "$unit_directory"/*.service
 
-for role in registry keyper gateway; do
+for role in registry keyper gateway opener; do
   unit=$unit_directory/tuvalo-$role@example.service
   # An unknown key is only a warning, so any output is a failure.
   if ! warnings=$(systemd-analyze verify "$unit" 2>&1) || [[ -n $warnings ]]; then
