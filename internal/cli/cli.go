@@ -42,7 +42,7 @@ func NewCommand() *cobra.Command {
 			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newTokenCommand(),
 		}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),
-			newOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
+			NewOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, command := range group.commands {

@@ -25,7 +25,7 @@ func newDevnetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "devnet", Short: "Run a whole network on this machine, in the foreground", Args: cobra.NoArgs,
 		Long: "Starts one process per node on free loopback ports, or resumes the devnet in --dir. Writes network.json,\n" +
-			"trader.key, exchange.key and, once bids are accepted, devnet.json. A node that dies is not restarted.",
+			"trader.key, exchange.key, openers.json and, once bids are accepted, devnet.json. A node that dies is not restarted.",
 	}
 	var options devnet.Options
 	flags := command.Flags()
@@ -35,6 +35,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&options.RegistryCount, "registries", 0, fmt.Sprintf("number of registry nodes (default %d)", devnet.DefaultRegistryCount))
 	flags.IntVar(&options.GatewayCount, "gateways", 0, fmt.Sprintf("number of voting gateways (default %d)", devnet.DefaultGatewayCount))
 	flags.IntVar(&options.NonVotingGatewayCount, "non-voting-gateways", 0, "number of further gateways that only add opening capacity")
+	flags.IntVar(&options.OpenerCount, "openers", 0, "number of openers, which openers.json lists")
 	flags.DurationVar(&options.EpochDuration, "epoch-duration", 0, "time between key changes (default 1h)")
 	flags.DurationVar(&options.Period, "period", 0, "time between rounds (default 1s)")
 	margin := flags.Duration("cutoff-margin", network.DefaultCutoffMargin, "how long before its trigger a round closes; 0 turns anchors off")

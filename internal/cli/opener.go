@@ -22,7 +22,8 @@ const (
 	openerMemoryLimit    = 512 << 20
 )
 
-func newOpenerCommand() *cobra.Command {
+// NewOpenerCommand returns the command opener, with the subcommand run.
+func NewOpenerCommand() *cobra.Command {
 	run := &cobra.Command{
 		Use: "run", Short: "Run the opener until SIGINT or SIGTERM", Args: cobra.NoArgs,
 		Long: "Computes bid keys for the exchange's client, and for nobody else. To use it, add\n" +

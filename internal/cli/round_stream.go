@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
@@ -149,22 +151,42 @@ func isBeforeSchedule(err error) bool {
 	return refused && refusal.LastScheduledRound == 0
 }
 
+// openedRoundOutput is a line of "round stream --json" without its last field, the list "bids".
+type openedRoundOutput struct {
+	releaseOutput
+	BidRoot         network.Hash `json:"bid_root"`
+	Anchored        bool         `json:"anchored"`
+	MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
+}
+
+// printOpenedRound writes bid by bid, because the text of a round is several times its size.
 func printOpenedRound(s *session, opened *client.OpenedRound) error {
-	output := struct {
-		releaseOutput
-		BidRoot         network.Hash `json:"bid_root"`
-		Anchored        bool         `json:"anchored"`
-		MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
-		Bids            []bidOutput  `json:"bids"`
-	}{s.describeRelease(opened.Release), opened.Root.Root, opened.Anchor != nil, opened.Root.MayBeIncomplete, make([]bidOutput, len(opened.Bids))}
-	output.ReceivedAt = time.Now().UTC()
+	header := openedRoundOutput{s.describeRelease(opened.Release), opened.Root.Root, opened.Anchor != nil, opened.Root.MayBeIncomplete}
+	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
-	var lines strings.Builder
-	for index, opened := range opened.Bids {
-		if output.Bids[index] = describeBid(opened); !isJSON(s.command) {
-			fmt.Fprintf(&lines, "\n  %s", output.Bids[index])
+	// A bufio.Writer keeps its first error for Flush.
+	output := bufio.NewWriterSize(s.command.OutOrStdout(), 64<<10)
+	if !isJSON(s.command) {
+		anchoring := describeAnchor(header.Anchored)
+		fmt.Fprintf(output, "round %d  due %s  %d bids  %s\n", header.Round, formatTime(header.TriggerTime), len(opened.Bids), anchoring)
+		for _, opened := range opened.Bids {
+			fmt.Fprintf(output, "  %s\n", describeBid(opened)) // The payload is quoted.
 		}
+		return output.Flush()
 	}
-	return printResult(s.command, output, "round %d  due %s  %d bids  %s%s",
-		output.Round, formatTime(output.TriggerTime), len(output.Bids), describeAnchor(output.Anchored), &lines)
+	encoded, err := json.Marshal(header)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, `%s,"bids":[`, bytes.TrimSuffix(encoded, []byte("}")))
+	separator := ""
+	for _, opened := range opened.Bids {
+		if encoded, err = json.Marshal(describeBid(opened)); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "%s%s", separator, encoded)
+		separator = ","
+	}
+	fmt.Fprintln(output, "]}")
+	return output.Flush()
 }

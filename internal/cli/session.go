@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +21,10 @@ const (
 
 	noTimeout time.Duration = -1
 )
+
+// openingGarbagePercent keeps a command within 1.3 times its round's bytes, where Go's default
+// would allow twice. Sealed bids hold no pointers, so the additional collections are cheap.
+const openingGarbagePercent = 10
 
 // session is what a command that talks to a network gets from its common flags.
 type session struct {
@@ -39,7 +45,7 @@ type sessionFlags struct {
 	timeout time.Duration
 	// pinnable adds --node.
 	pinnable bool
-	// readsBids adds --accept-incomplete.
+	// readsBids adds --accept-incomplete and --openers.
 	readsBids bool
 }
 
@@ -56,7 +62,7 @@ func addNetworkFlag(command *cobra.Command) *string {
 
 // attachSession adds the common flags to command and makes it call run with a connected client.
 func attachSession(command *cobra.Command, flags sessionFlags, run func(s *session, arguments []string) error) *cobra.Command {
-	var keyPath string
+	var keyPath, openersPath string
 	var options client.Options
 	var timeout time.Duration
 	networkPath := addNetworkFlag(command)
@@ -66,6 +72,9 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	}
 	if flags.pinnable {
 		command.Flags().StringVar(&options.ReleaseURL, "node", "", "read releases only from the keyper or gateway at `URL`")
+	}
+	if flags.readsBids && flags.key == exchangeKey {
+		command.Flags().StringVar(&openersPath, "openers", "", "also use the openers that this JSON `FILE` lists")
 	}
 	if flags.readsBids {
 		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
@@ -90,6 +99,14 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			if s.key, err = loadSigningKey(keyPath); err != nil {
 				return err
 			}
+		}
+		if command.Flags().Changed("openers") {
+			if options.Openers, err = client.LoadOpeners(openersPath); err != nil {
+				return err
+			}
+		}
+		if flags.readsBids && os.Getenv("GOGC") == "" {
+			defer debug.SetGCPercent(debug.SetGCPercent(openingGarbagePercent))
 		}
 		if s.client, err = client.New(s.genesis, options); err != nil {
 			return err

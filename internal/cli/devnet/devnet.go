@@ -4,6 +4,7 @@
 //	network.json     the genesis; written last, so it marks a complete devnet
 //	exchange.key     the exchange's key
 //	trader.key       an enrolled trader's key
+//	openers.json     the list of openers, for --openers
 //	devnet.json      the running nodes; exists only while bids are accepted
 //	nodes/NAME/      config.toml, descriptor.json, keys/, data/, node.log
 //
@@ -35,6 +36,7 @@ const (
 	NetworkFileName     = "network.json"
 	ExchangeKeyFileName = "exchange.key"
 	TraderKeyFileName   = "trader.key"
+	OpenersFileName     = "openers.json"
 	ManifestFileName    = "devnet.json"
 )
 
@@ -53,6 +55,8 @@ type Cluster struct {
 	mutex   sync.Mutex
 	ports   portReservation
 	nodes   []*Node
+	// openers is fixed once Open has returned.
+	openers []*Node
 }
 
 // Start creates the devnet that options describe, or resumes the one in their
@@ -90,7 +94,10 @@ func Open(options Options) (*Cluster, error) {
 	if cluster.lock, err = vfs.Default.Lock(cluster.Join("devnet.lock")); err != nil {
 		return nil, fmt.Errorf("lock %s (is another devnet running in it?): %w", directory, err)
 	}
-	if err := cluster.loadOrCreate(); err != nil {
+	if err = cluster.loadOrCreate(); err == nil {
+		err = cluster.prepareOpeners()
+	}
+	if err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}
 	return cluster, nil
@@ -121,7 +128,7 @@ func (c *Cluster) loadOrCreate() (err error) {
 
 // StartNodes is the second half of Start.
 func (c *Cluster) StartNodes(ctx context.Context) error {
-	for _, node := range c.GetNodes() {
+	for _, node := range c.listProcesses() {
 		if err := node.Start(); err != nil {
 			return err
 		}
@@ -135,7 +142,7 @@ func (c *Cluster) StartNodes(ctx context.Context) error {
 // Stop ends all nodes, gracefully if they comply in time, and unlocks the directory.
 func (c *Cluster) Stop() error {
 	var stopping sync.WaitGroup
-	for _, node := range c.GetNodes() {
+	for _, node := range c.listProcesses() {
 		stopping.Go(node.Stop)
 	}
 	stopping.Wait()
@@ -155,11 +162,14 @@ func (c *Cluster) Join(names ...string) string {
 	return filepath.Join(append([]string{c.Directory}, names...)...)
 }
 
-// GetNodes returns the nodes that have one of roles, or all nodes if roles is empty.
+// GetNodes returns the nodes that have one of roles, or all but the openers if roles is empty.
 func (c *Cluster) GetNodes(roles ...network.Role) []*Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(node *Node) bool { return len(roles) > 0 && !slices.Contains(roles, node.Role) })
+	if len(roles) == 0 {
+		return slices.Clone(c.nodes)
+	}
+	return slices.DeleteFunc(slices.Concat(c.nodes, c.openers), func(node *Node) bool { return !slices.Contains(roles, node.Role) })
 }
 
 // WriteManifest atomically writes devnet.json with the current process IDs.
@@ -176,7 +186,7 @@ func (c *Cluster) WriteManifest() error {
 		Command       []string     `json:"command"`
 	}
 	var entries []entry
-	for _, node := range c.GetNodes() {
+	for _, node := range c.listProcesses() {
 		entries = append(entries, entry{node.Name, node.Role, node.GetPID(), node.URL, node.AdminURL, node.Config.DataDirectory, node.Config.KeyDirectory, node.LogFile, node.Command})
 	}
 	return writeJSON(c.Join(ManifestFileName), map[string]any{"nodes": entries})

@@ -87,6 +87,8 @@ func (n *Node) getThreadLimit() int {
 	switch n.Role {
 	case network.RoleGateway:
 		return min(max(2*cores/len(n.cluster.Genesis.Roster.Gateways), 2), cores)
+	case RoleOpener:
+		return max(cores/len(n.cluster.openers), 1)
 	case network.RoleRegistry:
 		return min(4, cores)
 	}

@@ -36,6 +36,8 @@ type Options struct {
 	EpochDuration         time.Duration
 	// CutoffMargin, if set, replaces the margin of a new or resumed devnet.
 	CutoffMargin *time.Duration
+	// OpenerCount may differ from that of the resumed devnet.
+	OpenerCount int
 	// Age moves the genesis time of a new devnet into the past.
 	Age time.Duration
 

@@ -20,7 +20,9 @@ const (
 )
 
 // NewClient returns a client of the devnet. The caller closes it.
-func (c *Cluster) NewClient() (*client.Client, error) { return client.New(c.Genesis, client.Options{}) }
+func (c *Cluster) NewClient() (*client.Client, error) {
+	return client.New(c.Genesis, client.Options{Openers: c.ListOpeners()})
+}
 
 // waitUntilReady waits until every member is ready and the devnet's trader is enrolled.
 func (c *Cluster) waitUntilReady(ctx context.Context) error {
@@ -32,12 +34,12 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	}
 	defer connection.Close()
 	for {
-		for _, node := range c.GetNodes() {
+		for _, node := range c.listProcesses() {
 			if !node.IsRunning() {
 				return fmt.Errorf("%s exited during start-up (%s); %s ends with:\n%s", node.Name, node.process.Load().state, node.LogFile, node.ReadLogTail(5))
 			}
 		}
-		problem := findProblem(ctx, connection)
+		problem := errors.Join(findProblem(ctx, connection), c.checkOpeners(ctx))
 		if problem == nil {
 			break
 		}
