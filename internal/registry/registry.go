@@ -67,6 +67,7 @@ func Setup(runtime *node.Runtime) error {
 	s.group, err = replication.Open(replication.Config{
 		Name: GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, network.RoleRegistry), Bootstrap: runtime.Config.Bootstrap,
+		MaxFormat: 2,
 	})
 	if err != nil {
 		return err
@@ -74,6 +75,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.OnClose(s.group.Close)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
+	replicaadmin.RegisterRecovery(runtime, source, s.group, s)
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load)
 
 	source.SetSource(s)
@@ -124,6 +126,9 @@ func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, ve
 }
 
 func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
+	if readState(s.machine, (*schedule.State).IsRestoring) {
+		status.Problems = append(status.Problems, schedule.ErrRestoring.Error())
+	}
 	if _, ok := s.clock.getAgreedTime(); !ok {
 		status.Problems = append(status.Problems, "the node has not sampled the clocks of a registry majority")
 	}

@@ -29,12 +29,18 @@ const (
 func (s *server) runPlanner(ctx context.Context, epochsAhead uint64) error {
 	planner := schedule.Planner{EpochsAhead: epochsAhead}
 	roleChanges := s.group.Subscribe()
+	s.surveyAfterStart(ctx)
 	for wait := planInterval; wakeup.Wait(ctx, s.machine.wakePlanner, wait); {
 		for !s.group.IsLeader() {
 			planner = schedule.Planner{EpochsAhead: epochsAhead}
 			if !wakeup.Wait(ctx, roleChanges, idleInterval) {
 				return nil
 			}
+		}
+		if err := s.restoreSchedule(ctx); err != nil {
+			s.runtime.Log.Warn("the schedule is not restored yet", "error", err)
+			wakeup.Sleep(ctx, idleInterval)
+			continue
 		}
 		now, ok := s.clock.getAgreedTime()
 		if !ok {

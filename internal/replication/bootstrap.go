@@ -2,6 +2,9 @@ package replication
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -12,6 +15,10 @@ import (
 // others adopt it from any peer's status. A crash at any point resumes, because
 // the IDs are stored. A node wiped later has another ID, so it adopts nothing and
 // joins as a learner.
+
+// SetFoundingGuard makes the coordinator wait for mayFound, which must not block, to accept its
+// Raft ID. Empty members cannot tell a new group from a wiped one. Call it before Run.
+func (g *Group) SetFoundingGuard(mayFound func(raftID uint64) bool) { g.mayFound = mayFound }
 
 func (r *replica) isEmpty() bool { return r.membership == nil && !r.hasDamaged }
 
@@ -25,7 +32,7 @@ func (r *replica) tryBootstrap() {
 	}
 	if genesis.GetVersion() == 1 && findReplica(genesis, r.id) != nil {
 		r.log.Info("bootstrapping the group", "member_count", len(genesis.GetMembers()))
-		r.stop(&restartError{genesis})
+		r.stop(&restartError{change: func() error { return r.group.storeGenesis(genesis) }})
 	}
 }
 
@@ -47,6 +54,23 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 		}
 		genesis.Members = append(genesis.Members, &peerpb.ReplicationMember{RaftId: raftID, Identity: member.Identity[:], IsVoter: !member.NonVoting})
 	}
+	if mayFound := r.group.mayFound; mayFound != nil && !mayFound(r.id) {
+		return nil
+	}
 	r.recordReports(genesis)
 	return genesis
+}
+
+func (g *Group) storeGenesis(genesis *peerpb.ReplicationMembership) error {
+	s := g.store
+	if _, last := s.log.GetBounds(); last.Index > 0 {
+		return nil // A snapshot arrived first.
+	}
+	applied := &peerpb.ReplicationAppliedState{Index: 1, Term: 1, Membership: genesis}
+	batch := s.state.db.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(writeAppliedState(batch, applied), s.state.commitBatch(context.Background(), batch), s.state.flush()); err != nil {
+		return fmt.Errorf("store first membership: %w", err)
+	}
+	return s.alignLog(applied)
 }

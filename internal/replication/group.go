@@ -113,6 +113,8 @@ type Group struct {
 
 	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
 	isTrusted bool
+	// mayFound is nil or the guard of SetFoundingGuard.
+	mayFound func(raftID uint64) bool
 	// store is used by Open, Run and Close only.
 	store *store
 	// markedFormat is the format that the data directory is known to require.
@@ -258,15 +260,7 @@ func (g *Group) SetMembers(rosterVersion uint64, members []Member) {
 // replicas stop waiting for its log and the leader removes it. The node joins
 // again if it returns. The declaration lasts until then, or until this node stops.
 func (g *Group) DeclareLost(ctx context.Context, identity network.Identity) error {
-	r := g.getReplica()
-	if r == nil {
-		return ErrUnavailable
-	}
-	result := make(chan error, 1)
-	if err := r.runInLoop(ctx, func() { result <- r.declareLost(identity) }); err != nil {
-		return err
-	}
-	return <-result
+	return g.callReplica(ctx, func(r *replica) error { return r.declareLost(identity) })
 }
 
 func (g *Group) getReplica() *replica {

@@ -20,7 +20,8 @@ func (r *replica) proposeBatch(batch []*request) {
 	for _, proposal := range batch {
 		message.Entries = append(message.Entries, &raftpb.Entry{Data: proposal.command})
 	}
-	if !r.isLeader() || r.node.Step(message) != nil {
+	if !r.isLeader() || r.membership.GetIsRebuilding() ||
+		r.node.Step(message) != nil {
 		r.pending.answerAll(batch, outcomeNotLeader)
 		return
 	}

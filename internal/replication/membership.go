@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -88,8 +89,12 @@ func parseMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *peerpb.Rep
 	return change, next
 }
 
+func isNewer(membership, other *peerpb.ReplicationMembership) bool {
+	return cmp.Or(cmp.Compare(membership.GetGeneration(), other.GetGeneration()), cmp.Compare(membership.GetVersion(), other.GetVersion())) > 0
+}
+
 func (r *replica) getNewestMembership() *peerpb.ReplicationMembership {
-	if r.peerMembership.GetVersion() > r.membership.GetVersion() {
+	if isNewer(r.peerMembership, r.membership) {
 		return r.peerMembership
 	}
 	return r.membership
@@ -243,19 +248,33 @@ func (r *replica) removeObsoleteVoter(desired []Member) bool {
 
 // proposeChange proposes a change unless it would leave no active majority.
 func (r *replica) proposeChange(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) bool {
-	next := &peerpb.ReplicationMembership{GroupId: r.membership.GetGroupId(), Version: r.membership.GetVersion() + 1, RosterVersion: r.rosterVersion}
-	next.Format = r.membership.GetFormat()
-	next.Members = slices.DeleteFunc(slices.Clone(r.membership.GetMembers()), func(other *peerpb.ReplicationMember) bool { return other.GetRaftId() == member.GetRaftId() })
-	if change != raftpb.ConfChangeRemoveNode {
-		next.Members = append(next.Members, &peerpb.ReplicationMember{
-			RaftId: member.GetRaftId(), Identity: member.GetIdentity(), IsVoter: change == raftpb.ConfChangeAddNode,
-			Settings: r.getMemberReport(member).Settings,
-		})
-	}
+	next := newSuccessor(r.membership, change, &peerpb.ReplicationMember{
+		RaftId: member.GetRaftId(), Identity: member.GetIdentity(), Settings: r.getMemberReport(member).Settings,
+	})
+	desired, _ := r.group.getDesiredMembers()
+	next.RosterVersion, next.IsRebuilding = r.rosterVersion, next.GetIsRebuilding() && !hasDesiredMajority(next, desired)
 	voters := listVoters(next)
 	voterCount := len(voters)
 	if inactive := slices.DeleteFunc(voters, r.isActive); voterCount-len(inactive) <= voterCount/2 {
 		return false
 	}
-	return r.node.ProposeConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: new(member.GetRaftId()), Context: marshalMessage(next)}) == nil
+	return r.node.ProposeConfChange(newConfChange(change, member, next)) == nil
+}
+
+// newSuccessor returns the membership that results from one change to current, which may be nil.
+func newSuccessor(current *peerpb.ReplicationMembership, change raftpb.ConfChangeType, member *peerpb.ReplicationMember) *peerpb.ReplicationMembership {
+	next := &peerpb.ReplicationMembership{}
+	proto.Merge(next, current)
+	next.Version++
+	next.Members = slices.DeleteFunc(next.Members, func(other *peerpb.ReplicationMember) bool { return other.GetRaftId() == member.GetRaftId() })
+	if change != raftpb.ConfChangeRemoveNode {
+		added := proto.CloneOf(member)
+		added.IsVoter = change == raftpb.ConfChangeAddNode
+		next.Members = append(next.Members, added)
+	}
+	return next
+}
+
+func newConfChange(change raftpb.ConfChangeType, member *peerpb.ReplicationMember, next *peerpb.ReplicationMembership) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: change.Enum(), NodeId: new(member.GetRaftId()), Context: marshalMessage(next)}
 }

@@ -128,11 +128,7 @@ func (r *replica) listLivePeers() []*peer {
 func (r *replica) receiveStatus(from network.Identity, status *peerpb.ReplicationStatus) {
 	own, other := r.membership.GetGroupId(), status.GetMembership().GetGroupId()
 	if own != 0 && other != 0 && own != other {
-		if r.foreignGroupID != other {
-			r.foreignGroupID = other
-			r.log.Error("ignoring a peer whose data directory belongs to another bootstrap of the group", "peer", from)
-		}
-		delete(r.peers, from)
+		r.handleForeignStatus(from, status)
 		return
 	}
 	if r.refuseOldRelease(from, status) {
@@ -158,7 +154,7 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 		const sampleCount = 16
 		p.roundTrips = append(p.roundTrips[max(0, len(p.roundTrips)-sampleCount+1):], max(0, time.Since(r.startedAt)-time.Duration(status.GetEchoSentAt())))
 	}
-	if status.GetMembership().GetVersion() > r.peerMembership.GetVersion() {
+	if isNewer(status.GetMembership(), r.peerMembership) {
 		r.peerMembership = status.GetMembership()
 	}
 	delete(r.lost, from)

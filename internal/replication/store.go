@@ -224,8 +224,8 @@ func (g *Group) removeDirectories(parentPath, prefix string, keptNames ...string
 
 // restartError ends a replica so that its files can change before the next starts.
 type restartError struct {
-	// genesis is the first membership to store. If nil, the Raft ID is replaced.
-	genesis *peerpb.ReplicationMembership
+	// change modifies the files. If it is nil, the Raft ID is replaced.
+	change func() error
 }
 
 func (*restartError) Error() string { return "replica restarts" }
@@ -238,22 +238,13 @@ func (g *Group) prepareRestart(restart *restartError) error {
 		}
 	}
 	s := g.store
-	if restart.genesis == nil {
+	if restart.change == nil {
 		// The log and the state are valid, only old, so the learner keeps them.
 		metadata := s.log.GetMetadata()
 		metadata.RaftID, g.isTrusted = newRandomID(), true
 		return s.log.Append(metadata, nil)
 	}
-	if _, last := s.log.GetBounds(); last.Index > 0 {
-		return nil // A snapshot arrived first.
-	}
-	applied := &peerpb.ReplicationAppliedState{Index: 1, Term: 1, Membership: restart.genesis}
-	batch := s.state.db.NewBatch()
-	defer batch.Close()
-	if err := errors.Join(writeAppliedState(batch, applied), s.state.commitBatch(context.Background(), batch), s.state.flush()); err != nil {
-		return fmt.Errorf("store first membership: %w", err)
-	}
-	return s.alignLog(applied)
+	return restart.change()
 }
 
 // Verify reads every byte of a stopped node's replica and reports what is

@@ -14,7 +14,7 @@ import (
 //	'n' first last   no value
 const (
 	commandMarkIncomplete byte = 30 // roundset.Range
-	prefixIncomplete           = 'n'
+	prefixIncomplete      byte = 'n'
 )
 
 // incompleteRounds copies the stored ranges.

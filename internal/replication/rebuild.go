@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// An operator can rebuild a group that has lost a majority from its newest surviving replica.
+//
+// That replica commits its whole log, because it cannot know which entries were acknowledged, and
+// appends changes that leave it as the only voter of a new generation. The others see its status,
+// set their own files aside and join as empty nodes do. Invariants:
+//
+//   - The changes and the caller's command, which tells the state machine of the loss, are one log
+//     record. No crash can leave a working group that does not know that it was rebuilt.
+//   - A generation has its own group ID, so it exchanges no Raft message with an earlier one. A
+//     replica that returns later cannot bring back a log that contradicts it.
+//   - The new generation accepts no command until a majority of the desired voters have joined, so
+//     an acknowledgement means as many copies as ever.
+//   - Files that are set aside are never deleted: they may hold the only copy of lost commands.
+
+const supersededPrefix = "superseded-"
+
+// Rebuild makes this replica the only source of a new generation of the group, whose first command
+// is command. It changes nothing if check, which gets a current survey, returns an error.
+func (g *Group) Rebuild(ctx context.Context, command []byte, check func(Survey) error) error {
+	stored := make(chan error, 1)
+	err := g.callReplica(ctx, func(r *replica) error {
+		if r.isReplaying() {
+			return fmt.Errorf("%w: it is replaying its log", ErrUnavailable)
+		}
+		if err := check(r.surveyReplicas()); err != nil {
+			return err
+		}
+		// The clock orders this generation after earlier ones of which no reachable replica knows.
+		generation := max(r.getNewestMembership().GetGeneration()+1, uint64(time.Now().UnixMilli()))
+		r.stop(&restartError{change: func() error {
+			err := g.storeRebuild(generation, command)
+			stored <- err
+			return err
+		}})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case err := <-stored:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// IsRebuilding reports whether a rebuilt group still waits for a majority of the desired voters.
+func (g *Group) IsRebuilding() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.memberships[0].GetIsRebuilding()
+}
+
+// readLastMembership returns the membership that results from applying the whole log.
+func (s *store) readLastMembership() (*peerpb.ReplicationMembership, error) {
+	applied, err := readAppliedState(s.state.db)
+	membership := applied.GetMembership()
+	_, last := s.log.GetBounds()
+	for index := applied.GetIndex() + 1; index <= last.Index && err == nil; {
+		var entries []*raftpb.Entry
+		entries, err = s.log.Entries(index, last.Index+1, maxApplyBytes)
+		for _, entry := range entries {
+			if _, next := parseMembershipChange(entry); isSuccessor(membership, next) {
+				membership = next
+			}
+		}
+		index += uint64(len(entries))
+	}
+	return membership, err
+}
+
+func (g *Group) storeRebuild(generation uint64, command []byte) error {
+	previous, err := g.store.readLastMembership()
+	if err != nil {
+		return fmt.Errorf("rebuild the group: %w", err)
+	}
+	metadata := g.store.log.GetMetadata()
+	metadata.Term, metadata.Vote = max(metadata.Term, metadata.Horizon)+1, 0
+	_, last := g.store.log.GetBounds()
+	var entries []*raftpb.Entry
+	appendEntry := func(kind raftpb.EntryType, data []byte) {
+		metadata.Commit = last.Index + uint64(len(entries)) + 1
+		entries = append(entries, &raftpb.Entry{Term: new(metadata.Term), Index: new(metadata.Commit), Type: kind.Enum(), Data: data})
+	}
+	desired, _ := g.getDesiredMembers()
+	membership, groupID := previous, newRandomID()
+	appendChange := func(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) {
+		membership = newSuccessor(membership, change, member)
+		membership.GroupId, membership.Generation, membership.Format = groupID, generation, g.config.MaxFormat
+		membership.IsRebuilding = !hasDesiredMajority(membership, desired)
+		appendEntry(raftpb.EntryConfChange, marshalMessage(newConfChange(change, member, membership)))
+	}
+	// Raft ignores the addition of a voter that it has.
+	appendChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: metadata.RaftID, Identity: g.config.Self[:]})
+	for _, member := range previous.GetMembers() {
+		if member.GetRaftId() != metadata.RaftID {
+			appendChange(raftpb.ConfChangeRemoveNode, member)
+		}
+	}
+	appendEntry(raftpb.EntryNormal, command)
+	if err := g.markDirectory(g.config.MaxFormat); err != nil {
+		return err
+	}
+	g.isTrusted = true
+	return g.store.log.Append(metadata, entries)
+}
+
+func hasDesiredMajority(membership *peerpb.ReplicationMembership, desired []Member) bool {
+	voters := listVoterIdentities(membership, 0)
+	return isDesiredMajority(desired, func(identity network.Identity) bool { return slices.Contains(voters, identity) })
+}
+
+// handleForeignStatus handles the status of a replica with another group ID. Only a leader can end
+// this replica, so a stray disk with a high generation cannot stop a working group.
+func (r *replica) handleForeignStatus(from network.Identity, status *peerpb.ReplicationStatus) {
+	delete(r.peers, from)
+	other := status.GetMembership()
+	if own := r.membership; other.GetGeneration() > own.GetGeneration() && status.GetLeaderId() == status.GetRaftId() {
+		r.stop(&restartError{change: func() error { return r.group.replaceSupersededStore(own.GetGroupId()) }})
+	} else if r.foreignGroupID != other.GetGroupId() {
+		r.foreignGroupID = other.GetGroupId()
+		r.log.Warn("ignoring a peer whose data belongs to another bootstrap or rebuild of the group", "peer", from)
+	}
+}
+
+func (g *Group) replaceSupersededStore(groupID uint64) error {
+	name := fmt.Sprintf("%s%016x", supersededPrefix, newRandomID())
+	_, last := g.store.log.GetBounds()
+	g.log.Warn("the group was rebuilt from another replica; setting this one's files aside and rejoining as a learner",
+		"directory", g.getPath(name), "group_id", groupID, "last_index", last.Index)
+	g.metrics.rejoins.WithLabelValues("superseded").Inc()
+	if err := g.closeStore(); err != nil {
+		return err
+	}
+	if err := g.config.Directory.FS.Rename(g.getPath(currentName), g.getPath(name)); err != nil {
+		return fmt.Errorf("set superseded files aside: %w", err)
+	}
+	if err := g.config.Directory.SyncDirectory(rootName); err != nil {
+		return err
+	}
+	return g.openStore()
+}

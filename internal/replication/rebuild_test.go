@@ -1,0 +1,117 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const rebuildCommand = "rebuilt"
+
+func (c *cluster) surveyReplicas(index int) Survey {
+	<-time.After(peerTimeout)
+	survey, err := c.getGroup(index).SurveyReplicas(c.t.Context())
+	require.NoError(c.t, err)
+	return survey
+}
+
+func (c *cluster) rebuildFrom(index int) {
+	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), []byte(rebuildCommand), func(Survey) error { return nil }))
+}
+
+func (c *cluster) wipeAndStart(indexes ...int) {
+	c.kill(indexes...)
+	for _, index := range indexes {
+		c.wipe(index)
+	}
+	c.start(indexes...)
+}
+
+// The survivor's last entry was acknowledged, but it has not learnt that the entry is committed.
+func TestRebuildKeepsEveryCommandOfTheSurvivor(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		survivor, other := c.listOthers(leader)[0], c.listOthers(leader)[1]
+		c.kill(other)
+		c.propose(leader, 100)
+		c.kill(leader, survivor)
+		c.wipeAndStart(leader, other)
+		c.start(survivor)
+		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
+
+		survey := c.surveyReplicas(other)
+		require.True(c.t, survey.IsMajorityLost())
+		require.Equal(c.t, getTestIdentity(survivor), survey.Newest)
+		require.ElementsMatch(c.t, []network.Identity{getTestIdentity(leader), getTestIdentity(other)}, survey.Wiped)
+
+		refusal := errors.New("refused")
+		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), nil, func(Survey) error { return refusal }), refusal)
+		c.rebuildFrom(survivor)
+		require.Equal(c.t, rebuildCommand, c.checkConverged()[100])
+	})
+}
+
+func TestRebuildWithoutData(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		runCluster(t, voterCount, func(c *cluster) {
+			c.beforeRun = func(_ int, group *Group) { group.SetFoundingGuard(func(uint64) bool { return false }) }
+			c.wipeAndStart(c.listDesired()...)
+			c.requireNever("a second founding", func() bool { return c.findLeader(c.listDesired()...) >= 0 })
+			c.rebuildFrom(0)
+			require.Equal(c.t, rebuildCommand, c.checkConverged()[0])
+			c.kill(c.listDesired()...)
+			c.start(c.listDesired()...)
+			c.checkConverged()
+		})
+	}
+}
+
+func TestRebuiltGroupAcknowledgesNothingWithOneCopy(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.wipeAndStart(1, 2)
+		c.network.isolate(dropMessage, 0)
+		c.rebuildFrom(0)
+		c.kill(0) // The rebuild must survive this power loss.
+		c.start(0)
+		c.waitLeader(0)
+		require.True(c.t, c.getGroup(0).IsRebuilding())
+		_, _, err := c.tryPropose(0)
+		require.Error(c.t, err)
+
+		c.network.isolate(dropMessage, 2)
+		c.waitUntil("an acknowledgement", func() bool { _, _, err := c.tryPropose(0); return err == nil })
+		c.network.heal()
+		c.checkConverged()
+	})
+}
+
+// The operator was wrong: the unreachable nodes return, with a longer log and a leader of their own.
+func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.setMembers(append(listMembers(0, 1, 2), Member{Identity: getTestIdentity(3), NonVoting: true}))
+		c.start(3)
+		c.checkConverged()
+		c.network.isolate(dropMessage, 1, 2)
+		lost, _, err := c.tryPropose(c.waitLeader(1, 2))
+		require.NoError(c.t, err)
+		clear(c.acknowledged)
+		c.rebuildFrom(3) // A non-voting member.
+		c.waitUntil("the rebuilt group's leader", func() bool { return c.getStatus(0).Leader == getTestIdentity(3) })
+
+		c.network.heal()
+		<-time.After(peerTimeout)
+		list := c.checkConverged()
+		require.Contains(c.t, list, rebuildCommand)
+		require.NotContains(c.t, list, lost)
+		<-time.After(time.Minute)
+		names, err := c.nodes[1].disk.List(c.getGroup(1).getPath())
+		require.NoError(c.t, err)
+		require.True(c.t, slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, supersededPrefix) }))
+	})
+}
