@@ -144,3 +144,8 @@ groups:
         expr: tuvalo_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate that the node has loaded expires within 14 days."}
+      - alert: TuvaloSettingsDiffer
+        expr: tuvalo_settings_differ == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}

@@ -293,3 +293,13 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: warning}
             exp_annotations: {summary: "The certificate that the node has loaded expires within 14 days."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_settings_differ{instance="healthy"}', values: '0x90'}
+      - {series: 'tuvalo_settings_differ{instance="failing"}', values: '1x90'}
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloSettingsDiffer
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: warning}
+            exp_annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}

@@ -35,6 +35,7 @@ type nodeOutput struct {
 	Version       string   `json:"version,omitempty"`
 	PairingKernel string   `json:"pairing_kernel,omitempty"`
 	Problems      []string `json:"problems,omitempty"`
+	Warnings      []string `json:"warnings,omitempty"`
 }
 
 type statusOutput struct {
@@ -101,7 +102,7 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 		entry := nodeOutput{
 			Name: report.Member.Name, Role: report.Role, URL: report.Member.URL, State: stateReady, Round: status.GetReleasedRound(), Epoch: status.GetEpoch(),
 			MissingCount: status.GetMissingRoundCount(), RaftState: status.GetRaftState(), Version: status.GetVersion(), Problems: status.GetProblems(),
-			PairingKernel: status.GetPairingKernel(),
+			PairingKernel: status.GetPairingKernel(), Warnings: status.GetWarnings(),
 		}
 		if report.Role == network.RoleRegistry {
 			entry.Round = status.GetTriggeredRound()
@@ -147,6 +148,7 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 		if entry.MissingCount > 0 {
 			notes = append(notes, fmt.Sprintf("%d rounds to backfill", entry.MissingCount))
 		}
+		notes = append(notes, entry.Warnings...)
 		if entry.PairingKernel != "" {
 			notes = append(notes, "kernel "+entry.PairingKernel)
 		}

@@ -13,8 +13,6 @@ const (
 	// closeRetryInterval bounds the time from an election to the new leader's close.
 	closeRetryInterval = 5 * time.Millisecond
 	closeTimeout       = 250 * time.Millisecond
-
-	retentionInterval = time.Second
 )
 
 // runCloser makes the leader close each round at its cutoff. Any gateway
@@ -52,25 +50,5 @@ func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 	}
 	if err != nil {
 		g.runtime.Log.Debug("close not applied yet", "round", last, "error", err)
-	}
-}
-
-// runRetention makes the leader expire the rounds that opened more than retentionRounds ago.
-func (g *gateway) runRetention(ctx context.Context, retentionRounds uint64) error {
-	ticker := time.NewTicker(retentionInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		for more := true; more && g.group.IsLeader(); {
-			var err error
-			more, err = g.trees.ExpireNext(ctx, retentionRounds)
-			if err != nil && ctx.Err() == nil {
-				g.runtime.Log.Warn("expired bids not deleted yet", "error", err)
-			}
-		}
 	}
 }

@@ -41,24 +41,25 @@ const (
 )
 
 type gateway struct {
-	runtime  *node.Runtime
-	follower *registrysync.Follower
-	releaser *releasedriver.Releaser
-	group    *replication.Group
-	store    *bidstore.Store
-	log      *bidlog.Log
-	trees    *bidtree.Cache
-	admitter *admission.Admitter
-	opener   *opening.Service
-	archive  *archive.Archive
-	cutoff   *cutoffClock
-	anchors  *anchoring.Service
-	metrics  *metrics
+	retention *replicaadmin.Setting
+	runtime   *node.Runtime
+	follower  *registrysync.Follower
+	releaser  *releasedriver.Releaser
+	group     *replication.Group
+	store     *bidstore.Store
+	log       *bidlog.Log
+	trees     *bidtree.Cache
+	admitter  *admission.Admitter
+	opener    *opening.Service
+	archive   *archive.Archive
+	cutoff    *cutoffClock
+	anchors   *anchoring.Service
+	metrics   *metrics
 }
 
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
-	g := &gateway{runtime: nodeRuntime}
+	g := &gateway{runtime: nodeRuntime, retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
 	if g.follower, err = registrysync.New(nodeRuntime); err != nil {
 		return err
 	}
@@ -90,9 +91,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.metrics = newMetrics(g)
 
 	triggers := g.follower.Subscribe()
-	retentionRounds := uint64(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)/chain.Genesis.GetPeriod()) + 1
 	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })
-	nodeRuntime.Go("retention", func(ctx context.Context) error { return g.runRetention(ctx, retentionRounds) })
+	nodeRuntime.Go("retention", g.runRetention)
 	nodeRuntime.Go("opening", g.opener.Run)
 	nodeRuntime.Go("admission", g.admitter.Run)
 	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
@@ -117,7 +117,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 func (g *gateway) openLog() (err error) {
 	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
 	g.group, err = replication.Open(replication.Config{
-		Name: "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
+		Settings: g.retention.Encode(),
+		Name:     "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
 		InitialMembers: replicaadmin.ListMembers(&nodeRuntime.Chain.Genesis.Roster, network.RoleGateway), Bootstrap: nodeRuntime.Config.Bootstrap,
 		Machine: machine, History: localHistory{g.store}, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
@@ -126,6 +127,7 @@ func (g *gateway) openLog() (err error) {
 	}
 	g.log = bidlog.NewLog(machine, caughtUpGroup{g.group})
 	nodeRuntime.OnClose(g.group.Close)
+	g.retention.Register(nodeRuntime, g.follower, g.group)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
 	return nil

@@ -46,7 +46,7 @@ type Config struct {
 
 // RegistryConfig is the [registry] section. A zero value selects the default.
 type RegistryConfig struct {
-	// EpochsAhead is the number of epoch durations that are scheduled beyond the due round. The leader's value applies.
+	// EpochsAhead is the number of epoch durations that are scheduled beyond the due round. The voters' lowest value applies.
 	EpochsAhead uint64 `toml:"epochs_ahead,omitempty"`
 }
 
@@ -66,7 +66,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // GatewayConfig is the [gateway] section. A zero value selects the default.
 type GatewayConfig struct {
-	// BidRetention is how long a round's bids are kept after it has opened. The leader's value applies.
+	// BidRetention is how long a round's bids are kept after it has opened. The voters' longest value applies.
 	BidRetention Duration `toml:"bid_retention,omitempty"`
 	// TraderBidsPerSecond limits a trader that was enrolled without a rate of its own.
 	TraderBidsPerSecond uint32 `toml:"trader_bids_per_second,omitempty"`

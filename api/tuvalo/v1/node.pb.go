@@ -138,6 +138,8 @@ type NodeStatus struct {
 	CutoffRound    uint64 `protobuf:"varint,32,opt,name=cutoff_round,json=cutoffRound,proto3" json:"cutoff_round,omitempty"`
 	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
 	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
+	// What an operator should correct, although the node does its job.
+	Warnings      []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *NodeStatus) GetPairingKernel() string {
 		return x.PairingKernel
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type DkgStatus struct {
@@ -803,7 +812,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xbe\x06\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xda\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -829,7 +838,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
-	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernelB\x15\n" +
+	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
+	"\bwarnings\x18+ \x03(\tR\bwarningsB\x15\n" +
 	"\x13_spare_keyper_count\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
