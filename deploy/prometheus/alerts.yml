@@ -135,6 +135,11 @@ groups:
           tuvalo_replication_rejoins_total > 0 unless tuvalo_replication_rejoins_total == tuvalo_replication_rejoins_total offset 1h
         labels: {severity: warning}
         annotations: {summary: "The node found its Raft data damaged or stale in the last hour."}
+      - alert: TuvaloHistoryIncomplete
+        expr: tuvalo_gateway_history_complete == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway lacks some bids or proofs, which therefore have fewer copies."}
       - alert: TuvaloAcknowledgementsSlow
         expr: histogram_quantile(0.99, rate(tuvalo_gateway_acknowledge_seconds_bucket[5m])) > 0.5
         for: 5m

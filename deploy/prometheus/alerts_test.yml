@@ -303,3 +303,13 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: warning}
             exp_annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_gateway_history_complete{instance="healthy"}', values: '1x55 0x8 1x25'}
+      - {series: 'tuvalo_gateway_history_complete{instance="failing"}', values: '1x40 0x49'}
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloHistoryIncomplete
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: warning}
+            exp_annotations: {summary: "The gateway lacks some bids or proofs, which therefore have fewer copies."}

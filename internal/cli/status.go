@@ -35,7 +35,9 @@ type nodeOutput struct {
 	Version       string   `json:"version,omitempty"`
 	PairingKernel string   `json:"pairing_kernel,omitempty"`
 	Problems      []string `json:"problems,omitempty"`
-	Warnings      []string `json:"warnings,omitempty"`
+	// HistoryComplete is set by gateways only.
+	HistoryComplete *bool    `json:"history_complete,omitempty"`
+	Warnings        []string `json:"warnings,omitempty"`
 }
 
 type statusOutput struct {
@@ -112,6 +114,7 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 		} else {
 			// Rounds before the first scheduled one do not exist, so no node lacks them.
 			position := max(entry.Round, max(status.GetFirstScheduledRound(), 1)-1)
+			entry.HistoryComplete = status.HistoryComplete
 			entry.Lag = new(output.TriggeredRound - min(position, output.TriggeredRound))
 			if status.GetNeedsRecovery() {
 				entry.State = stateNeedsRecovery
@@ -149,6 +152,9 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 			notes = append(notes, fmt.Sprintf("%d rounds to backfill", entry.MissingCount))
 		}
 		notes = append(notes, entry.Warnings...)
+		if entry.HistoryComplete != nil && !*entry.HistoryComplete {
+			notes = append(notes, "history incomplete")
+		}
 		if entry.PairingKernel != "" {
 			notes = append(notes, "kernel "+entry.PairingKernel)
 		}

@@ -14,6 +14,7 @@ type metrics struct {
 }
 
 func newMetrics(g *gateway) *metrics {
+	g.reportHistory()
 	const prefix = "tuvalo_gateway_"
 	factory := promauto.With(g.runtime.Metrics)
 	addGauge := func(name, help string, read func() float64) {

@@ -129,6 +129,8 @@ type NodeStatus struct {
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
+	// Gateways: whether the node holds every retained bid and every proof. False during a backfill or a repair.
+	HistoryComplete *bool `protobuf:"varint,17,opt,name=history_complete,json=historyComplete,proto3,oneof" json:"history_complete,omitempty"`
 	// The node's Raft group has lost a majority, and stays stopped until RecoverGroup is called.
 	NeedsRecovery bool `protobuf:"varint,20,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
 	// Set by gateways that have been recovered.
@@ -284,6 +286,13 @@ func (x *NodeStatus) GetMissingRoundCount() uint64 {
 		return x.MissingRoundCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHistoryComplete() bool {
+	if x != nil && x.HistoryComplete != nil {
+		return *x.HistoryComplete
+	}
+	return false
 }
 
 func (x *NodeStatus) GetNeedsRecovery() bool {
@@ -812,7 +821,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xda\x06\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x9f\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -833,14 +842,16 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
-	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12%\n" +
+	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12.\n" +
+	"\x10history_complete\x18\x11 \x01(\bH\x01R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
 	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
 	"\bwarnings\x18+ \x03(\tR\bwarningsB\x15\n" +
-	"\x13_spare_keyper_count\"\xb2\x01\n" +
+	"\x13_spare_keyper_countB\x13\n" +
+	"\x11_history_complete\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12#\n" +

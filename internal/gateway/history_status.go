@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+)
+
+// reportHistory adds no problem to the status, because a gateway that lacks history fetches what a call needs.
+func (g *gateway) reportHistory() {
+	// Before it has caught up, a replica does not know what it lacks.
+	isComplete := func() bool { return g.group.GetStatus().CaughtUp && g.store.IsComplete() }
+	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.HistoryComplete = new(isComplete()) })
+	addGauge := func(name, help string, isSet func() bool) {
+		options := prometheus.GaugeOpts{Name: "tuvalo_gateway_" + name, Help: help}
+		promauto.With(g.runtime.Metrics).NewGaugeFunc(options, func() float64 {
+			if isSet() {
+				return 1
+			}
+			return 0
+		})
+	}
+	addGauge("history_complete", "1 if this gateway holds and has indexed every retained bid and proof.", isComplete)
+	addGauge("migrating", "1 while bids or proofs of format 1 are being moved to segments.",
+		func() bool { return g.log.GetProgress().IsMigrating() })
+}
