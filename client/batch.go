@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -179,6 +180,8 @@ type batchSender struct {
 	hedges  *rate.Limiter
 	// maxBytes is maxBatchBytes until a proxy refuses a smaller request.
 	maxBytes atomic.Int64
+	// overloadedAt is when a gateway last shed a bid.
+	overloadedAt atomic.Pointer[time.Time]
 }
 
 // sendBids gives each of items, which belong to b, its outcome.
@@ -201,7 +204,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	plan := callPlan{
 		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
-		allowHedge: func() bool { return s.hedges.AllowN(time.Now(), len(items)) },
+		allowHedge: func() bool { return !s.isOverloaded() && s.hedges.AllowN(time.Now(), len(items)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
 		addCopies(1)
@@ -245,7 +248,18 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))
 	}
 	s.latency.addSample(gateway, time.Since(start))
+	if slices.ContainsFunc(verdicts, func(verdict *tuvalov1.Verdict) bool {
+		return verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD
+	}) {
+		s.overloadedAt.Store(new(time.Now()))
+	}
 	return verdicts, nil
+}
+
+// isOverloaded reports whether a gateway has shed a bid within the last second. Silence is then a queue, not a failure.
+func (s *batchSender) isOverloaded() bool {
+	shedAt := s.overloadedAt.Load()
+	return shedAt != nil && time.Since(*shedAt) < time.Second
 }
 
 // hasStoredNothing reports whether a SubmitBids request that failed with err certainly had no effect.

@@ -40,8 +40,11 @@ func writeScriptedAnswer(writer http.ResponseWriter, request *http.Request, answ
 		writer.Header().Set("Content-Type", "application/json")
 		writer.WriteHeader(status)
 		_, _ = writer.Write([]byte(`{"message":"denied"}`))
-	case "refusal":
+	case "refusal", "overloaded":
 		verdict := &tuvalov1.Verdict{Outcome: &tuvalov1.Verdict_Refusal{Refusal: &tuvalov1.Refusal{Reason: parseRefusalReason(value)}}}
+		if kind == "overloaded" {
+			verdict.GetRefusal().Limit = tuvalov1.Limit_LIMIT_GATEWAY_LOAD
+		}
 		body, _ := proto.Marshal(&tuvalov1.SubmitBidsResponse{Verdicts: []*tuvalov1.Verdict{verdict}})
 		writer.Header().Set("Content-Type", "application/proto")
 		_, _ = writer.Write(body)

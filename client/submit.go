@@ -48,6 +48,12 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 			if unansweredCount == 0 || refusal.isFinal() {
 				return nil, refusal
 			}
+			if errors.Is(refusal, ErrOverloaded) {
+				// The gateway has not looked for the other copy, so asking again can still settle the outcome.
+				lastError = errors.New(refusal.Error())
+				wakeup.Sleep(ctx, retry.getNext())
+				continue
+			}
 			// The cause is flattened to text, so that errors.As finds no RefusalError.
 			return nil, &UnknownOutcomeError{Bid: sealed, Cause: errors.New("one gateway did not answer and another refused: " + refusal.Error())}
 		}

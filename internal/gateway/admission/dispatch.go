@@ -16,14 +16,14 @@ const (
 	// maxInFlightWeight bounds the bids between the queue and their verdicts. If the log is the bottleneck, the
 	// excess then waits where it can be refused, and not in front of a round's close.
 	maxInFlightWeight = 8 << 20
-	// checkShare is the part of the cores' time that checks of signatures and points may take in the long run.
-	// An admitted bid costs several times as much again, to replicate and to open. With a larger share a gateway
-	// would admit bids faster than it can open them.
+	// checkShare is the part of the cores' time that checks of signatures and points may take while there is
+	// no headroom. It is not zero, so that a backlog of rounds or a busy neighbour cannot stop all bidding.
 	checkShare = 0.2
 )
 
-// checkBudget limits the CPU time of checks.
+// checkBudget limits the time of checks, and with it the rate of admission.
 type checkBudget struct {
+	headroom *headroom
 	// cores has one element for each batch that is being checked.
 	cores chan struct{}
 	// microseconds is charged after a check, so it may be in debt.
@@ -32,17 +32,22 @@ type checkBudget struct {
 
 func newCheckBudget(coreCount int) *checkBudget {
 	perSecond := checkShare * float64(coreCount) * 1e6
-	return &checkBudget{make(chan struct{}, coreCount), rate.NewLimiter(rate.Limit(perSecond), int(perSecond))}
+	return &checkBudget{
+		headroom: newHeadroom(coreCount, newCPUReader(coreCount), time.Now()),
+		cores:    make(chan struct{}, (coreCount+1)/2), microseconds: rate.NewLimiter(rate.Limit(perSecond), int(perSecond/4)),
+	}
 }
 
-func (b *checkBudget) acquireCore(ctx context.Context) error {
+// acquireCore returns the function to which the caller reports the time of its check.
+func (b *checkBudget) acquireCore(ctx context.Context) (releaseCore func(used time.Duration), _ error) {
 	b.cores <- struct{}{} // Checks wait for nothing, so a core is free soon.
-	return b.microseconds.Wait(ctx)
-}
-
-func (b *checkBudget) releaseCore(used time.Duration) {
-	b.microseconds.ReserveN(time.Now(), min(int(used.Microseconds()), b.microseconds.Burst()))
-	<-b.cores
+	if !b.headroom.isExhausted(time.Now()) {
+		return func(time.Duration) { <-b.cores }, nil
+	}
+	return func(used time.Duration) {
+		b.microseconds.ReserveN(time.Now(), min(int(used.Microseconds()), b.microseconds.Burst()))
+		<-b.cores
+	}, b.microseconds.Wait(ctx)
 }
 
 // Run dispatches batches until ctx ends.
@@ -58,12 +63,13 @@ func (a *Admitter) Run(ctx context.Context) error {
 				return ctx.Err()
 			}
 		}
-		if err := budget.acquireCore(ctx); err != nil {
+		releaseCore, err := budget.acquireCore(ctx)
+		if err != nil {
 			return err
 		}
 		outcomes, weight := a.queue.takeBatch(time.Now())
 		if len(outcomes) == 0 {
-			budget.releaseCore(0)
+			releaseCore(0)
 			continue
 		}
 		charged := int64(min(weight, maxInFlightWeight))
@@ -72,7 +78,7 @@ func (a *Admitter) Run(ctx context.Context) error {
 		}
 		batches.Go(func() {
 			defer inFlight.Release(charged)
-			a.processBatch(ctx, outcomes, budget.releaseCore)
+			a.processBatch(ctx, outcomes, releaseCore)
 		})
 	}
 }

@@ -132,6 +132,8 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 					record.Outcome = checker.OutcomeAcknowledged
 				} else if refusal.GetReason() == tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE {
 					record.Outcome = checker.OutcomeTooLate
+				} else if refusal.GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD {
+					record.Outcome = checker.OutcomeOverloaded
 				}
 			}
 			r.record(func(history *checker.History) { history.Bids = append(history.Bids, record) })

@@ -134,6 +134,7 @@ export class Submitter {
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     const deliverVerdicts = () => sent.map((submission, index) => this.#deliverVerdict(submission, verdicts[index], waiting, checkSigner));
     await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverVerdicts()));
+    if (waiting.size > 0) throw new Error("the gateway is overloaded");
     return verdicts;
   }
 
@@ -142,6 +143,8 @@ export class Submitter {
     if (!waiting.has(submission)) return;
     if (outcome.case === "refusal") {
       submission.unansweredCount--;
+      // An overloaded gateway has not looked for the other copy, so asking again can still settle the outcome.
+      if (submission.unansweredCount > 0 && outcome.value.limit === WireLimit.GATEWAY_LOAD) return;
       submission.reject(explainRefusal(submission, outcome.value));
     } else {
       const receipt = outcome.value && decodeReceipt(outcome.value);

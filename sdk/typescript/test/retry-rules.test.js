@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { getBackoffMs } from "../dist/deadline.js";
-import { RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
+import { Limit, RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { Client, parseBid, RefusalError, UnknownOutcomeError } from "../dist/index.js";
 import { ATTEMPT_TIMEOUT_MS, HEDGE_DELAY_MS, MAX_ACTIVE_ATTEMPTS } from "../dist/nodes.js";
 import { decodeHex, readVectors } from "./support/vectors.js";
@@ -20,8 +20,10 @@ function createResponse(answer, signal) {
       return new Response("proxy", { status: Number(value) });
     case "json":
       return Response.json({ message: "denied" }, { status: Number(value) });
-    case "refusal": {
-      const verdicts = [{ outcome: { case: "refusal", value: { reason: RefusalReason[value.toUpperCase()] } } }];
+    case "refusal":
+    case "overloaded": {
+      const limit = kind === "overloaded" ? Limit.GATEWAY_LOAD : undefined;
+      const verdicts = [{ outcome: { case: "refusal", value: { reason: RefusalReason[value.toUpperCase()], limit } } }];
       const body = toBinary(SubmitBidsResponseSchema, create(SubmitBidsResponseSchema, { verdicts }));
       return new Response(body, { headers: { "Content-Type": "application/proto" } });
     }

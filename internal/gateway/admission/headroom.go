@@ -1,0 +1,71 @@
+package admission
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// Pairings run at a low priority, so a gateway without idle time admits bids faster than it opens them.
+	// It therefore keeps minIdleShare of its cores' time idle on average.
+	minIdleShare = 0.15
+	// maxSaturation is how long the cores may be fully busy, as they are while a round opens.
+	maxSaturation = time.Second
+	// The kernel counts idle time in units of 10 ms.
+	headroomSampleInterval = 50 * time.Millisecond
+)
+
+// cpuTimes holds cumulative seconds.
+type cpuTimes struct{ idle, process float64 }
+
+// newCPUReader returns a function that reads the process's CPU time and the idle time of the CPUs that it may use.
+// Without /proc, only the process's own use limits the headroom.
+func newCPUReader(coreCount int) func() cpuTimes {
+	self, _ := procfs.Self()
+	status, _ := self.NewStatus()
+	files, _ := procfs.NewDefaultFS()
+	start := time.Now()
+	return func() (times cpuTimes) {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+		times.process = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		if stat, err := files.Stat(); err == nil {
+			for _, cpu := range status.CpusAllowedList {
+				times.idle += stat.CPU[int64(cpu)].Idle + stat.CPU[int64(cpu)].Iowait
+			}
+		}
+		if times.idle == 0 {
+			times.idle = float64(coreCount) * time.Since(start).Seconds()
+		}
+		return times
+	}
+}
+
+// headroom tracks whether the cores have had enough idle time.
+type headroom struct {
+	coreCount int
+	readCPU   func() cpuTimes
+	sample    cpuTimes
+	sampledAt time.Time
+	// credit is the idle time per core beyond minIdleShare, in seconds.
+	credit float64
+}
+
+const maxCredit = minIdleShare * float64(maxSaturation) / float64(time.Second)
+
+func newHeadroom(coreCount int, readCPU func() cpuTimes, now time.Time) *headroom {
+	return &headroom{coreCount: coreCount, readCPU: readCPU, sample: readCPU(), sampledAt: now, credit: maxCredit}
+}
+
+func (h *headroom) isExhausted(now time.Time) bool {
+	if elapsed := now.Sub(h.sampledAt); elapsed >= headroomSampleInterval {
+		next, coreCount := h.readCPU(), float64(h.coreCount)
+		// Under a container's CPU quota, the host has idle time that the process cannot use.
+		idle := min(next.idle-h.sample.idle, coreCount*elapsed.Seconds()-(next.process-h.sample.process))
+		h.credit = min(max(h.credit+idle/coreCount-minIdleShare*elapsed.Seconds(), -maxCredit), maxCredit)
+		h.sample, h.sampledAt = next, now
+	}
+	return h.credit < 0
+}
