@@ -200,37 +200,3 @@ func BenchmarkSnapshot(b *testing.B) {
 	b.ReportMetric(peakMemory, "peak-MiB")
 	b.ReportMetric(float64(getCount(follower.metrics.snapshots)), "snapshots")
 }
-
-// BenchmarkChangeChunks builds the chunks for a follower that has missed 500,000 values
-// of 400 bytes, five to an entry.
-func BenchmarkChangeChunks(b *testing.B) {
-	const valueSize, valuesPerEntry, entryCount, proposerCount = 400, 5, 100_000, 100
-	leader := startRealGroups(b, bidMachine{valueSize}, 1, 0)[0]
-	base, err := readCursor(leader.state)
-	if err != nil {
-		b.Fatal(err)
-	}
-	var proposers sync.WaitGroup
-	for range proposerCount {
-		proposers.Go(func() {
-			for range entryCount / proposerCount {
-				command := make([]byte, valuesPerEntry*valueSize)
-				rand.Read(command)
-				if _, err := leader.Propose(b.Context(), command); err != nil {
-					b.Error(err)
-				}
-			}
-		})
-	}
-	proposers.Wait()
-	for b.Loop() {
-		for cursor := base; cursor != nil; {
-			chunk, err := buildChunk(leader.state.db, cursor, leader.limits.snapshotChunkSize, nil)
-			if err != nil || chunk.GetIsRestart() {
-				b.Fatalf("error %v, is_restart %t", err, chunk.GetIsRestart())
-			}
-			cursor = chunk.GetApplied().GetCursor()
-		}
-	}
-	b.ReportMetric(float64(b.N*entryCount*valuesPerEntry)/b.Elapsed().Seconds(), "values/s")
-}

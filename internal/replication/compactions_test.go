@@ -35,7 +35,7 @@ func TestFailedOpenLeavesNoCompactionRunning(t *testing.T) {
 			}
 			return nil
 		}))
-		if _, err := openState("state", 0, &pebble.Options{FS: fileSystem}, slog.New(slog.DiscardHandler)); !errors.Is(err, errDisk) {
+		if _, err := openState("state", 0, &pebble.Options{FS: fileSystem}, noHistory{}, slog.New(slog.DiscardHandler)); !errors.Is(err, errDisk) {
 			t.Fatalf("error %v, expected %v", err, errDisk)
 		}
 	}
@@ -43,7 +43,7 @@ func TestFailedOpenLeavesNoCompactionRunning(t *testing.T) {
 
 func TestDeferredCompactionRunsWithoutAWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		state, err := openState("state", 0, &pebble.Options{FS: createUncompactedState(t)}, slog.New(slog.DiscardHandler))
+		state, err := openState("state", 0, &pebble.Options{FS: createUncompactedState(t)}, noHistory{}, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		synctest.Wait()
 		if count := state.db.Metrics().Levels[0].TablesCount; count != 0 {

@@ -24,12 +24,12 @@ import (
 // concurrently, and must not wait for Propose or WaitReadIndex. Keys that start
 // with "\xff\xff" are reserved, and a key with its value is at most MaxCommandSize.
 type StateMachine interface {
-	// Load rebuilds memory from the stored state: in Open, after a snapshot, and
-	// with an empty state after damage. state is valid only during the call.
+	// Load rebuilds memory from the stored state: in Open, after a snapshot, and after
+	// a repair, whose state may be older or empty. state is valid only during the call.
 	Load(state pebble.Reader) error
 	// Apply executes a committed command deterministically on an indexed batch.
-	// It writes with Set and Delete only. It may retain command but not modify it.
-	// An error stops the node.
+	// It may retain command but not modify it. It must return the error of any read of
+	// batch. Damage starts a repair, and any other error stops the node.
 	Apply(batch *pebble.Batch, index uint64, command []byte) (result []byte, err error)
 	// Committed reports that everything up to index is visible through View.
 	Committed(index uint64)
@@ -116,7 +116,8 @@ type Group struct {
 	// mayFound is nil or the guard of SetFoundingGuard.
 	mayFound func(raftID uint64) bool
 	// store is used by Open, Run and Close only.
-	store *store
+	store  *store
+	repair repairState
 	// markedFormat is the format that the data directory is known to require.
 	markedFormat      uint32
 	oldReleaseWarning rate.Sometimes
@@ -137,7 +138,7 @@ type Group struct {
 }
 
 // Open opens or creates the replica's files, loads the state machine and
-// registers the mesh handlers. It sets damaged files aside.
+// registers the mesh handlers. Run repairs damaged files.
 func Open(config Config) (*Group, error) { return openWithLimits(config, defaultLimits) }
 
 func openWithLimits(config Config, limits limits) (*Group, error) {
@@ -158,7 +159,9 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	}
 	g.metrics = newMetrics(g)
 	g.oldReleaseWarning.Interval = time.Minute
-	if err := g.loadStore(nil); err != nil {
+	if err := g.openStore(maxCheckedFileSize); isDamage(err) {
+		g.repair.openDamage = err
+	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s replica: %w", config.Name, err), g.Close())
 	}
 	config.Mesh.Handle(transport.KindRaftMessage, g.handleRaftMessage)
@@ -166,6 +169,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	config.Mesh.HandleCall(transport.KindPropose, g.newRequestHandler(g.proposals))
 	config.Mesh.HandleCall(transport.KindReadIndex, g.newRequestHandler(g.reads))
 	config.Mesh.HandleCall(transport.KindSnapshotChunk, g.handleSnapshotChunk)
+	g.registerRepairHandlers()
 	return g, nil
 }
 
@@ -174,16 +178,19 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 func (g *Group) Run(ctx context.Context) error {
 	defer close(g.stopped)
 	for {
-		err := g.runReplica(ctx)
-		if errors.Is(err, errShutdown) {
-			return nil
+		err := g.repair.openDamage
+		if g.repair.openDamage = nil; err == nil {
+			err = g.runReplica(ctx)
 		}
 		var restart *restartError
 		if errors.As(err, &restart) {
 			err = g.prepareRestart(restart)
 		}
 		if isDamage(err) {
-			err = g.loadStore(err)
+			err = g.repairStore(ctx, err)
+		}
+		if errors.Is(err, errShutdown) {
+			return nil
 		}
 		if err != nil {
 			return fmt.Errorf("%s replica: %w", g.config.Name, err)

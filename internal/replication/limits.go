@@ -23,9 +23,6 @@ const (
 	maxInflightBytes    = 16 << 20
 	maxInflightMessages = 4096
 
-	// The log's index takes 48 bytes of memory per entry, and a start reads the whole log.
-	maxCatchUpEntries = 4 << 20
-
 	memTableSize     = 16 << 20
 	maxMemTableBytes = 5 * memTableSize
 	// Pebble charges its memtables to the block cache.
@@ -61,15 +58,11 @@ const (
 // limits are the bounds that tests reduce.
 type limits struct {
 	segmentSize int64
-	// The log keeps this much for followers that are briefly away, and more
-	// with a large state (retention.go).
+	// The log keeps this much for followers that are briefly away, and more for one that is
+	// catching up (retention.go).
 	retainedBytes     int64
 	retainedEntries   int
 	snapshotChunkSize int
-	// The chunks that are sent after the oldest unanswered one.
-	snapshotLookahead int
-	// The change log keeps this much, and more with a large state (changelog.go).
-	changeLogBytes uint64
 }
 
-var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20, snapshotLookahead: 7, changeLogBytes: 256 << 20}
+var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20}

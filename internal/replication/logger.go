@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 )
@@ -19,25 +18,18 @@ func logDebug(log *slog.Logger, format string, values []any) {
 // pebbleLogger turns Pebble's fatal errors, such as a failed fsync of its
 // manifest, into a failure of the database instead of an exit.
 type pebbleLogger struct {
-	log        *slog.Logger
-	state      *stateDatabase
-	openResult chan error
-	isOpen     atomic.Bool
+	log   *slog.Logger
+	state *stateDatabase
 }
 
-func (l *pebbleLogger) Infof(format string, values ...any) { logDebug(l.log, format, values) }
+func (l pebbleLogger) Infof(format string, values ...any) { logDebug(l.log, format, values) }
 
-func (l *pebbleLogger) Errorf(format string, values ...any) {
+func (l pebbleLogger) Errorf(format string, values ...any) {
 	l.log.Error("state database", "error", fmt.Sprintf(format, values...))
 }
 
-func (l *pebbleLogger) Fatalf(format string, values ...any) {
-	err := formatError(format, values)
-	if !l.isOpen.Load() {
-		l.openResult <- err
-		select {} // See openDatabase.
-	}
-	l.state.recordFailure(err)
+func (l pebbleLogger) Fatalf(format string, values ...any) {
+	l.state.recordFailure(formatError(format, values))
 }
 
 // recoverRaftError, when deferred, stores in *err the panic by which Raft reports

@@ -219,7 +219,7 @@ func (r *replica) promoteLearner(desired []Member) bool {
 }
 
 // removeObsoleteVoter keeps an undesired voter that works until every desired
-// voter has been promoted.
+// voter has been promoted, and any voter that has its data until the others hold the history.
 func (r *replica) removeObsoleteVoter(desired []Member) bool {
 	voters := &peerpb.ReplicationMembership{Members: listVoters(r.membership)}
 	isComplete := !slices.ContainsFunc(desired, func(member Member) bool {
@@ -232,6 +232,8 @@ func (r *replica) removeObsoleteVoter(desired []Member) bool {
 		switch {
 		case r.isLost(getIdentity(voter)):
 		case isDesired && !member.NonVoting, !isComplete && r.isActive(voter):
+			continue
+		case !r.isSuperseded(voter) && !r.group.getHistory().IsHeldByMajority(listVoterIdentities(r.membership, voter.GetRaftId())):
 			continue
 		case voter.GetRaftId() == r.id:
 			isSelfObsolete = true

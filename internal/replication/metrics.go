@@ -10,9 +10,9 @@ import (
 
 type metrics struct {
 	proposalSeconds, appendSeconds                                      prometheus.Histogram
-	proposalErrors, rejoins                                             *prometheus.CounterVec
+	proposalErrors, rejoins, repairs                                    *prometheus.CounterVec
 	leaderChanges, campaigns, snapshots, droppedMessages, scrubbedBytes prometheus.Counter
-	snapshotBytes, fullSnapshots                                        prometheus.Counter
+	snapshotBytes                                                       prometheus.Counter
 	logBytes, voters                                                    prometheus.Gauge
 }
 
@@ -57,7 +57,7 @@ func newMetrics(g *Group) *metrics {
 		campaigns:       newCounter("campaigns_total", "Campaigns that this node started."),
 		snapshots:       newCounter("snapshots_installed_total", "Snapshots installed."),
 		snapshotBytes:   newCounter("snapshot_received_bytes_total", "Bytes of the snapshot chunks that were received."),
-		fullSnapshots:   newCounter("full_snapshots_total", "Snapshot transfers that started from an empty database."),
+		repairs:         factory.NewCounterVec(prometheus.CounterOpts(describe("repairs_total", "Repairs of damaged files.")), []string{"kind"}),
 		droppedMessages: newCounter("dropped_messages_total", "Peer messages dropped because the inbox was full."),
 		scrubbedBytes:   newCounter("scrubbed_bytes_total", "Bytes of the state database that were read to verify their checksums."),
 		logBytes:        factory.NewGauge(prometheus.GaugeOpts(describe("log_bytes", "Size of the Raft log on disk."))),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,34 +14,62 @@ import (
 // pebbleFS lets a state database fail without ending the process or damaging
 // itself. Pebble expects its process to exit on a fatal error. When it does not,
 // Pebble retries, and would record the same flush twice. So after the first
-// failure no file is created or written.
+// failure no file changes, and the disk stays as a crash would have left it.
 type pebbleFS struct {
 	vfs.FS
-	state *stateDatabase
+	state       *stateDatabase
+	syncHistory func() error
 }
 
-func (f pebbleFS) getFailure() error {
-	if err := context.Cause(f.state.failure); !errors.Is(err, errReplaced) {
+// runWrite runs an operation that changes the disk, unless the database has failed.
+//
+// pebble.Open retries a failed write forever, so until it returns, failed and skipped
+// operations look successful. openState then returns the failure.
+func (f pebbleFS) runWrite(write func() error) error {
+	err := context.Cause(f.state.failure)
+	if err == nil || errors.Is(err, errReplaced) {
+		if err = write(); err != nil {
+			f.state.recordFailure(err)
+		}
+	}
+	if !f.state.isOpen.Load() {
+		return nil
+	}
+	return err
+}
+
+func (f pebbleFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.File, err error) {
+	err = f.runWrite(func() error {
+		// The new file may refer to what was written before it. A table refers to the
+		// history, and a marker to a manifest whose directory entry Pebble has not synced.
+		if err := errors.Join(f.syncHistory(), datadir.SyncDirectory(f.FS, f.PathDir(path))); err != nil {
+			return err
+		}
+		created, err := f.FS.Create(path, category)
+		if err == nil {
+			file = created
+		}
 		return err
+	})
+	if err == nil && file == nil {
+		file, err = vfs.NewMem().Create("discarded", category)
 	}
-	return nil
+	if err != nil {
+		return nil, err
+	}
+	return pebbleFile{file, f, f.PathBase(path)}, nil
 }
 
-func (f pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	err := f.getFailure()
-	if err == nil && strings.HasPrefix(f.PathBase(path), "marker.manifest.") {
-		// Pebble does not sync the directory between creating a manifest and the
-		// marker that names it, so a power loss could keep the marker alone.
-		err = datadir.SyncDirectory(f.FS, f.PathDir(path))
+func (f pebbleFS) Rename(oldPath, newPath string) error {
+	return f.runWrite(func() error { return f.FS.Rename(oldPath, newPath) })
+}
+
+// Remove does not fail the database: Pebble removes an obsolete file again when it next opens.
+func (f pebbleFS) Remove(path string) error {
+	if context.Cause(f.state.failure) != nil {
+		return nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	file, err := f.FS.Create(path, category)
-	if err != nil {
-		return nil, err
-	}
-	return pebbleFile{file, f}, nil
+	return f.state.parity.RemoveFile(f.PathBase(path))
 }
 
 func (f pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -64,17 +91,33 @@ func (f pebbleFS) OpenDir(path string) (vfs.File, error) {
 type pebbleFile struct {
 	vfs.File
 	fileSystem pebbleFS
+	name       string
 }
 
 func (f pebbleFile) Write(data []byte) (int, error) {
-	if err := f.fileSystem.getFailure(); err != nil {
+	err := f.fileSystem.runWrite(func() error {
+		_, err := f.File.Write(data)
+		return err
+	})
+	if err != nil {
 		return 0, err
 	}
-	return f.File.Write(data)
+	return len(data), nil
+}
+
+func (f pebbleFile) Sync() error { return f.fileSystem.runWrite(f.File.Sync) }
+
+// Close writes the parity, so a table has it before the manifest names that table.
+func (f pebbleFile) Close() error {
+	state := f.fileSystem.state
+	if err := f.File.Close(); err != nil || !state.hasParity.Load() || state.failure.Err() != nil {
+		return err
+	}
+	return f.fileSystem.runWrite(func() error { return state.parity.ProtectFile(f.name) })
 }
 
 // pebbleReadFile reports an unreadable sector as corruption. Pebble passes EIO on as
-// an ordinary error, so the replica would fail on every start and never be replaced.
+// an ordinary error, so the replica would fail on every start and never be repaired.
 type pebbleReadFile struct{ vfs.File }
 
 func markUnreadable(count int, err error) (int, error) {

@@ -153,5 +153,5 @@ func (g *Group) replaceSupersededStore(groupID uint64) error {
 	if err := g.config.Directory.SyncDirectory(rootName); err != nil {
 		return err
 	}
-	return g.openStore()
+	return g.openStore(maxCheckedFileSize)
 }

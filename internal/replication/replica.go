@@ -41,7 +41,6 @@ type replica struct {
 	applyJobs     chan applyJob
 	appliedIndex  atomic.Uint64
 	retainedIndex atomic.Uint64
-	absentIndex   atomic.Uint64
 	isLowOnSpace  atomic.Bool
 	receiver      *snapshotReceiver
 
@@ -90,6 +89,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.startWorker(func() error { return r.runApplyWorker(applied) })
 	r.startWorker(r.runMaintenance)
 	r.startWorker(r.runScrubber)
+	r.startWorker(r.runRepairer)
 	r.stop(r.runLoop(ctx.Done()))
 
 	g.mutex.Lock()

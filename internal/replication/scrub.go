@@ -1,133 +1,183 @@
 package replication
 
 import (
+	"context"
 	"errors"
-	"fmt"
-	"io/fs"
-	"math/rand/v2"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"golang.org/x/time/rate"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
-// Pebble verifies a block only when it reads it. Without a scrub, damage to old
-// tables accumulates on all replicas, and the next snapshot finds it on one leader
-// after another until no majority is left.
+// A replica keeps running with a damaged table; only the reads of that block fail. It
+// repairs the table in place from its parity, and otherwise fetches the state again.
+// Pebble verifies a block only when it reads it, so a scrub finds the damage that would
+// otherwise accumulate on all replicas.
 
 const (
 	scrubBytesPerSecond = 8 << 20
-	// scrubBurstBytes is also the unit in which reads are charged.
-	scrubBurstBytes = 1 << 20
-	firstScrubDelay = time.Minute
-	scrubPassDelay  = time.Hour
+	firstScrubDelay     = time.Minute
+	scrubPassDelay      = time.Hour
+	// A larger state, which only format 1 has, gets no parity: that would take a sixth more disk space.
+	maxProtectedBytes = 4 << 30
+	// A read that began before a repair may report the same damage this much later.
+	staleReportWindow = time.Second
 )
+
+func (g *Group) isStateDamaged() bool {
+	return isDamage(g.useState((*stateDatabase).getDamage))
+}
+
+// runRepairer keeps the parity current and repairs the damage that reads report.
+func (r *replica) runRepairer() error {
+	for wakeup.Sleep(r.ctx, maintenanceInterval) {
+		err := r.group.useState(func(state *stateDatabase) error {
+			if state.getDamage() != nil {
+				if err := r.repairState(state); err != nil {
+					return err
+				}
+			}
+			return state.protectFiles()
+		})
+		if restart := (*restartError)(nil); errors.As(err, &restart) {
+			r.stop(restart)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *stateDatabase) decideOnParity() bool {
+	s.hasParity.Store(s.db.Metrics().Total().TablesSize <= maxProtectedBytes)
+	return s.hasParity.Load()
+}
+
+// protectFiles writes the parity of the files that Pebble keeps open, or that an earlier version wrote.
+func (s *stateDatabase) protectFiles() error {
+	if !s.hasNewFiles.Swap(false) || !s.decideOnParity() {
+		return nil
+	}
+	return s.parity.ProtectFiles()
+}
+
+// repairState returns a restartError once a replacement for state is ready.
+func (r *replica) repairState(state *stateDatabase) error {
+	g := r.group
+	r.log.Error("the state database is damaged; repairing it", "error", state.getDamage())
+	err := g.repairFiles(state.parity, math.MaxInt64)
+	if err == nil && g.hasJustRepairedFiles() {
+		state.clearDamage()
+		return nil
+	}
+	if err != nil && !isDamage(err) {
+		return err
+	}
+	// The sources can fill each other's gaps only at one index, so it must be ahead of them all.
+	startIndex := g.GetStatus().AppliedIndex
+	wakeup.Sleep(r.ctx, pinTimeout/8)
+	pinIndex := startIndex + 4*(max(startIndex, g.GetStatus().AppliedIndex)-startIndex)
+	base, _ := r.raftLog.GetBounds()
+	applied, err := g.fetchState(r.ctx, r.id, base.Index, pinIndex)
+	if errors.Is(err, errNotRepaired) {
+		r.log.Warn("fetch the state from the peers", "error", err)
+		wakeup.Sleep(r.ctx, maxRepairDelay)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return &restartError{func() error {
+		if err := g.switchToFetchedState(applied); err != nil {
+			return err
+		}
+		return g.reopenStore(maxCheckedFileSize)
+	}}
+}
+
+// repairFiles repairs the files of up to maxFileSize bytes from their parity. It returns damage that remains.
+func (g *Group) repairFiles(directory *parity.Directory, maxFileSize int64) (damage error) {
+	sizes, err := directory.ListProtected()
+	if err != nil {
+		return err
+	}
+	for name, size := range sizes {
+		if size > maxFileSize {
+			continue
+		}
+		if err := g.repairFile(directory, name); isDamage(err) {
+			damage = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
+}
+
+func (g *Group) repairFile(directory *parity.Directory, name string) error {
+	pageCount, err := directory.RepairFile(name)
+	if pageCount > 0 {
+		g.log.Warn("repaired a file of the state database from its parity", "name", name, "page_count", pageCount)
+		g.metrics.repairs.WithLabelValues(repairFromParity).Inc()
+		g.repair.filesRepairedAt.Store(new(time.Now()))
+	}
+	return err
+}
+
+func (g *Group) hasJustRepairedFiles() bool {
+	repairedAt := g.repair.filesRepairedAt.Load()
+	return repairedAt != nil && time.Since(*repairedAt) < staleReportWindow
+}
 
 func (r *replica) runScrubber() error {
 	for delay := firstScrubDelay; wakeup.Sleep(r.ctx, delay); delay = scrubPassDelay {
-		if err := r.scrubTables(); err != nil {
-			r.log.Error("the scrub found damage; the replica is replaced once all other voters are up", "error", err)
-			return r.waitForRedundancy(err)
+		if err := r.group.useState(r.scrubFiles); err != nil {
+			return err
+		}
+		// View reports damage to the repairer.
+		if err := r.scrubKeys(); err != nil && !isDamage(err) {
+			return err
 		}
 	}
 	return nil
 }
 
-// scrubTables returns the damage that one pass finds. The order is random, so that
-// a node which restarts more often than it finishes a pass still covers all tables.
-func (r *replica) scrubTables() error {
-	paths := r.listTables()
-	rand.Shuffle(len(paths), func(a, b int) { paths[a], paths[b] = paths[b], paths[a] })
-	limiter := rate.NewLimiter(scrubBytesPerSecond, scrubBurstBytes)
-	missing := map[string]error{}
-	for _, path := range paths {
-		switch err := r.scrubTable(path, limiter); {
-		case r.ctx.Err() != nil:
-			return nil
-		case errors.Is(err, fs.ErrNotExist):
-			missing[path] = err // A compaction may have deleted it.
-		case isDamage(markDamage(err)) && slices.Contains(r.listTables(), path):
-			return fmt.Errorf("scrub %s: %w", path, markDamage(err))
-		case err != nil:
-			r.log.Warn("scrub table", "path", path, "error", err)
+// scrubFiles compares the files with their parity, which bypasses Pebble's block cache.
+func (r *replica) scrubFiles(state *stateDatabase) error {
+	sizes, err := state.parity.ListProtected()
+	for name, size := range sizes {
+		if !r.paceScrub(size) || context.Cause(state.failure) != nil {
+			break
+		}
+		if err := r.group.repairFile(state.parity, name); isDamage(err) {
+			state.recordDamage(err)
+		} else if err != nil {
+			return err
 		}
 	}
-	for _, path := range r.listTables() {
-		if err := missing[path]; err != nil {
-			return fmt.Errorf("scrub %s: %w", path, markDamage(err))
-		}
-	}
-	return nil
+	return err
 }
 
-// listTables returns the paths of the current state's live tables.
-func (r *replica) listTables() (paths []string) {
-	err := r.group.useState(func(state *stateDatabase) error {
-		levels, err := state.db.SSTables()
-		for _, table := range slices.Concat(levels...) {
-			paths = append(paths, r.group.getPath(currentName, getStateName(state.generation), table.BackingSSTNum.String()+".sst"))
-		}
-		return err
-	})
-	if err != nil {
-		r.log.Warn("list tables", "error", err)
-	}
-	return paths
-}
-
-// scrubTable reads the file directly, past Pebble's block cache.
-func (r *replica) scrubTable(path string, limiter *rate.Limiter) error {
-	file, err := r.group.config.Directory.FS.Open(path)
-	if err != nil {
-		return err
-	}
-	readable, err := sstable.NewSimpleReadable(&scrubbedFile{ReadableFile: pebbleReadFile{file}, replica: r, limiter: limiter})
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	options := &pebble.Options{}
-	options.EnsureDefaults()
-	table, err := sstable.NewReader(r.ctx, readable, options.MakeReaderOptions())
-	if err != nil {
-		return errors.Join(err, readable.Close())
-	}
-	return errors.Join(table.ValidateBlockChecksums(), table.Close())
-}
-
-type scrubbedFile struct {
-	sstable.ReadableFile
-	replica        *replica
-	limiter        *rate.Limiter
-	unchargedBytes int
-}
-
-func (f *scrubbedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	f.replica.group.metrics.scrubbedBytes.Add(float64(len(buffer)))
-	for f.unchargedBytes += len(buffer); f.unchargedBytes > 0; f.unchargedBytes -= scrubBurstBytes {
-		if err := f.limiter.WaitN(f.replica.ctx, scrubBurstBytes); err != nil {
-			return 0, err
-		}
-	}
-	return f.ReadableFile.ReadAt(buffer, offset)
-}
-
-// waitForRedundancy returns damage, which replaces the replica, once the group can
-// spare it. Until then a mostly intact replica is better than none.
-func (r *replica) waitForRedundancy(damage error) error {
-	for isRedundant := make(chan bool, 1); wakeup.Sleep(r.ctx, statusInterval); {
-		err := r.runInLoop(r.ctx, func() {
-			voters := listVoters(r.membership)
-			isInactive := func(voter *peerpb.ReplicationMember) bool { return !r.isActive(voter) }
-			isRedundant <- !isVoter(r.membership, r.id) || len(voters) >= 3 && !slices.ContainsFunc(voters, isInactive)
+// scrubKeys reads every key, which finds damage that is older than a file's parity.
+func (r *replica) scrubKeys() error {
+	var scanned *peerpb.RepairRange
+	for {
+		err := r.group.View(func(state pebble.Reader) (err error) {
+			scanned, err = readRange(state, scanned.GetNextKey(), r.group.limits.snapshotChunkSize)
+			return err
 		})
-		if err == nil && <-isRedundant {
-			return damage
+		if err != nil || !r.paceScrub(int64(len(scanned.GetMutations()))) || len(scanned.GetNextKey()) == 0 {
+			return err
 		}
 	}
-	return nil
+}
+
+// paceScrub waits for the time that byteCount bytes may take. It returns false once the replica has stopped.
+func (r *replica) paceScrub(byteCount int64) bool {
+	r.group.metrics.scrubbedBytes.Add(float64(byteCount))
+	return wakeup.Sleep(r.ctx, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,39 +24,8 @@ func overwriteTable(disk vfs.FS, path string) error {
 	return errors.Join(err, file.Close())
 }
 
-func TestScrubRepairsDamageThatNoRequestReads(t *testing.T) {
-	for name, damage := range map[string]func(vfs.FS, string) error{"overwritten": overwriteTable, "removed": vfs.FS.Remove} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, 5, func(c *cluster) {
-				leader := c.waitHealthy()
-				followers := c.listOthers(leader)
-				faulty, absent := followers[0], followers[1]
-				c.propose(leader, 20)
-				<-time.After(2 * flushInterval)
-				if err := damage(c.nodes[faulty].disk, c.getGroup(faulty).getReplica().listTables()[0]); err != nil {
-					c.t.Fatal(err)
-				}
-				countRejoins := func(index int) float64 {
-					return float64(getCount(c.getGroup(index).metrics.rejoins.WithLabelValues("damaged")))
-				}
-				c.kill(absent)
-				<-time.After(firstScrubDelay)
-				if countRejoins(faulty) != 0 {
-					c.t.Fatal("the replica was replaced while another voter was down")
-				}
-				c.start(absent)
-				c.waitUntil("the replacement of the damaged replica", func() bool { return countRejoins(faulty) == 1 })
-				c.checkConverged()
-				if countRejoins(leader) != 0 || getCount(c.getGroup(leader).metrics.scrubbedBytes) == 0 {
-					c.t.Fatal("expected the intact leader to pass its scrub")
-				}
-			})
-		})
-	}
-}
-
 func openTestState(disk vfs.FS) (*stateDatabase, error) {
-	return openState("/state", 1, &pebble.Options{FS: disk}, slog.New(slog.DiscardHandler))
+	return openState("/state", 1, &pebble.Options{FS: disk}, noHistory{}, slog.New(slog.DiscardHandler))
 }
 
 func flushValue(t *testing.T, state *stateDatabase, value byte) error {
@@ -96,7 +64,6 @@ func TestUnreadableSectorIsDamage(t *testing.T) {
 	}
 }
 
-// It runs outside synctest, because a failed pebble.Open leaks a goroutine.
 func TestFailedWriteInFlushOrCompactionLosesNoFlushedData(t *testing.T) {
 	var flushedValue byte
 	var compactionCount int64

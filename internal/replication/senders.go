@@ -34,3 +34,6 @@ func (g *Group) checkSender(from network.Identity) error {
 	}
 	return fmt.Errorf("%s is not a member of the %s group", from, g.config.Name)
 }
+
+// CheckMember fails unless from may take part in the group, and so may read its data.
+func (g *Group) CheckMember(from network.Identity) error { return g.checkSender(from) }

@@ -42,7 +42,7 @@ func TestMalformedSnapshotChunkDoesNotStopTheReplica(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		cursor := &peerpb.ReplicationAppliedState{Cursor: &snapshotCursor{}}
 		chunks := []*peerpb.ReplicationSnapshotChunk{{}, {LeaderTerm: 9, Base: &snapshotCursor{}}, {LeaderTerm: 9, Message: []byte{8}}}
-		for _, mutations := range [][]byte{{0}, {1}, {1, 200}, {1, 1, 'k'}, {1, 1, 'k', 2, 'v'}, {byte(mutationReference), 1, 'k', 0}} {
+		for _, mutations := range [][]byte{{0}, {1}, {1, 200}, {1, 1, 'k'}, {1, 1, 'k', 2, 'v'}, {3, 1, 'k', 0}} {
 			chunks = append(chunks, &peerpb.ReplicationSnapshotChunk{LeaderTerm: 9, Base: &snapshotCursor{}, Applied: cursor, Mutations: mutations})
 		}
 		for _, chunk := range chunks {
@@ -58,7 +58,7 @@ func TestMalformedSnapshotChunkDoesNotStopTheReplica(t *testing.T) {
 func FuzzParseMutations(f *testing.F) {
 	f.Add(appendMutation(appendMutation(nil, mutation{mutationSet, []byte("key"), make([]byte, 200)}), mutation{kind: mutationDelete, key: []byte("k")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		mutations, err := parseMutations(data, mutationReference)
+		mutations, err := parseMutations(data)
 		if err != nil {
 			return
 		}
@@ -66,7 +66,7 @@ func FuzzParseMutations(f *testing.F) {
 		for _, m := range mutations {
 			encoded = appendMutation(encoded, m)
 		}
-		if parsed, err := parseMutations(encoded, mutationReference); err != nil || !reflect.DeepEqual(parsed, mutations) {
+		if parsed, err := parseMutations(encoded); err != nil || !reflect.DeepEqual(parsed, mutations) {
 			t.Fatalf("parsed %v with error %v, expected %v", parsed, err, mutations)
 		}
 	})

@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,14 +18,27 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The leader sends a snapshot in chunks (chunk.go), several in flight, to a follower's
-// receiver (receiver.go). After any error Raft asks for the snapshot again, and the
-// transfer continues from the receiver's cursor.
+// The leader sends its state at one index in chunks, in the order of the keys. The receiver
+// (receiver.go) answers each with a cursor, which says what it holds, and ignores a chunk
+// that does not follow its cursor. After an error Raft asks for a snapshot again.
+
+type snapshotCursor = peerpb.ReplicationSnapshotCursor
 
 type snapshotTransfer struct {
 	cancel context.CancelFunc
-	// sourceIndex is at most the applied index that the latest chunk was read at.
-	sourceIndex atomic.Uint64
+	// sourceIndex is at most the index of the state that is being sent.
+	sourceIndex uint64
+}
+
+// getCursor returns the cursor that results from a chunk with the given applied state.
+func getCursor(applied *peerpb.ReplicationAppliedState) *snapshotCursor {
+	if applied.GetCursor() != nil {
+		return applied.GetCursor()
+	}
+	return &snapshotCursor{
+		GroupId: applied.GetMembership().GetGroupId(), HasAllKeys: true,
+		ChangeIndex: applied.GetIndex(), SourceIndex: applied.GetIndex(), SourceTerm: applied.GetTerm(),
+	}
 }
 
 func newSnapshot(applied *peerpb.ReplicationAppliedState) *raftpb.Snapshot {
@@ -46,13 +56,12 @@ func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 		return
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
-	transfer := &snapshotTransfer{cancel: cancel}
-	transfer.sourceIndex.Store(r.applied.GetIndex())
-	p.transfer = transfer
+	p.transfer = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
 	r.log.Info("sending snapshot", "peer", p.identity)
 	r.startWorker(func() error {
 		result := raft.SnapshotFinish
-		if err := r.sendSnapshot(ctx, p.identity, transfer, message); err != nil {
+		err := r.group.View(func(state pebble.Reader) error { return r.sendSnapshot(ctx, p.identity, state, message) })
+		if err != nil {
 			result = raft.SnapshotFailure
 			if ctx.Err() == nil {
 				r.log.Warn("send snapshot", "peer", p.identity, "error", err)
@@ -75,63 +84,44 @@ func (r *replica) cancelUselessSnapshots() {
 	}
 }
 
-// errCursorMoved means that the receiver ignored a chunk because its cursor was not the chunk's base.
-var errCursorMoved = errors.New("the receiver's cursor is not the expected one")
-
-func (r *replica) sendSnapshot(ctx context.Context, to network.Identity, transfer *snapshotTransfer, message *raftpb.Message) error {
-	for {
-		if err := r.sendChunks(ctx, to, transfer, message); !errors.Is(err, errCursorMoved) {
-			return err
+func (r *replica) sendSnapshot(ctx context.Context, to network.Identity, state pebble.Reader, message *raftpb.Message) error {
+	applied, err := readAppliedState(state)
+	// A chunk without a base only asks for the cursor.
+	chunk := &peerpb.ReplicationSnapshotChunk{}
+	for err == nil {
+		chunk.LeaderTerm = message.GetTerm()
+		var cursor *snapshotCursor
+		cursor, err = r.deliverChunk(ctx, to, marshalMessage(chunk))
+		switch {
+		case errors.Is(err, transport.ErrConnectionLost) && chunk.Message == nil && wakeup.Sleep(ctx, maintenanceInterval):
+			err = nil // The chunk is sent again.
+		case err != nil:
+		case chunk.Message != nil && proto.Equal(cursor, getCursor(applied)):
+			return nil
+		default:
+			if chunk, err = buildChunk(state, applied, cursor, r.group.limits.snapshotChunkSize); chunk.GetApplied() == applied {
+				chunk.Message = marshalMessage(message)
+			}
 		}
 	}
+	return err
 }
 
-// sendChunks asks for the receiver's cursor and sends all chunks that follow it. Each
-// is built from the cursor that its predecessor results in, without waiting for that.
-func (r *replica) sendChunks(ctx context.Context, to network.Identity, transfer *snapshotTransfer, message *raftpb.Message) error {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	transferID, limits := rand.Uint64(), r.group.limits
-	chunk := &peerpb.ReplicationSnapshotChunk{LeaderTerm: message.GetTerm(), TransferId: transferID}
-	cursor, err := r.deliverChunk(ctx, to, marshalMessage(chunk))
+// buildChunk returns the chunk of state that follows base. The last chunk carries applied.
+func buildChunk(state pebble.Reader, applied *peerpb.ReplicationAppliedState, base *snapshotCursor, maxSize int) (*peerpb.ReplicationSnapshotChunk, error) {
+	chunk, next := &peerpb.ReplicationSnapshotChunk{Base: base, Applied: applied}, getCursor(applied)
+	next.CopyKey, next.HasAllKeys = base.GetCopyKey(), false
+	if chunk.IsRestart = !proto.Equal(next, base); chunk.IsRestart {
+		next.CopyKey = nil
+	}
+	keys, err := readRange(state, next.CopyKey, maxSize)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var pendingResults []chan error
-	for sequence := uint64(1); len(chunk.GetMessage()) == 0; sequence++ {
-		transfer.sourceIndex.Store(r.appliedIndex.Load())
-		err = r.group.View(func(state pebble.Reader) (err error) {
-			chunk, err = buildChunk(state, cursor, limits.snapshotChunkSize, chunk.GetMutations()[:0])
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		chunk.LeaderTerm, chunk.TransferId, chunk.Sequence = message.GetTerm(), transferID, sequence
-		maxPendingCount := limits.snapshotLookahead
-		if chunk.GetApplied().GetCursor() == nil {
-			chunk.Message, maxPendingCount = marshalMessage(message), 0
-		} else if sequence == 1 {
-			maxPendingCount = 0 // The receiver's cursor may move until it has a staging database.
-		}
-		cursor = getCursor(chunk.GetApplied())
-		request, expected, result := marshalMessage(chunk), cursor, make(chan error, 1)
-		calls.Go(func() {
-			actual, err := r.deliverChunk(ctx, to, request)
-			if err == nil && !proto.Equal(actual, expected) {
-				err = errCursorMoved
-			}
-			result <- err
-		})
-		for pendingResults = append(pendingResults, result); len(pendingResults) > maxPendingCount; pendingResults = pendingResults[1:] {
-			if err := <-pendingResults[0]; err != nil {
-				return err
-			}
-		}
+	if chunk.Mutations, next.CopyKey = keys.GetMutations(), keys.GetNextKey(); next.CopyKey != nil {
+		chunk.Applied = &peerpb.ReplicationAppliedState{Cursor: next}
 	}
-	return nil
+	return chunk, nil
 }
 
 // deliverChunk returns the receiver's cursor.

@@ -42,7 +42,7 @@ func (c *cluster) startLargeSnapshot(decide func(number int64) verdict) (leader,
 	return leader, follower, chunkCount
 }
 
-func TestLogOutlastsSnapshotOfLargeState(t *testing.T) {
+func TestLogOutlastsASnapshot(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		leader, follower, chunkCount := c.startLargeSnapshot(func(number int64) verdict {
 			if number < 10 {
@@ -51,7 +51,7 @@ func TestLogOutlastsSnapshotOfLargeState(t *testing.T) {
 			return holdMessage
 		})
 		c.waitUntil("a transfer in progress", func() bool { return chunkCount.Load() >= 10 })
-		c.propose(leader, 2*minCatchUpFactor*testLimits.retainedEntries)
+		c.propose(leader, (catchUpFactor-1)*testLimits.retainedEntries)
 		<-time.After(2 * maintenanceInterval)
 		c.network.heal()
 		c.checkConverged()
@@ -74,22 +74,6 @@ func TestSnapshotResumesAfterLostConnection(t *testing.T) {
 		c.checkConverged()
 		if count := chunkCount.Load(); count < 64 || count > 80 {
 			c.t.Fatalf("%d chunks were sent, expected 64 and a few repetitions", count)
-		}
-	})
-}
-
-func TestBriefAbsenceFromLargeStateNeedsNoSnapshot(t *testing.T) {
-	runCluster(t, 3, func(c *cluster) {
-		leader := c.waitHealthy()
-		follower := c.listOthers(leader)[0]
-		c.proposeLargeState(leader)
-		c.kill(follower)
-		c.propose(leader, 4*testLimits.retainedEntries)
-		<-time.After(2 * peerTimeout)
-		c.start(follower)
-		c.checkConverged()
-		if count := getCount(c.getGroup(follower).metrics.snapshots); count != 0 {
-			c.t.Fatalf("the follower installed %v snapshots, expected 0", count)
 		}
 	})
 }

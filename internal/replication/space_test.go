@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
 // usageFS reports a large disk, which is nearly full while isLow is set.
@@ -76,7 +75,7 @@ func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 		c.proposeThroughCompaction(leader)
 		c.kill(faulty)
 		disk := c.nodes[faulty].disk
-		if err := faultfs.FlipBit(disk, listFiles(c.t, disk, "/data/replication/current/log")[0], 9); err != nil {
+		if err := disk.RemoveAll("/data/replication/current/log"); err != nil {
 			c.t.Fatal(err)
 		}
 		var isLow atomic.Bool
@@ -85,6 +84,7 @@ func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 		isRemoved := func() bool { return !c.hasDamagedFiles(faulty) }
 		c.network.isolate(dropMessage, faulty)
 		c.start(faulty)
+		c.waitUntil("damaged files", func() bool { return c.hasDamagedFiles(faulty) })
 		c.requireNever("a removal before the group has shown that it works", isRemoved)
 		c.network.setFilter(func(_, _ int, kind transport.Kind, _ []byte) verdict {
 			if kind == transport.KindSnapshotChunk {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -26,6 +28,8 @@ const (
 	reservedPrefix = "\xff\xff"
 	// appliedStateKey is written in the same batch as the commands that it covers.
 	appliedStateKey = reservedPrefix + "replication/v1/applied"
+	// A node of wire level 1 keeps a record of each entry's changes between these keys.
+	changeLogStart, changeLogEnd = reservedPrefix + "c1", reservedPrefix + "c2"
 )
 
 // stateDatabase is a Pebble database without a write-ahead log: after a crash it
@@ -35,13 +39,18 @@ type stateDatabase struct {
 	generation  uint64
 	readers     sync.WaitGroup
 	compactions *compactionScheduler
-	// failure ends with the first background error or corruption as its cause.
+	parity      *parity.Directory
+	pins        pinTable
+	isOpen      atomic.Bool
+	// hasParity is true while new files get parity, and hasNewFiles if an open one, such as the manifest, may lack it.
+	hasParity, hasNewFiles atomic.Bool
+	// damage is what a read has found. The database stays in use until it is repaired.
+	damage atomic.Pointer[error]
+	// failure ends with the first failed write as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
 	// uncheckedBytes counts writes since the last backpressure check.
 	uncheckedBytes int
-	// recordBuffer is reused by writeChangeRecord.
-	recordBuffer []byte
 }
 
 // isDamage reports whether err means that stored data is missing or corrupt.
@@ -60,10 +69,12 @@ func markDamage(err error) error {
 }
 
 // openState completes options, which name the file system and the mode.
-func openState(path string, generation uint64, options *pebble.Options, log *slog.Logger) (*stateDatabase, error) {
-	s := &stateDatabase{generation: generation, compactions: newCompactionScheduler()}
+func openState(path string, generation uint64, options *pebble.Options, history History, log *slog.Logger) (*stateDatabase, error) {
+	s := &stateDatabase{generation: generation, compactions: &compactionScheduler{}, parity: parity.NewDirectory(options.FS, path)}
 	s.failure, s.fail = context.WithCancelCause(context.Background())
+	options.FS, options.Logger = pebbleFS{options.FS, s, history.Sync}, pebbleLogger{log, s}
 	options.DisableWAL = true
+	options.MaxManifestFileSize = maxCheckedFileSize / 2
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.MemTableSize = memTableSize
 	// Pebble's own write stall never ends on a full disk, and Close then
@@ -83,36 +94,41 @@ func openState(path string, generation uint64, options *pebble.Options, log *slo
 	// panics on a damaged, missing or unsyncable blob file. Reconsider it once that
 	// is fixed; see journal/replication-storage.md.
 	options.EventListener = &pebble.EventListener{
-		BackgroundError: s.recordFailure,
+		BackgroundError: s.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			s.recordFailure(fmt.Errorf("%s: %w: %w", info.Path, datadir.ErrCorrupt, info.Details))
+			s.recordDamage(fmt.Errorf("%s: %w: %w", info.Path, datadir.ErrCorrupt, info.Details))
 		},
+		FlushEnd:      func(pebble.FlushInfo) { s.hasNewFiles.Store(true) },
+		CompactionEnd: func(pebble.CompactionInfo) { s.hasNewFiles.Store(true) },
 	}
-	if err := s.openDatabase(path, options, log); err != nil {
+	db, err := pebble.Open(path, options)
+	s.isOpen.Store(true)
+	if failure := context.Cause(s.failure); failure != nil {
+		if err == nil {
+			_ = db.Close() // It repeats the failure.
+		}
+		return nil, fmt.Errorf("open %w", failure)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
-	s.compactions.grantWaiting()
+	s.db = db
+	s.decideOnParity()
+	s.hasNewFiles.Store(true)
+	s.compactions.resume()
 	return s, nil
 }
 
-// openDatabase abandons pebble.Open on a fatal error, after which Open would retry
-// its first flush forever. The node stops, so the parked goroutines do not add up.
-func (s *stateDatabase) openDatabase(path string, options *pebble.Options, log *slog.Logger) error {
-	logger := &pebbleLogger{log: log, state: s, openResult: make(chan error, 1)}
-	options.FS, options.Logger = pebbleFS{options.FS, s}, logger
-	go func() {
-		var err error
-		s.db, err = pebble.Open(path, options)
-		logger.isOpen.Store(true)
-		logger.openResult <- err
-	}()
-	if err := <-logger.openResult; err != nil {
-		return err
+func (s *stateDatabase) handleBackgroundError(err error) {
+	if !isDamage(err) {
+		s.recordFailure(err)
+		return
 	}
-	if err := context.Cause(s.failure); err != nil {
-		return errors.Join(err, s.db.Close())
+	s.recordDamage(err)
+	if s.compactions.runningCount.Load() == 0 && s.failure.Err() == nil {
+		// This is Pebble's collection of table statistics, which retries without a delay and holds no lock.
+		time.Sleep(retryInterval)
 	}
-	return nil
 }
 
 func (s *stateDatabase) recordFailure(err error) {
@@ -121,20 +137,53 @@ func (s *stateDatabase) recordFailure(err error) {
 	}
 }
 
+func (s *stateDatabase) recordDamage(err error) {
+	s.compactions.pause()
+	s.damage.CompareAndSwap(nil, &err)
+}
+
+func (s *stateDatabase) getDamage() error {
+	if damage := s.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
+func (s *stateDatabase) clearDamage() {
+	s.damage.Store(nil)
+	s.compactions.resume()
+}
+
+// checkRead returns err, and records it if it is damage to this database.
+func (s *stateDatabase) checkRead(err error) error {
+	if pebble.IsCorruptionError(err) {
+		s.recordDamage(err)
+	}
+	return err
+}
+
 func (s *stateDatabase) view(read func(state pebble.Reader) error) error {
 	snapshot := s.db.NewSnapshot()
 	defer snapshot.Close()
-	err := read(snapshot)
-	if pebble.IsCorruptionError(err) {
-		s.recordFailure(err)
+	return s.checkRead(read(snapshot))
+}
+
+// deleteChangeLog frees the space of a change log, which this version neither reads nor extends.
+func (s *stateDatabase) deleteChangeLog() error {
+	isPresent := false
+	err := scanRange(s.db, []byte(changeLogStart), []byte(changeLogEnd), func(_, _ []byte) (bool, error) {
+		isPresent = true
+		return false, nil
+	})
+	if !isPresent && !isDamage(err) {
+		return err
 	}
-	return err
+	return s.db.DeleteRange([]byte(changeLogStart), []byte(changeLogEnd), pebble.NoSync)
 }
 
 // commitBatch commits batch in memory, then waits while flushes or compactions
 // are too far behind. One goroutine calls it.
 func (s *stateDatabase) commitBatch(ctx context.Context, batch *pebble.Batch) error {
-	// After a failed read, the batch may hold a result that no peer has.
 	if err := context.Cause(s.failure); err != nil {
 		return err
 	}
@@ -145,7 +194,9 @@ func (s *stateDatabase) commitBatch(ctx context.Context, batch *pebble.Batch) er
 	const checkIntervalBytes, maxSublevels = 2 << 20, 40
 	for s.uncheckedBytes >= checkIntervalBytes {
 		s.compactions.grantWaiting()
-		if metrics := s.db.Metrics(); metrics.MemTable.Size < maxMemTableBytes && metrics.Levels[0].Sublevels < maxSublevels {
+		metrics := s.db.Metrics()
+		// Damage pauses compactions, so waiting for them would stop the replica.
+		if metrics.MemTable.Size < maxMemTableBytes && (metrics.Levels[0].Sublevels < maxSublevels || s.getDamage() != nil) {
 			s.uncheckedBytes = 0
 			break
 		}
@@ -184,6 +235,7 @@ func (s *stateDatabase) flush() error {
 // close waits for the readers. No new reader may start.
 func (s *stateDatabase) close() error {
 	s.readers.Wait()
+	s.pins.releaseAll()
 	return s.db.Close()
 }
 
@@ -204,9 +256,13 @@ func readAppliedState(state pebble.Reader) (*peerpb.ReplicationAppliedState, err
 	return applied, nil
 }
 
+type iterable interface {
+	NewIter(*pebble.IterOptions) (*pebble.Iterator, error)
+}
+
 // scanRange visits the keys from lower to upper, exclusive, until visit returns
 // false. A nil bound is no bound.
-func scanRange(state pebble.Reader, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
+func scanRange(state iterable, lower, upper []byte, visit func(key, value []byte) (bool, error)) (err error) {
 	iterator, err := state.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err

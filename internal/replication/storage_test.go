@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -143,8 +144,10 @@ func TestPowerLossAtEveryWriteOfSnapshot(t *testing.T) {
 	})
 }
 
-// It runs outside synctest, because a failed pebble.Open leaks a goroutine.
-func TestFailedWriteInOpen(t *testing.T) {
+// synctest fails the test if a failed Open leaves a goroutine behind.
+func TestFailedWriteInOpen(t *testing.T) { synctest.Test(t, failEveryWriteInOpen) }
+
+func failEveryWriteInOpen(t *testing.T) {
 	openAndClose := func(disk vfs.FS) error {
 		directory, err := datadir.Open(disk, "/data", network.Hash{}, network.RoleGateway, getTestIdentity(0))
 		if err != nil {
@@ -155,7 +158,7 @@ func TestFailedWriteInOpen(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if group.store.hasDamaged {
+		if group.repair.openDamage != nil {
 			t.Error("a failed write was taken for damage")
 		}
 		return group.Close()
@@ -260,32 +263,6 @@ func TestDamageInEveryFileIsRepaired(t *testing.T) {
 	})
 }
 
-func TestDamagedFilesStayUntilCaughtUp(t *testing.T) {
-	runCluster(t, 3, func(c *cluster) {
-		c.propose(0, 5)
-		c.kill(0, 1, 2)
-		intact := []*faultfs.CrashFS{c.backUp(0), c.backUp(1)}
-		for index := range 3 {
-			if err := faultfs.FlipBit(c.nodes[index].disk, listFiles(c.t, c.nodes[index].disk, "/data/replication/current/log")[0], 9); err != nil {
-				c.t.Fatal(err)
-			}
-		}
-		for range 2 {
-			c.start(0, 1, 2)
-			c.requireNever("a bootstrap or a deletion", func() bool { return c.getStatus(0).AppliedIndex > 0 || !c.hasDamagedFiles(2) })
-			c.kill(0, 1, 2)
-		}
-		if findings := verifyDisk(c.t, c.nodes[2].disk); len(findings) != 1 {
-			c.t.Fatalf("findings: %v", findings)
-		}
-		c.restore(0, intact[0])
-		c.restore(1, intact[1])
-		c.start(0, 1, 2)
-		c.checkConverged()
-		c.waitUntil("the removal of damaged files", func() bool { return !c.hasDamagedFiles(2) })
-	})
-}
-
 // The leader first reads the damaged table for a snapshot.
 func TestDamageFoundAtRunTime(t *testing.T) {
 	runCluster(t, 5, func(c *cluster) {
@@ -303,8 +280,8 @@ func TestDamageFoundAtRunTime(t *testing.T) {
 		c.wipe(follower)
 		c.start(follower)
 		c.checkConverged()
-		if count := getCount(c.getGroup(leader).metrics.rejoins.WithLabelValues("damaged")); count != 1 {
-			c.t.Fatalf("the leader rejoined %d times", count)
+		if c.countRejoins(leader) != 0 || c.countRepairs(repairFromParity, leader)+c.countRepairs(repairStateFromPeers, leader) == 0 {
+			c.t.Fatal("expected the leader to repair its state and to keep its Raft ID")
 		}
 	})
 }

@@ -8,12 +8,14 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -22,23 +24,29 @@ import (
 //	replication/current/log/      the Raft log
 //	replication/current/state-N/  the state database that the log names
 //	replication/current/state-M/  with M = N+1, a snapshot that is being received
-//	replication/damaged-N/        a former current/
+//	replication/current/state-fetched/  the replacement of a damaged state database
+//	replication/damaged-N/        a former current/ or log/
 //
 // current/ appears by a rename, complete, so anything missing in it is damage.
 const (
-	rootName      = "replication"
-	currentName   = "current"
-	temporaryName = "next"
-	logName       = "log"
-	statePrefix   = "state-"
-	damagedPrefix = "damaged-"
-	// A received snapshot has this name while it is being created or deleted.
-	temporaryStateName = statePrefix + "temporary"
+	rootName         = "replication"
+	currentName      = "current"
+	temporaryName    = "next"
+	logName          = "log"
+	statePrefix      = "state-"
+	damagedPrefix    = "damaged-"
+	fetchedStateName = statePrefix + "fetched"
 )
+
+// Files up to this size are checked against their parity before every start. That covers
+// Pebble's manifest, in which damage can pass for a torn tail and make it delete tables.
+const maxCheckedFileSize = 1 << 20
 
 // store is the open log and state of a replica.
 type store struct {
-	log *raftlog.Log
+	// log is nil if it is damaged. logRuns then holds what is left of it.
+	log     *raftlog.Log
+	logRuns []*raftlog.Log
 	// state is replaced by the apply worker. Others use Group.View.
 	state *stateDatabase
 	// hasDamaged is true while files are set aside.
@@ -54,40 +62,101 @@ func (g *Group) getPath(names ...string) string {
 	return g.config.Directory.Join(append([]string{rootName}, names...)...)
 }
 
-// createEmptyState creates a closed database at path, which must not exist.
+// createState replaces whatever is at path with an empty database.
+func (g *Group) createState(path string, generation uint64) (*stateDatabase, error) {
+	if err := g.config.Directory.FS.RemoveAll(path); err != nil {
+		return nil, err
+	}
+	return openState(path, generation, &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache}, g.getHistory(), g.log)
+}
+
 func (g *Group) createEmptyState(path string) error {
-	state, err := openState(path, 0, &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache}, g.log)
+	state, err := g.createState(path, 0)
 	if err != nil {
 		return err
 	}
 	return errors.Join(state.close(), context.Cause(state.failure))
 }
 
-// loadStore opens the files and loads the state machine. If damage is not nil,
-// or the files are damaged, it sets them aside and starts empty.
-func (g *Group) loadStore(damage error) error {
-	if damage == nil {
-		if damage = g.openStore(); !isDamage(damage) {
-			return damage
-		}
-	}
-	g.log.Error("replica is damaged; setting its files aside and rejoining as a learner", "error", damage)
-	g.metrics.rejoins.WithLabelValues("damaged").Inc()
-	g.publishStatus(Status{Waiting: "replacing damaged files"}, route{})
-	if err := g.closeStore(); err != nil {
-		g.log.Warn("close damaged replica", "error", err)
-	}
-	directory := g.config.Directory
-	if err := directory.FS.Rename(g.getPath(currentName), g.getPath(fmt.Sprintf("%s%016x", damagedPrefix, newRandomID()))); err != nil {
-		return fmt.Errorf("set damaged files aside: %w", err)
-	}
-	if err := directory.SyncDirectory(rootName); err != nil {
+// reopenStore closes the store, if it is open, and opens it again.
+func (g *Group) reopenStore(maxRepairedFileSize int64) error {
+	wasOpen, before := g.store != nil, g.store.summarizeLog()
+	if err := g.closeStore(); err != nil && !isDamage(err) {
 		return err
 	}
-	return g.openStore()
+	err := g.openStore(maxRepairedFileSize)
+	// Damage to the last record looks like a torn tail, so the log may have lost it.
+	if wasOpen && g.store.summarizeLog() != before {
+		g.isTrusted = false
+	}
+	return err
 }
 
-func (g *Group) openStore() error {
+type logSummary struct {
+	metadata raftlog.Metadata
+	last     raftlog.Position
+}
+
+func (s *store) summarizeLog() (summary logSummary) {
+	if s != nil && s.log != nil {
+		summary.metadata = s.log.GetMetadata()
+		_, summary.last = s.log.GetBounds()
+	}
+	return summary
+}
+
+// openFiles opens the log and the state even if the other is damaged, because a repair here or at a peer may need either.
+func (g *Group) openFiles(s *store, maxRepairedFileSize int64) (*peerpb.ReplicationAppliedState, error) {
+	fileSystem, logPath := g.config.Directory.FS, g.getPath(currentName, logName)
+	var logDamage, err error
+	s.log, logDamage = raftlog.Open(fileSystem, logPath, g.limits.segmentSize)
+	runs := []*raftlog.Log{s.log}
+	if logDamage = markDamage(logDamage); isDamage(logDamage) {
+		if s.logRuns, err = raftlog.Salvage(fileSystem, logPath); err != nil {
+			return nil, err
+		}
+		runs = s.logRuns
+	} else if logDamage != nil {
+		return nil, logDamage
+	}
+	g.setLogRuns(runs...)
+
+	generation, err := g.findStateGeneration(runs)
+	if err != nil {
+		return nil, err
+	}
+	path := g.getPath(currentName, getStateName(generation))
+	// Damage that remains may be in an obsolete file. If it is not, a read finds it.
+	if err := g.repairFiles(parity.NewDirectory(fileSystem, path), maxRepairedFileSize); err != nil && !isDamage(err) {
+		return nil, err
+	}
+	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: g.cache, ErrorIfNotExists: true}, g.getHistory(), g.log)
+	if err != nil {
+		return nil, markDamage(err)
+	}
+	if g.setState(s.state); logDamage != nil {
+		return nil, logDamage
+	}
+	return s.checkState()
+}
+
+// findStateGeneration returns the generation that the log names. Without a log it
+// returns the lowest on disk, because a higher one may be a partly received snapshot.
+func (g *Group) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err error) {
+	if len(logRuns) > 0 {
+		return logRuns[len(logRuns)-1].GetMetadata().StateGeneration, nil
+	}
+	names, err := g.config.Directory.FS.List(g.getPath(currentName))
+	for _, name := range names {
+		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64); err == nil && (lowest == 0 || generation < lowest) {
+			lowest = generation
+		}
+	}
+	return lowest, err
+}
+
+// openStore opens the files and loads the state machine. After damage, it leaves open what it can.
+func (g *Group) openStore(maxRepairedFileSize int64) error {
 	directory := g.config.Directory
 	if err := directory.MakeDirectory(rootName); err != nil {
 		return err
@@ -104,7 +173,7 @@ func (g *Group) openStore() error {
 	}
 	s := &store{hasDamaged: slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })}
 	g.store = s
-	applied, err := s.open(directory, g.limits.segmentSize, &pebble.Options{Cache: g.cache}, g.log)
+	applied, err := g.openFiles(s, maxRepairedFileSize)
 	if err != nil {
 		return err
 	}
@@ -114,10 +183,12 @@ func (g *Group) openStore() error {
 	if err := s.alignLog(applied); err != nil {
 		return err
 	}
-	if err := g.removeDirectories(g.getPath(currentName), statePrefix, getStateName(s.state.generation), getStateName(s.state.generation+1)); err != nil {
+	if err := g.removeDirectories(g.getPath(currentName), statePrefix, getStateName(s.state.generation)); err != nil {
 		return err
 	}
-	g.setState(s.state)
+	if err := s.state.deleteChangeLog(); err != nil {
+		return err
+	}
 	g.publishStatus(Status{AppliedIndex: applied.GetIndex(), Waiting: "starting"}, route{})
 	return g.loadMachine(s.state)
 }
@@ -153,8 +224,8 @@ func (g *Group) createStore() error {
 	return directory.SyncDirectory(rootName)
 }
 
-// open opens the log and the state in current/ and checks that they fit
-// together. The caller closes s, also after an error.
+// open opens the log and the state of a stopped node, repairs nothing, and checks that they
+// fit together. The caller closes s, also after an error.
 func (s *store) open(directory *datadir.Directory, segmentSize int64, options *pebble.Options, log *slog.Logger) (*peerpb.ReplicationAppliedState, error) {
 	var err error
 	if s.log, err = raftlog.Open(directory.FS, directory.Join(rootName, currentName, logName), segmentSize); err != nil {
@@ -162,9 +233,14 @@ func (s *store) open(directory *datadir.Directory, segmentSize int64, options *p
 	}
 	generation := s.log.GetMetadata().StateGeneration
 	options.FS, options.ErrorIfNotExists = directory.FS, true
-	if s.state, err = openState(directory.Join(rootName, currentName, getStateName(generation)), generation, options, log); err != nil {
+	if s.state, err = openState(directory.Join(rootName, currentName, getStateName(generation)), generation, options, noHistory{}, log); err != nil {
 		return nil, markDamage(err)
 	}
+	return s.checkState()
+}
+
+// checkState returns the applied state if the log continues it.
+func (s *store) checkState() (*peerpb.ReplicationAppliedState, error) {
 	applied, err := readAppliedState(s.state.db)
 	if err != nil {
 		return nil, markDamage(err)
@@ -193,6 +269,9 @@ func (s *store) close() (err error) {
 	if s.log != nil {
 		err = s.log.Close()
 	}
+	for _, run := range s.logRuns {
+		err = errors.Join(err, run.Close())
+	}
 	if s.state != nil {
 		err = errors.Join(err, s.state.close())
 	}
@@ -206,6 +285,7 @@ func (g *Group) closeStore() error {
 	}
 	g.store = nil
 	g.setState(nil)
+	g.setLogRuns()
 	return s.close()
 }
 
@@ -233,7 +313,7 @@ func (*restartError) Error() string { return "replica restarts" }
 func (g *Group) prepareRestart(restart *restartError) error {
 	if g.store.log.GetMetadata().StateGeneration != g.store.state.generation {
 		// The replica stopped between storing a snapshot and installing it.
-		if err := errors.Join(g.closeStore(), g.loadStore(nil)); err != nil {
+		if err := g.reopenStore(maxCheckedFileSize); err != nil {
 			return err
 		}
 	}

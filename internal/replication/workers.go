@@ -186,7 +186,7 @@ func (r *replica) runApplyWorker(applied *peerpb.ReplicationAppliedState) error 
 		if job.snapshot != nil {
 			applied, err = job.snapshot.applied, r.installSnapshot(job.snapshot)
 		} else {
-			applied, results, err = r.applyEntries(applied, job.message.GetEntries())
+			applied, results, err = r.applyAndPin(applied, job.message.GetEntries())
 		}
 		if err != nil {
 			return err
@@ -207,7 +207,6 @@ func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries
 	results := make([][]byte, len(entries))
 	for offset, entry := range entries {
 		var err error
-		batchOffset := batch.Len()
 		// No entry carries the format that a group was founded with.
 		mayActivate := offset == 0 && applied.GetMembership().GetVersion() == 1
 		if _, next := parseMembershipChange(entry); isSuccessor(applied.GetMembership(), next) {
@@ -218,9 +217,6 @@ func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries
 		}
 		if err == nil && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
 			results[offset], err = r.group.config.Machine.Apply(batch, entry.GetIndex(), entry.GetData())
-		}
-		if err == nil {
-			err = state.writeChangeRecord(batch, batchOffset, entry)
 		}
 		if err != nil {
 			return nil, nil, errors.Join(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err), context.Cause(state.failure))
@@ -267,10 +263,7 @@ func (r *replica) runMaintenance() error {
 		// that majority holds everything. The replacement may need the old files' space.
 		mayRemoveDamaged := g.store.hasDamaged && (status.CaughtUp || r.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
 		if compactionIndex > flushedIndex || mayRemoveDamaged || appliedIndex > flushedIndex && time.Since(flushedAt) >= flushInterval {
-			err := g.useState(func(state *stateDatabase) error {
-				return errors.Join(state.trimChangeLog(g.limits.changeLogBytes), state.flush())
-			})
-			if err != nil && !errors.Is(err, errReplaced) {
+			if err := g.useState((*stateDatabase).flush); err != nil && !errors.Is(err, errReplaced) {
 				return err
 			}
 			flushedAt, flushedIndex = time.Now(), max(appliedIndex, compactionIndex)

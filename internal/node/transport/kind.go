@@ -62,6 +62,15 @@ const (
 	KindSnapshotChunk
 )
 
+// The repair of a replica, and the backfill of a gateway's history.
+const (
+	KindPinState Kind = 14 + iota
+	KindFetchRange
+	KindFetchEntries
+	KindFetchInventory
+	KindFetchHistory
+)
+
 // Triggers, the schedule and the DKG board: 32 to 63.
 const (
 	KindTicks Kind = 32 + iota
@@ -104,6 +113,15 @@ var kindSpecs = [256]kindSpec{
 	KindPropose:       {"propose", Raft, replicas, MaxMessageSize},
 	KindReadIndex:     {"read index", Raft, replicas, 0},
 	KindSnapshotChunk: {"snapshot chunk", Bulk, replicas, MaxMessageSize},
+
+	// The repair of a replica.
+	KindPinState:     {"pin state", Bulk, replicas, 64},
+	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize},
+	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize},
+
+	// The backfill of a gateway's history.
+	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize},
+	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize},
 
 	// Triggers, the schedule and the DKG board.
 	KindTicks:         {"ticks", Live, anyRole, 2 << 10},

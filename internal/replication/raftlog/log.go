@@ -109,9 +109,13 @@ func (l *Log) writeRecord(r *record, entries []*raftpb.Entry) error {
 	return nil
 }
 
+func newSalt() (s salt) {
+	rand.Read(s[:])
+	return s
+}
+
 func (l *Log) startSegment() error {
-	next := &segment{number: 1, size: segmentHeaderSize}
-	rand.Read(next.salt[:])
+	next := &segment{number: 1, salt: newSalt(), size: segmentHeaderSize}
 	var previousSize int64
 	l.mutex.Lock()
 	if count := len(l.segments); count > 0 {

@@ -39,21 +39,28 @@ func Open(fileSystem vfs.FS, path string, segmentSize int64) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) replaySegments() error {
+// listSegmentNumbers returns the numbers of the segment files in ascending order.
+func (l *Log) listSegmentNumbers() (numbers []uint64, err error) {
 	names, err := l.fileSystem.List(l.path)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isSegment && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+func (l *Log) replaySegments() error {
+	numbers, err := l.listSegmentNumbers()
 	if err != nil {
 		return err
 	}
-	slices.Sort(names)
 	var buffer []byte
-	for _, name := range names {
-		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
-		number, err := strconv.ParseUint(digits, 10, 64)
-		if !isSegment || err != nil {
-			continue
-		}
+	for _, number := range numbers {
 		if buffer, err = l.replaySegment(number, buffer); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
+			return fmt.Errorf("%s: %w", l.fileSystem.PathBase(l.getSegmentPath(number)), err)
 		}
 	}
 	if l.metadata.RaftID == 0 {

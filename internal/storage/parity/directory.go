@@ -107,14 +107,15 @@ func (d *Directory) ProtectFiles() error {
 		if name == temporaryName || strings.HasSuffix(name, Suffix) {
 			continue
 		}
-		if err := d.protectFile(name); err != nil {
+		if err := d.ProtectFile(name); err != nil {
 			return fmt.Errorf("write parity of %s: %w", name, err)
 		}
 	}
 	return err
 }
 
-func (d *Directory) protectFile(name string) error {
+// ProtectFile writes the parity of a file that is new or has grown.
+func (d *Directory) ProtectFile(name string) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	size, sizeErr := d.getSize(name)

@@ -1,0 +1,189 @@
+// Package backfill copies the gateways' history between their segment stores. It fetches what a
+// snapshot has omitted and what is damaged, newest first, and a segment that a read needs at once.
+//
+// Invariants:
+//   - A snapshot omits a segment only if its rounds have opened and a majority of the voters,
+//     without the receiver, has reported it as synced for this snapshot. The receiver syncs the
+//     other segments before Raft sees the snapshot (snapshot.go).
+//   - A voter is removed only while a majority of the remaining ones holds every segment (removal.go).
+//   - Only a member of the group is served.
+//
+// With Raft's majority for new entries, every bid is therefore on a majority of the voters.
+package backfill
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// workerCount is the budget: each worker has at most one chunk in flight.
+	workerCount = 8
+	// A pass starts again from the newest segment this often, so that new damage does not wait for old rounds.
+	maxPassDuration = 5 * time.Second
+	retryInterval   = time.Second
+	// readFetchTimeout bounds a fetch for readers, which outlives the first of them.
+	readFetchTimeout = time.Minute
+)
+
+// Group is the part of replication.Group that a Service uses.
+type Group interface {
+	ListReplicas() []network.Identity
+	CheckMember(network.Identity) error
+	View(func(pebble.Reader) error) error
+}
+
+// Config is what a Service needs from its gateway.
+type Config struct {
+	Self    network.Identity
+	Store   *bidstore.Store
+	Mesh    replication.Mesh
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Service implements replication.History for a segment store.
+type Service struct {
+	config  Config
+	store   *bidstore.Store
+	group   Group
+	sources sourceTable
+	reads   singleflight.Group
+	removal removalCheck
+
+	fetchedBytes prometheus.Counter
+}
+
+// New returns a service for replication.Config.History. The caller then calls Connect and Run.
+func New(config Config) *Service {
+	s, factory := &Service{config: config, store: config.Store}, promauto.With(config.Metrics)
+	s.removal.isRequested = make(chan struct{}, 1)
+	s.fetchedBytes = factory.NewCounter(prometheus.CounterOpts{
+		Name: "tuvalo_gateway_history_fetched_bytes_total", Help: "Bytes of history that were fetched from other gateways.",
+	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_gateway_history_missing_rounds", Help: "Retained rounds whose bids this gateway has yet to fetch or repair.",
+	}, func() float64 { return float64(s.store.GetMissing().Bids.Count()) })
+	return s
+}
+
+// Connect starts to serve the members of group, and lets reads fetch from them. It precedes the group's Run.
+func (s *Service) Connect(group Group) {
+	s.group = group
+	s.handleCall(transport.KindFetchInventory, s.serveInventory)
+	s.handleCall(transport.KindFetchHistory, s.serveChunk)
+	s.store.SetFetcher(s.fetchForRead)
+}
+
+// Sync implements replication.History.
+func (s *Service) Sync() error { return s.store.Sync() }
+
+// Run fetches the missing segments until ctx ends or a write fails.
+func (s *Service) Run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.runBackfill(ctx) })
+	tasks.Go(func() error { return s.runRemovalChecks(ctx) })
+	return tasks.Wait()
+}
+
+func (s *Service) runBackfill(ctx context.Context) error {
+	var failed failureSet
+	for attemptCount := 0; ctx.Err() == nil; {
+		changed, missing := s.store.WatchMissing(), s.store.GetMissing()
+		if !missing.IsEmpty() {
+			if !s.runPass(ctx, missing, &failed) {
+				continue
+			}
+			if err := s.store.Sync(); err != nil {
+				return err
+			}
+		}
+		if failed.lastError == nil {
+			attemptCount = 0
+		} else if attemptCount++; attemptCount > 1 && attemptCount&(attemptCount-1) == 0 {
+			s.config.Log.Warn("no reachable gateway could supply a part of the history",
+				"segment_count", len(failed.ids), "attempt_count", attemptCount, "error", failed.lastError)
+		}
+		failed.ids, failed.lastError = nil, nil
+		wakeup.Wait(ctx, changed, retryInterval)
+	}
+	return nil
+}
+
+// failureSet holds the segments that are not tried again until all others have been.
+type failureSet struct {
+	mutex     sync.Mutex
+	ids       map[bidstore.SegmentID]bool
+	lastError error
+}
+
+func (f *failureSet) add(id bidstore.SegmentID, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.ids == nil {
+		f.ids = map[bidstore.SegmentID]bool{}
+	}
+	f.ids[id], f.lastError = true, err
+}
+
+func (f *failureSet) contains(id bidstore.SegmentID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.ids[id]
+}
+
+// runPass repairs missing, newest first, for up to maxPassDuration. It reports whether it reached the end.
+func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *failureSet) bool {
+	var workers errgroup.Group
+	workers.SetLimit(workerCount)
+	defer func() { _ = workers.Wait() }() // The workers return no error.
+	deadline := time.Now().Add(maxPassDuration)
+	for id := range missing.All() {
+		// The repair of an archive segment also completes its rounds without bids.
+		if failed.contains(id) || !s.store.GetMissing().Contains(id) {
+			continue
+		}
+		workers.Go(func() error {
+			if err := s.store.Repair(ctx, id, s.newFetch(id)); err != nil {
+				failed.add(id, err)
+			}
+			return nil
+		})
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// fetchForRead repairs a segment outside the budget. Concurrent readers share one repair.
+func (s *Service) fetchForRead(ctx context.Context, id bidstore.SegmentID) error {
+	if ctx.Value(id) != nil {
+		return s.store.Repair(ctx, id, s.newFetch(id)) // The reader is that shared repair.
+	}
+	result := s.reads.DoChan(id.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), id, true), readFetchTimeout)
+		defer cancel()
+		return nil, s.store.Repair(ctx, id, s.newFetch(id))
+	})
+	select {
+	case outcome := <-result:
+		return outcome.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,190 @@
+package backfill
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	inventoryTimeout = 3 * time.Second
+	chunkTimeout     = 30 * time.Second
+	// A source that has failed is the last choice for this long.
+	failurePenalty = time.Second
+	// damagedRangeSize is what a repair fetches first. It holds the largest record.
+	damagedRangeSize = 64 << 10
+)
+
+// noCopyError means that no other member has supplied a record.
+type noCopyError struct {
+	// unreachable holds the members that have not answered that they lack it.
+	unreachable []network.Identity
+	lastCause   error
+}
+
+func (e *noCopyError) Error() string {
+	if len(e.unreachable) == 0 {
+		return "no other gateway has an intact copy"
+	}
+	return fmt.Sprintf("only the gateways %v may have an intact copy: %v", e.unreachable, e.lastCause)
+}
+
+// isLostAtAll reports whether err shows that none of voters has a copy.
+func isLostAtAll(err error, voters []network.Identity) bool {
+	noCopy, isNoCopy := errors.AsType[*noCopyError](err)
+	return isNoCopy && !slices.ContainsFunc(voters, func(voter network.Identity) bool { return slices.Contains(noCopy.unreachable, voter) })
+}
+
+// chunkRequest is answered with the result of Store.ReadChunk, or with nothing if the record is absent or damaged.
+type chunkRequest struct {
+	ID       bidstore.SegmentID
+	Offset   uint64
+	MaxBytes uint32
+}
+
+func (s *Service) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
+	s.config.Mesh.HandleCall(kind, func(_ context.Context, from network.Identity, request []byte) ([]byte, error) {
+		if err := s.group.CheckMember(from); err != nil {
+			return nil, err
+		}
+		return serve(request)
+	})
+}
+
+func (s *Service) serveInventory([]byte) ([]byte, error) {
+	if err := s.store.Sync(); err != nil {
+		return nil, err
+	}
+	return s.store.GetInventory().Encode(), nil
+}
+
+func (s *Service) serveChunk(data []byte) ([]byte, error) {
+	var request chunkRequest
+	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
+		return nil, fmt.Errorf("chunk request has %d bytes, expected %d", len(data), binary.Size(request))
+	}
+	chunk, err := s.store.ReadChunk(request.ID, request.Offset, int(request.MaxBytes))
+	if datadir.IsLost(err) {
+		return nil, nil
+	}
+	return chunk, err
+}
+
+// fetchInventories yields, as they arrive, what each of gateways has synced by a time after the call.
+func (s *Service) fetchInventories(ctx context.Context, gateways []network.Identity) iter.Seq[bidstore.Inventory] {
+	return func(yield func(bidstore.Inventory) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+		defer cancel()
+		responses := make(chan []byte, len(gateways))
+		for _, gateway := range gateways {
+			calls.Go(func() {
+				// After an error the response is empty, which is no inventory.
+				var response []byte
+				if gateway == s.config.Self {
+					response, _ = s.serveInventory(nil)
+				} else {
+					response, _ = s.config.Mesh.Call(ctx, gateway, transport.KindFetchInventory, nil)
+				}
+				responses <- response
+			})
+		}
+		for range gateways {
+			if inventory, err := bidstore.ParseInventory(<-responses); err == nil && !yield(inventory) {
+				return
+			}
+		}
+	}
+}
+
+// newFetch returns the function with which one repair of a segment reads from the other members.
+func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
+	var previousEnd uint64
+	return func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error) {
+		if offset != previousEnd {
+			// Intact records precede this range, so it is probably short.
+			maxBytes = min(maxBytes, damagedRangeSize)
+		}
+		chunk, err := s.fetchChunk(ctx, chunkRequest{id, offset, uint32(maxBytes)})
+		previousEnd = offset + uint64(len(chunk))
+		s.fetchedBytes.Add(float64(len(chunk)))
+		return chunk, err
+	}
+}
+
+// fetchChunk asks one member after another. A member need not hold the whole segment.
+func (s *Service) fetchChunk(ctx context.Context, request chunkRequest) ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.BigEndian, request)
+	if err != nil {
+		return nil, err
+	}
+	candidates, failure := s.group.ListReplicas(), &noCopyError{}
+	for source := s.config.Self; ctx.Err() == nil; {
+		if candidates = slices.DeleteFunc(candidates, func(other network.Identity) bool { return other == source }); len(candidates) == 0 {
+			return nil, failure
+		}
+		source = s.sources.acquire(candidates)
+		callContext, cancel := context.WithTimeout(ctx, chunkTimeout)
+		chunk, err := s.config.Mesh.Call(callContext, source, transport.KindFetchHistory, encoded)
+		cancel()
+		if s.sources.release(source, len(chunk) > 0); err != nil {
+			failure.unreachable, failure.lastCause = append(failure.unreachable, source), err
+		} else if len(chunk) > 0 {
+			return chunk, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+// sourceTable gives each call to the least busy member, so a fast one serves more than a slow one.
+type sourceTable struct {
+	mutex   sync.Mutex
+	sources map[network.Identity]sourceState
+}
+
+type sourceState struct {
+	callCount int
+	failedAt  time.Time
+}
+
+func (t *sourceTable) acquire(candidates []network.Identity) network.Identity {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	getPenalty := func(source sourceState) time.Duration {
+		return failurePenalty - min(now.Sub(source.failedAt), failurePenalty)
+	}
+	chosen := slices.MinFunc(candidates, func(left, right network.Identity) int {
+		a, b := t.sources[left], t.sources[right]
+		return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(a.callCount, b.callCount))
+	})
+	if t.sources == nil {
+		t.sources = map[network.Identity]sourceState{}
+	}
+	source := t.sources[chosen]
+	source.callCount++
+	t.sources[chosen] = source
+	return chosen
+}
+
+func (t *sourceTable) release(identity network.Identity, hasSucceeded bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	source := t.sources[identity]
+	if source.callCount--; !hasSucceeded {
+		source.failedAt = time.Now()
+	}
+	t.sources[identity] = source
+}

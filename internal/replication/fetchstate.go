@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A damaged state is rebuilt from the pins of any replicas, this one included. That
+// needs no leader, and the Raft log, the votes and the Raft ID stay as they are.
+
+// errNoStateSource means that no peer offers a state that this Raft ID could continue.
+var errNoStateSource = fmt.Errorf("%w: no peer offers a state of which this replica is a member", errNotRepaired)
+
+func (g *Group) pinState(ctx context.Context, request *peerpb.RepairPinRequest) (applied *peerpb.ReplicationAppliedState, err error) {
+	err = g.useState(func(state *stateDatabase) error {
+		applied, err = state.pinIndex(ctx, request.GetIndex())
+		return err
+	})
+	return applied, err
+}
+
+func (g *Group) readPinnedRange(_ context.Context, request *peerpb.RepairRangeRequest) (result *peerpb.RepairRange, err error) {
+	err = g.useState(func(state *stateDatabase) error {
+		result, err = readRange(pinnedState{&state.pins, request.GetIndex()}, request.GetFirstKey(), g.limits.snapshotChunkSize)
+		return state.checkRead(err)
+	})
+	return result, err
+}
+
+// fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
+// fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
+func (g *Group) fetchState(ctx context.Context, raftID, minIndex, pinIndex uint64) (*peerpb.ReplicationAppliedState, error) {
+	sources := g.ListReplicas()
+	pins := make([]peerpb.ReplicationAppliedState, len(sources))
+	var calls sync.WaitGroup
+	for position, source := range sources {
+		calls.Go(func() {
+			// A source that fails has pinned nothing.
+			_ = g.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, &pins[position])
+		})
+	}
+	calls.Wait()
+
+	err := errNoStateSource
+	sourcesByIndex, appliedByIndex := map[uint64][]network.Identity{}, map[uint64]*peerpb.ReplicationAppliedState{}
+	for position, source := range sources {
+		// The Raft ID shows that the state and this replica's log belong to one group.
+		if applied := &pins[position]; findReplica(applied.GetMembership(), raftID) != nil {
+			index := applied.GetIndex()
+			sourcesByIndex[index], appliedByIndex[index] = append(sourcesByIndex[index], source), applied
+		}
+	}
+	for _, index := range slices.Backward(slices.Sorted(maps.Keys(sourcesByIndex))) {
+		if slices.Equal(sourcesByIndex[index], []network.Identity{g.config.Self}) {
+			continue
+		}
+		if index < minIndex {
+			return nil, fmt.Errorf("%w: no peer has a whole state of at least index %d", errNotRepaired, minIndex)
+		}
+		if err = g.buildState(ctx, appliedByIndex[index], sourcesByIndex[index]); !errors.Is(err, errNotRepaired) {
+			return appliedByIndex[index], err
+		}
+	}
+	return nil, err
+}
+
+func (g *Group) buildState(ctx context.Context, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
+	state, err := g.createState(g.getPath(currentName, fetchedStateName), 0)
+	if err != nil {
+		return err
+	}
+	if err = g.copyState(ctx, state, applied, sources); err == nil {
+		err = g.prepareHistory(ctx, state, applied)
+	}
+	if failure := errors.Join(context.Cause(state.failure), state.close()); failure != nil || err == nil {
+		return failure
+	}
+	return fmt.Errorf("%w: copy the state at index %d: %w", errNotRepaired, applied.GetIndex(), err)
+}
+
+// copyState takes each range from the first source that can read it.
+func (g *Group) copyState(ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
+	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex()}
+	for {
+		var fetched peerpb.RepairRange
+		var err error
+		for _, source := range sources {
+			if err = g.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
+				break
+			}
+		}
+		mutations, parseErr := parseMutations(fetched.GetMutations())
+		if err := errors.Join(err, parseErr, ctx.Err()); err != nil {
+			return fmt.Errorf("read from key %x: %w", request.GetFirstKey(), err)
+		}
+		if request.FirstKey = fetched.GetNextKey(); len(request.FirstKey) == 0 {
+			return state.writeMutations(ctx, mutations, applied)
+		}
+		if err := state.writeMutations(ctx, mutations, nil); err != nil {
+			return err
+		}
+	}
+}
+
+// renameFetchedState gives the fetched state the name that generation has. The log does not name it yet.
+func (g *Group) renameFetchedState(applied *peerpb.ReplicationAppliedState, generation uint64) error {
+	if err := g.markDirectory(getFormat(applied.GetMembership())); err != nil {
+		return err
+	}
+	directory, path := g.config.Directory, g.getPath(currentName, getStateName(generation))
+	if err := directory.FS.RemoveAll(path); err != nil {
+		return err
+	}
+	if err := directory.FS.Rename(g.getPath(currentName, fetchedStateName), path); err != nil {
+		return err
+	}
+	g.metrics.repairs.WithLabelValues(repairStateFromPeers).Inc()
+	g.log.Warn("replacing the damaged state database with one that the peers have completed")
+	return directory.SyncDirectory(rootName + "/" + currentName)
+}
+
+// switchToFetchedState makes the log name the fetched state. The caller then opens the store again.
+func (g *Group) switchToFetchedState(applied *peerpb.ReplicationAppliedState) error {
+	log := g.store.log
+	if base, _ := log.GetBounds(); applied.GetIndex() < base.Index {
+		return nil // A snapshot or a compaction has overtaken it.
+	}
+	metadata := log.GetMetadata()
+	metadata.StateGeneration++
+	if err := g.renameFetchedState(applied, metadata.StateGeneration); err != nil {
+		return err
+	}
+	return log.Append(metadata, nil)
+}

@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// A pin keeps the state at one index readable. Pins of one index are equal on all
+// replicas, so a repair can take each range from whichever replica can read it.
+
+const (
+	// pinTimeout is how long a replica waits to reach the requested index.
+	pinTimeout = 2 * time.Second
+	// pinIdleTimeout releases the pin of a repair that has ended.
+	pinIdleTimeout = time.Minute
+)
+
+type pin struct {
+	snapshot *pebble.Snapshot
+	applied  *peerpb.ReplicationAppliedState
+	expiry   *time.Timer
+}
+
+// pinTable holds the pins of one database. The zero value is ready for use.
+type pinTable struct {
+	mutex sync.Mutex
+	pins  map[uint64]*pin
+	// requestedIndexes are to be pinned when they are applied.
+	requestedIndexes []uint64
+}
+
+// pinIndex pins the state at index. If that is past or is not reached in time, it pins the current state.
+func (s *stateDatabase) pinIndex(ctx context.Context, index uint64) (*peerpb.ReplicationAppliedState, error) {
+	t := &s.pins
+	t.mutex.Lock()
+	t.requestedIndexes = append(t.requestedIndexes, index)
+	t.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	for {
+		if applied, err := readAppliedState(s.db); err != nil || applied.GetIndex() >= index || !wakeup.Sleep(ctx, retryInterval) {
+			break
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	position := slices.Index(t.requestedIndexes, index)
+	t.requestedIndexes = slices.Delete(t.requestedIndexes, position, position+1)
+	if existing := t.pins[index]; existing != nil {
+		existing.expiry.Reset(pinIdleTimeout)
+		return existing.applied, nil
+	}
+	return t.addPin(s.db.NewSnapshot())
+}
+
+// addPin takes over snapshot. The caller holds the mutex.
+func (t *pinTable) addPin(snapshot *pebble.Snapshot) (*peerpb.ReplicationAppliedState, error) {
+	applied, err := readAppliedState(snapshot)
+	if err != nil {
+		return nil, errors.Join(err, snapshot.Close())
+	}
+	if t.releasePin(applied.GetIndex()); t.pins == nil {
+		t.pins = map[uint64]*pin{}
+	}
+	t.pins[applied.GetIndex()] = &pin{snapshot, applied, time.AfterFunc(pinIdleTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.releasePin(applied.GetIndex())
+	})}
+	return applied, nil
+}
+
+// releasePin leaves open iterators valid. The caller holds the mutex.
+func (t *pinTable) releasePin(index uint64) {
+	if released := t.pins[index]; released != nil {
+		released.expiry.Stop()
+		_ = released.snapshot.Close() // Never fails.
+		delete(t.pins, index)
+	}
+}
+
+func (t *pinTable) releaseAll() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.pins {
+		t.releasePin(index)
+	}
+}
+
+// pinnedState reads the pin at index.
+type pinnedState struct {
+	table *pinTable
+	index uint64
+}
+
+func (p pinnedState) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	p.table.mutex.Lock()
+	defer p.table.mutex.Unlock()
+	found := p.table.pins[p.index]
+	if found == nil {
+		return nil, fmt.Errorf("the state at index %d is not pinned", p.index)
+	}
+	found.expiry.Reset(pinIdleTimeout)
+	return found.snapshot.NewIter(options)
+}
+
+// applyAndPin is applyEntries, with a batch ending at each requested index.
+func (r *replica) applyAndPin(applied *peerpb.ReplicationAppliedState, entries []*raftpb.Entry) (*peerpb.ReplicationAppliedState, [][]byte, error) {
+	state := r.group.store.state
+	t := &state.pins
+	t.mutex.Lock()
+	count := 1 + slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return slices.Contains(t.requestedIndexes, entry.GetIndex()) })
+	t.mutex.Unlock()
+	if count == 0 {
+		return r.applyEntries(applied, entries)
+	}
+	applied, results, err := r.applyEntries(applied, entries[:count])
+	if err == nil {
+		t.mutex.Lock()
+		_, err = t.addPin(state.db.NewSnapshot())
+		t.mutex.Unlock()
+	}
+	if err != nil || count == len(entries) {
+		return applied, results, err
+	}
+	r.group.config.Machine.Committed(applied.GetIndex())
+	applied, laterResults, err := r.applyAndPin(applied, entries[count:])
+	return applied, append(results, laterResults...), err
+}

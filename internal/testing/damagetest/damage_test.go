@@ -1,0 +1,135 @@
+// Package damagetest_test damages the files of real registry and gateway processes.
+package damagetest_test
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// auction is a devnet and the rounds that it has opened.
+type auction struct {
+	*testing.T
+	ctx        context.Context
+	cluster    *devnet.Cluster
+	connection *client.Client
+	exchange   *client.Exchange
+	opened     map[network.Round][]client.OpenedBid
+}
+
+func startAuction(t *testing.T, options devnet.Options) *auction {
+	a := &auction{T: t, ctx: devnettest.NewContext(t), opened: map[network.Round][]client.OpenedBid{}}
+	a.cluster = devnettest.Start(t, options)
+	a.connection, a.exchange = devnettest.Connect(t, a.cluster)
+	return a
+}
+
+// settleBids submits bids and records the rounds that they open in.
+func (a *auction) settleBids(count int) {
+	var traders errgroup.Group
+	rounds := make([]network.Round, count)
+	for index := range rounds {
+		traders.Go(func() error {
+			payload := make([]byte, 4<<10)
+			rand.Read(payload)
+			receipt, err := devnettest.SubmitBid(a.ctx, a.connection, a.cluster.TraderKey, payload)
+			if err == nil {
+				rounds[index] = receipt.Round
+			}
+			return err
+		})
+	}
+	require.NoError(a, traders.Wait())
+	slices.Sort(rounds)
+	for _, round := range slices.Compact(rounds) {
+		opened, err := a.exchange.OpenRound(a.ctx, round)
+		require.NoError(a, err)
+		a.opened[round], count = opened.Bids, count-len(opened.Bids)
+	}
+	require.Zero(a, count, "acknowledged bids that did not open")
+}
+
+func (a *auction) requireSameBids() {
+	for round, expected := range a.opened {
+		opened, err := a.exchange.OpenRound(a.ctx, round)
+		require.NoError(a, err)
+		require.Equal(a, expected, opened.Bids)
+	}
+}
+
+func (a *auction) startNodes(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		require.NoError(a, node.Start())
+	}
+	for _, node := range nodes {
+		wait.Until(a, func() error {
+			require.True(a, node.IsRunning(), node.Name)
+			response, err := http.Get(node.AdminURL + "/readyz")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			if response.StatusCode != http.StatusOK {
+				return fmt.Errorf("%s is not ready", node.Name)
+			}
+			return nil
+		})
+	}
+}
+
+// flipBits flips one bit in each file that matches pattern, at the given fraction of its size.
+func (a *auction) flipBits(node *devnet.Node, pattern string, fraction float64) {
+	paths, err := filepath.Glob(filepath.Join(node.Config.DataDirectory, pattern))
+	require.NoError(a, err)
+	require.NotEmpty(a, paths, "%s of %s", pattern, node.Name)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(a, err)
+		data[int(fraction*float64(len(data)))] ^= 1
+		require.NoError(a, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func TestFlippedBitsOnEveryReplica(t *testing.T) {
+	a := startAuction(t, devnet.Options{GatewayCount: 5, EpochDuration: 3 * time.Second})
+	replicas := a.cluster.GetNodes(network.RoleRegistry, network.RoleGateway)
+	for _, step := range []struct {
+		pattern string
+		stop    func(*devnet.Node)
+	}{
+		// A killed node needs its log, because it has not flushed its state.
+		{"replication/current/log/*.segment", (*devnet.Node).Kill},
+		{"replication/current/state-*/*.sst", (*devnet.Node).Stop},
+	} {
+		a.settleBids(50)
+		for _, node := range replicas {
+			step.stop(node)
+		}
+		for _, role := range []network.Role{network.RoleRegistry, network.RoleGateway} {
+			nodes := a.cluster.GetNodes(role)
+			for index, node := range nodes {
+				a.flipBits(node, step.pattern, (float64(index)+0.1)/float64(len(nodes)))
+			}
+		}
+		a.startNodes(replicas...)
+		a.requireSameBids()
+	}
+	a.settleBids(1)
+}
