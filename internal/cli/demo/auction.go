@@ -90,27 +90,42 @@ func (d *demo) runAuction(ctx context.Context, round network.Round, afterBidding
 	auction := Auction{Sale: secondprice.Settle(opened.Bids, reservePrice), BidCount: len(opened.Bids)}
 	d.printf("  Winner: %s, who bid %s and pays the second price, %s.", d.getTraderName(auction.Winner), formatPrice(auction.HighestBid), formatPrice(auction.Price))
 
-	if auction.Opening, err = d.proveRound(ctx, round); err != nil {
+	if auction.Opening, err = d.auditRound(ctx, opened); err != nil {
 		return Auction{}, err
 	}
-	d.printf("  Proof verified offline from the genesis: %d keypers signed key %.16s..., opened by %s.",
-		len(auction.Signers), auction.Key, auction.OpenedAt.Local().Format("15:04:05.000"))
 	if d.options.Report != nil {
 		err = d.options.Report(auction)
 	}
 	return auction, err
 }
 
-func (d *demo) proveRound(ctx context.Context, round network.Round) (opening *proof.Opening, err error) {
+// auditRound verifies the round's export as a regulator would, and then a copy without its last bid.
+func (d *demo) auditRound(ctx context.Context, opened *client.OpenedRound) (*proof.Opening, error) {
 	var file bytes.Buffer
-	if err := d.client.ExportProofs(ctx, &file, proof.Range{First: round, Last: round}, client.ExportOptions{}); err != nil {
+	if err := d.client.ExportRound(ctx, &file, opened); err != nil {
 		return nil, err
 	}
-	_, err = proof.VerifyFile(ctx, d.cluster.Genesis, &file, func(verified *proof.Opening, _ proof.Progress) error {
-		opening = verified
-		return nil
-	})
-	return opening, err
+	auditExport := func(export []byte) (*proof.Audit, error) {
+		return proof.AuditRound(ctx, d.cluster.Genesis, bytes.NewReader(export), func(proof.AuditedBid) error { return nil })
+	}
+	audit, err := auditExport(file.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	opening := audit.Opening
+	d.printf("  Proof verified offline from the genesis: %d keypers signed key %.16s..., opened by %s.",
+		len(opening.Signers), opening.Key, opening.OpenedAt.Local().Format("15:04:05.000"))
+	if !opening.Anchored {
+		d.printf("  The round is NOT anchored: its close did not reach the registry before the trigger time.")
+		return opening, nil
+	}
+	d.printf("  Anchored: the registry countersigned exactly these %d bids before the trigger time.", audit.BidCount)
+	export := bytes.TrimSpace(file.Bytes())
+	if _, err = auditExport(export[:bytes.LastIndexByte(export, '\n')]); err == nil {
+		return nil, fmt.Errorf("the audit of round %d accepted an export without its last bid", audit.Round)
+	}
+	d.printf("  Dropping a bid afterwards fails the audit: %v.", err)
+	return opening, nil
 }
 
 func formatLatency(latency time.Duration) string {

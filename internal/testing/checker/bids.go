@@ -19,8 +19,8 @@ func (c *checker) checkSubmissions() {
 		switch seenAt := c.sightings[bid.Round].seenAt; {
 		case bid.Outcome == OutcomeAcknowledged && seenAt != 0 && seenAt < bid.SentAt:
 			c.report("bid_after_key", "bid %x was acknowledged although it was sent %s after the key of round %d was seen", bid.ID, bid.SentAt.Sub(seenAt), bid.Round)
-		case bid.Outcome == OutcomeTooLate && bid.AnsweredAt.Add(c.ClockTolerance) < c.GetTriggerTime(bid.Round):
-			c.report("wrong_refusal", "bid %x was refused as too late before round %d was due", bid.ID, bid.Round)
+		case bid.Outcome == OutcomeTooLate && bid.AnsweredAt.Add(c.ClockTolerance) < c.getEarliestClose(bid.Round):
+			c.report("wrong_refusal", "bid %x was refused as too late before the cutoff of round %d", bid.ID, bid.Round)
 		case bid.Outcome == OutcomeRefused, bid.Outcome == OutcomeUnscheduled && !c.isAfterOutage(bid.AnsweredAt):
 			c.report("wrong_refusal", "bid %x for round %d: %s", bid.ID, bid.Round, bid.Error)
 		}

@@ -49,6 +49,7 @@ func Check(history *History) []Violation {
 	c.checkOpenings()
 	c.checkFollowUps()
 	c.checkProofs()
+	c.checkAnchors()
 	if c.InvalidShareCount > 0 {
 		c.report("invalid_share", "nodes found %d invalid shares, although no keyper lied", c.InvalidShareCount)
 	}

@@ -37,6 +37,8 @@ type History struct {
 	Outages []Outage
 	// BidRetention is how long after its trigger time a round must keep its bids. 0 means for the whole run.
 	BidRetention time.Duration
+	// CutoffMargin is the margin that the gateways published.
+	CutoffMargin time.Duration
 
 	Assignments []Assignment
 	Bids        []Bid
@@ -69,7 +71,7 @@ type Assignment struct {
 	Epoch                 network.Epoch
 	PublicKey             network.G1
 	Threshold             int
-	Keypers               []network.Identity
+	Keypers, Registries   []network.Identity
 }
 
 // Outcome is the end of a submission as its trader saw it.
@@ -168,15 +170,17 @@ type Opening struct {
 	Release    network.Release
 	ReceivedAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
-	Live bool
-	Node string
-	Bids []OpenedBid
+	Live   bool
+	Node   string
+	Bids   []OpenedBid
+	Anchor *proof.Anchor
 }
 
 // OpenedBid is one bid of an opening.
 type OpenedBid struct {
 	Trader      network.Identity
 	ID          [16]byte
+	Hash        network.Hash
 	PayloadHash network.Hash
 	Invalid     bool
 }
@@ -187,7 +191,8 @@ type Proof struct {
 	Release      network.Release
 	Attestations []network.Attestation
 	// Later holds the archived attestations outside the proof.
-	Later []network.Attestation
+	Later  []network.Attestation
+	Anchor *proof.Anchor
 	// Final marks a proof fetched after the network had settled.
 	Final bool
 }
@@ -195,6 +200,17 @@ type Proof struct {
 // GetTriggerTime returns when round is due.
 func (h *History) GetTriggerTime(round network.Round) Instant {
 	return Instant(h.Genesis.Time.UnixNano()).Add(time.Duration(round-1) * time.Duration(h.Genesis.PeriodMillis) * time.Millisecond)
+}
+
+// cutoffTolerance allows for the error of a gateway's estimate of the registry's clocks.
+const cutoffTolerance = 100 * time.Millisecond
+
+// getEarliestClose returns the instant before which round must take bids.
+func (h *History) getEarliestClose(round network.Round) Instant {
+	if h.CutoffMargin == 0 {
+		return h.GetTriggerTime(round)
+	}
+	return h.GetTriggerTime(round).Add(-h.CutoffMargin - cutoffTolerance)
 }
 
 // IsExpirable reports whether a gateway may have deleted the bids of round at instant.

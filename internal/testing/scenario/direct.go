@@ -156,6 +156,7 @@ func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, firs
 			Node: gateway.Name, Release: reader.ReadRelease(message.GetRelease()),
 			Attestations: convert.Map(message.GetAttestations(), reader.ReadAttestation),
 			Later:        convert.Map(message.GetLaterAttestations(), reader.ReadAttestation),
+			Anchor:       reader.ReadAnchor(message.GetAnchor()),
 		}
 	})
 	return proofs, reader.Err

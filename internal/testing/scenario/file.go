@@ -13,6 +13,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // maxBidCount bounds the history, which is kept in memory.
@@ -39,6 +40,8 @@ type Network struct {
 	NonVotingGateways int           `toml:"non_voting_gateways"`
 	Period            node.Duration `toml:"period"`
 	EpochDuration     node.Duration `toml:"epoch_duration"`
+	// CutoffMargin, if set, also applies to a running network, until the run ends.
+	CutoffMargin *node.Duration `toml:"cutoff_margin"`
 }
 
 // Clients describes the traders and subscribers.
@@ -54,7 +57,7 @@ type Clients struct {
 	FollowUpsPerSecond float64 `toml:"follow_ups_per_second"`
 	// OwnConnections gives each trader a connection, and each bid a request, of its own.
 	OwnConnections bool `toml:"own_connections"`
-	// LeadTime is the least time from a bid's send time to the trigger of its round.
+	// LeadTime is the least time from a bid's send time to the cutoff of its round.
 	LeadTime node.Duration `toml:"lead_time"`
 	// ReuseEncapsulation makes a trader use one encapsulation per round.
 	ReuseEncapsulation bool `toml:"reuse_encapsulation"`
@@ -125,6 +128,11 @@ func (s *Scenario) validate() error {
 		return errors.New("a subscriber count is negative")
 	case !(s.Clients.FollowUpsPerSecond >= 0):
 		return fmt.Errorf("clients.follow_ups_per_second is %g, expected 0 or more", s.Clients.FollowUpsPerSecond)
+	}
+	if margin := s.Network.CutoffMargin; margin != nil {
+		if err := network.CheckCutoffMargin(margin.Duration); err != nil {
+			return err
+		}
 	}
 	var bidCount float64
 	for index := range s.Loads {

@@ -27,6 +27,10 @@ type Latency struct {
 	Max Figure `json:"max"`
 }
 
+func (l Latency) addMillis(millis Figure) Latency {
+	return Latency{P50: l.P50 + millis, P99: l.P99 + millis, Max: l.Max + millis}
+}
+
 func summarize(samples []Figure) Latency {
 	if len(samples) == 0 {
 		return Latency{}
@@ -50,6 +54,7 @@ type RoundResult struct {
 	BidCount  int           `json:"bid_count"`
 	ReleaseMs Figure        `json:"release_ms"`
 	OpenMs    Figure        `json:"open_ms"`
+	Anchored  bool          `json:"anchored"`
 }
 
 func listRounds(history *checker.History) []RoundResult {
@@ -70,6 +75,7 @@ func listRounds(history *checker.History) []RoundResult {
 		if round := opening.Release.Round; opening.Live && isInRun(round) {
 			result := &rounds[round-history.FirstRound]
 			result.BidCount, result.OpenMs = len(opening.Bids), measureMillis(history.GetTriggerTime(round), opening.ReceivedAt)
+			result.Anchored = opening.Anchor != nil
 		}
 	}
 	return rounds
@@ -81,10 +87,14 @@ type Summary struct {
 	KeyChangeCount    int `json:"key_change_count"`
 	AcknowledgedCount int `json:"acknowledged_count"`
 	OpenedCount       int `json:"opened_count"`
-	// TooLateCount counts bids that lost the race with their trigger, and RefusedCount all other refusals.
+	// TooLateCount counts bids that lost the race with their cutoff, and RefusedCount all other refusals.
 	TooLateCount int `json:"too_late_count"`
 	RefusedCount int `json:"refused_count"`
 	UnknownCount int `json:"unknown_count"`
+	// AnchoredShare is the fraction of the rounds that opened with an anchor.
+	AnchoredCount  int    `json:"anchored_count"`
+	AnchoredShare  Figure `json:"anchored_share"`
+	CutoffMarginMs Figure `json:"cutoff_margin_ms"`
 	// FollowUpCount counts the checked answers to later questions about bids.
 	FollowUpCount int `json:"follow_up_count"`
 	// LateAdmissionMs is the longest time after its trigger at which an acknowledged bid was sent.
@@ -96,6 +106,9 @@ type Summary struct {
 	ReleaseMs    Latency `json:"release_ms"`
 	AckMs        Latency `json:"ack_ms"`
 	SubscriberMs Latency `json:"subscriber_ms"`
+	// These add the cutoff margin, which traders lose from their bidding time.
+	OpenFromCutoffMs    Latency `json:"open_from_cutoff_ms"`
+	ReleaseFromCutoffMs Latency `json:"release_from_cutoff_ms"`
 	// SendLagMs is the load generator's own delay, which AckMs includes.
 	SendLagMs Latency `json:"send_lag_ms"`
 }
@@ -111,6 +124,9 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 		}
 		summary.RoundCount++
 		summary.OpenedCount += round.BidCount
+		if round.Anchored {
+			summary.AnchoredCount++
+		}
 		if index > 0 && round.Epoch > rounds[index-1].Epoch {
 			summary.KeyChangeCount++
 		}
@@ -155,5 +171,8 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 	}
 	summary.OpenMs, summary.ReleaseMs, summary.AckMs = summarize(opens), summarize(releases), summarize(acks)
 	summary.SubscriberMs, summary.SendLagMs = summarize(subscribers), summarize(sendLags)
+	margin := Figure(history.CutoffMargin.Milliseconds())
+	summary.CutoffMarginMs, summary.AnchoredShare = margin, Figure(summary.AnchoredCount)/Figure(max(summary.RoundCount, 1))
+	summary.OpenFromCutoffMs, summary.ReleaseFromCutoffMs = summary.OpenMs.addMillis(margin), summary.ReleaseMs.addMillis(margin)
 	return summary
 }

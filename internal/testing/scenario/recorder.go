@@ -90,10 +90,11 @@ func (r *recorder) openRounds(ctx context.Context) error {
 // recordOpening notes the arrival and returns the function that fills in the bids.
 func (r *recorder) recordOpening(opened *client.OpenedRound) func() {
 	opening := checker.Opening{Release: opened.Release, ReceivedAt: checker.Now(), Live: true, Bids: make([]checker.OpenedBid, len(opened.Bids))}
+	opening.Anchor = opened.Anchor
 	r.record(func(history *checker.History) { history.Openings = append(history.Openings, opening) })
 	return func() {
 		for index, bid := range opened.Bids {
-			opening.Bids[index] = checker.OpenedBid{Trader: bid.Trader, ID: bid.ID, PayloadHash: sha256.Sum256(bid.Payload), Invalid: bid.Invalid}
+			opening.Bids[index] = checker.OpenedBid{Trader: bid.Trader, ID: bid.ID, Hash: bid.Hash, PayloadHash: sha256.Sum256(bid.Payload), Invalid: bid.Invalid}
 		}
 	}
 }
@@ -110,6 +111,9 @@ func (r *recorder) recordAssignment(ctx context.Context, reader *client.Client, 
 	}
 	for _, keyper := range entry.Epoch.Roster.Keypers {
 		assignment.Keypers = append(assignment.Keypers, keyper.Identity)
+	}
+	for _, registry := range entry.Epoch.Roster.Registries {
+		assignment.Registries = append(assignment.Registries, registry.Identity)
 	}
 	r.record(func(history *checker.History) {
 		if !slices.ContainsFunc(history.Assignments, func(known checker.Assignment) bool {

@@ -55,6 +55,7 @@ func (r *recorder) reopenRound(ctx context.Context, gateway network.Member, roun
 	for _, message := range messages {
 		opened := checker.OpenedBid{PayloadHash: sha256.Sum256(message.GetPayload()), Invalid: message.GetInvalid()}
 		copy(opened.Trader[:], message.GetTrader())
+		copy(opened.Hash[:], message.GetBidHash())
 		copy(opened.ID[:], message.GetBidId())
 		opening.Bids = append(opening.Bids, opened)
 	}

@@ -95,7 +95,21 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		}
 		r.load = &coordinator{lifetime: ctx, listener: options.GeneratorListener}
 	}
-	if err := r.prepareClients(setupContext); err != nil {
+	if r.recorder.exchange, err = r.recorder.client.NewExchange(r.options.ExchangeKey); err != nil {
+		return nil, err
+	}
+	margin, err := r.recorder.client.GetCutoffMargin(setupContext)
+	if err != nil {
+		return nil, err
+	}
+	if requested := scenario.Network.CutoffMargin; requested != nil && requested.Duration != margin {
+		if err := r.setCutoffMargin(ctx, requested.Duration); err != nil {
+			return nil, err
+		}
+		defer func(original time.Duration) { err = errors.Join(err, r.setCutoffMargin(ctx, original)) }(margin)
+		margin = requested.Duration
+	}
+	if err := r.prepareClients(setupContext, margin); err != nil {
 		return nil, err
 	}
 	incomplete, err := r.runLoad(ctx)
@@ -107,6 +121,13 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		return nil, ctx.Err()
 	}
 	return r.createReport(ctx, incomplete)
+}
+
+// setCutoffMargin outlasts ctx, so that an interrupted run restores the margin too.
+func (r *runner) setCutoffMargin(ctx context.Context, margin time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
+	defer cancel()
+	return r.recorder.exchange.SetCutoffMargin(ctx, margin)
 }
 
 func (r *runner) openDevnet() (err error) {
@@ -132,12 +153,12 @@ func (r *runner) startDevnet(ctx context.Context) error {
 }
 
 // prepareClients enrols new traders, plans the load and fixes the start time.
-func (r *runner) prepareClients(ctx context.Context) (err error) {
+func (r *runner) prepareClients(ctx context.Context, margin time.Duration) (err error) {
 	genesis, recorder := r.options.Genesis, r.recorder
-	if recorder.exchange, err = recorder.client.NewExchange(r.options.ExchangeKey); err != nil {
-		return err
-	}
-	job := generatorJob{Scenario: r.scenario, NetworkID: genesis.ComputeID(), RunID: rand.Text(), ShareCount: max(r.options.GeneratorCount, 1)}
+	// The traders know the cutoff.
+	planned := *r.scenario
+	planned.Clients.LeadTime.Duration += margin
+	job := generatorJob{Scenario: &planned, NetworkID: genesis.ComputeID(), RunID: rand.Text(), ShareCount: max(r.options.GeneratorCount, 1)}
 	keys := deriveTraderKeys(r.options.ExchangeKey, job.RunID, r.scenario.Clients.Traders+1)
 	traders := make([]client.Trader, len(keys))
 	for index := range keys {
@@ -168,7 +189,7 @@ func (r *runner) prepareClients(ctx context.Context) (err error) {
 	lastOffset := max(size.LastRoundOffset, int32((r.scenario.Duration.Duration+period-1)/period))
 	recorder.history = checker.History{
 		Genesis: *genesis, NetworkID: genesis.ComputeID(), ClockTolerance: r.options.ClockTolerance, BidRetention: r.options.BidRetention,
-		FirstRound: startRound + 1, LastRound: startRound + network.Round(lastOffset),
+		FirstRound: startRound + 1, LastRound: startRound + network.Round(lastOffset), CutoffMargin: margin,
 	}
 	r.start = recorder.history.GetTriggerTime(startRound)
 	r.timeline.start = r.start

@@ -1,0 +1,104 @@
+package checker
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"math/bits"
+	"slices"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// checkAnchors checks that an anchored round has exactly one bid set, fixed before its trigger time (promise 7).
+func (c *checker) checkAnchors() {
+	sets := map[network.Round]proof.BidSet{}
+	add := func(source string, round network.Round, anchor *proof.Anchor) {
+		if anchor == nil {
+			return
+		}
+		if anchor.Round != round || !c.verifyAnchor(anchor) {
+			c.report("invalid_anchor", "round %d: %s returned an anchor without enough valid signatures for that round", round, source)
+		} else if first, seen := sets[round]; seen && first != anchor.BidSet {
+			c.report("conflicting_anchor", "round %d has anchors of the bid sets %+v and %+v", round, first, anchor.BidSet)
+		} else {
+			sets[round] = anchor.BidSet
+		}
+	}
+	for _, opening := range c.Openings {
+		add("the exchange", opening.Release.Round, opening.Anchor)
+	}
+	for _, proof := range c.Proofs {
+		add(proof.Node, proof.Release.Round, proof.Anchor)
+	}
+	for _, followUp := range c.FollowUps {
+		if followUp.Inclusion != nil {
+			add(followUp.Node, followUp.Bid.Round, followUp.Inclusion.Anchor)
+		}
+	}
+	for _, proof := range c.Proofs {
+		if _, isAnchored := sets[proof.Release.Round]; isAnchored && proof.Final && proof.Anchor == nil {
+			c.report("lost_anchor", "round %d had an anchor, but its final proof at %s has none", proof.Release.Round, proof.Node)
+		}
+	}
+	c.checkAnchoredBids(sets)
+}
+
+func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet) {
+	isLate := map[bidKey]bool{}
+	for index := range c.Bids {
+		if bid := &c.Bids[index]; bid.SentAt >= c.GetTriggerTime(bid.Round).Add(c.ClockTolerance) {
+			isLate[bidKey{bid.Trader, bid.ID}] = true
+		}
+	}
+	for round, set := range sets {
+		opened, isOpened := c.openedBids[round]
+		if isOpened && computeBidSet(round, opened) != set {
+			c.report("anchor_mismatch", "round %d opened to %d bids that are not its anchor's %d, in order", round, len(opened), set.BidCount)
+		}
+		if slices.ContainsFunc(opened, func(bid OpenedBid) bool { return isLate[bidKey{bid.Trader, bid.ID}] }) {
+			c.report("late_anchor", "round %d is anchored, but holds a bid that was sent after its trigger time", round)
+		}
+	}
+}
+
+// verifyAnchor demands that more than half of the correct nodes have signed, even if all others are among the signers.
+func (c *checker) verifyAnchor(anchor *proof.Anchor) bool {
+	assignment := c.findAssignment(anchor.Round)
+	if assignment == nil {
+		return false
+	}
+	nodes, signers := assignment.Registries, map[uint16]bool{}
+	message := hashFields("tuvalo/anchor/v1", c.NetworkID, anchor.Round, anchor.BidCount, anchor.Root, anchor.OrderHash)
+	for _, vote := range anchor.Signatures {
+		if int(vote.Index) < len(nodes) && ed25519.Verify(nodes[vote.Index][:], message, vote.Signature[:]) {
+			signers[vote.Index] = true
+		}
+	}
+	liarCount := (len(nodes) - 1) / 2
+	return 2*(len(signers)-liarCount) > len(nodes)-liarCount
+}
+
+func computeBidSet(round network.Round, bids []OpenedBid) proof.BidSet {
+	hashes, order := make([][]byte, len(bids)), sha256.New()
+	for index := range bids {
+		hashes[index] = bids[index].Hash[:]
+		order.Write(hashes[index])
+	}
+	slices.SortFunc(hashes, bytes.Compare)
+	return proof.BidSet{Round: round, BidCount: uint64(len(bids)), Root: network.Hash(computeRoot(hashes)), OrderHash: network.Hash(order.Sum(nil))}
+}
+
+func computeRoot(leaves [][]byte) []byte {
+	switch len(leaves) {
+	case 0:
+		return rfc6962.DefaultHasher.EmptyRoot()
+	case 1:
+		return rfc6962.DefaultHasher.HashLeaf(leaves[0])
+	}
+	split := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	return rfc6962.DefaultHasher.HashChildren(computeRoot(leaves[:split]), computeRoot(leaves[split:]))
+}

@@ -1,0 +1,48 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func TestEachAnchorCheckFindsItsPlantedBug(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{Registries: 5})
+	signAnchor := func(signerCount int, hashes ...network.Hash) *proof.Anchor {
+		set := proof.ComputeBidSet(1, hashes)
+		return &proof.Anchor{BidSet: set, Signatures: networktest.SignVotes(fixture.Registries, signerCount, set.ComputeAnchorDigest(fixture.Chain.ID))}
+	}
+	refuseBid := func(h *History, beforeTrigger time.Duration) {
+		h.Bids = append(h.Bids, Bid{Trader: network.Identity{9}, Round: 1, Outcome: OutcomeTooLate, AnsweredAt: h.GetTriggerTime(1).Add(-beforeTrigger)})
+	}
+	hashes := []network.Hash{{}, {2}, {1}}
+	for expected, plant := range map[string]func(h *History){
+		"":                   func(h *History) { refuseBid(h, h.CutoffMargin) },
+		"wrong_refusal":      func(h *History) { refuseBid(h, 2*h.CutoffMargin) },
+		"invalid_anchor":     func(h *History) { h.Proofs[0].Anchor = signAnchor(3, hashes...) },
+		"conflicting_anchor": func(h *History) { h.Proofs[0].Anchor = signAnchor(4) },
+		"lost_anchor":        func(h *History) { h.Proofs[0].Anchor = nil },
+		"anchor_mismatch":    func(h *History) { slices.Reverse(h.Openings[0].Bids) },
+		"late_anchor":        func(h *History) { h.Bids[0].SentAt = h.GetTriggerTime(1) },
+	} {
+		history := createHistory(fixture)
+		history.CutoffMargin = 200 * time.Millisecond
+		for _, node := range fixture.Registries {
+			history.Assignments[0].Registries = append(history.Assignments[0].Registries, node.Member.Identity)
+		}
+		history.Openings[0].Bids = append(history.Openings[0].Bids, OpenedBid{Hash: hashes[1]}, OpenedBid{Hash: hashes[2]})
+		history.Openings[0].Anchor, history.Proofs[0].Anchor = signAnchor(4, hashes...), signAnchor(5, hashes...)
+		plant(history)
+		checks := ""
+		for _, violation := range Check(history) {
+			checks += violation.Check
+		}
+		require.Equal(t, expected, checks)
+	}
+}
