@@ -181,12 +181,12 @@ func (b *batch) applyStatuses(outcomes []*Outcome) error {
 	if len(outcomes) == 0 {
 		return nil
 	}
-	statuses, err := b.Log.ReadStandings(getSubmissions(outcomes))
+	statuses, err := b.Log.ReadAdmissionStatuses(getSubmissions(outcomes))
 	if err != nil {
 		return err
 	}
 	for i, outcome := range outcomes {
-		if statuses[i].Verdict == bidlog.VerdictStored {
+		if statuses[i].Verdict == bidlog.VerdictAdmissible {
 			outcome.bidsPerSecond = cmp.Or(statuses[i].BidsPerSecond, b.DefaultBidsPerSecond)
 		} else {
 			outcome.decideByLog(statuses[i].Verdict)

@@ -65,13 +65,13 @@ func testDuplicateIsTestedBeforeCloseAndRevocation(t *testing.T, cluster *bidlog
 		bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictTooLate, bidlog.VerdictNotEnrolled)
 }
 
-func TestBidsThatRaceAfterTheirStandingsWereReadAreStoredOnce(t *testing.T) {
+func TestBidsThatRaceAfterTheirStatusesWereReadAreStoredOnce(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		forEachFormat(t, func(t *testing.T, cluster *bidlogtest.Cluster) {
 			encapsulation := cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0))
 			cluster.CloseRounds(2, 0)
 			first, conflicting, other := cluster.Seal(encapsulation, bid.ID{1}, nil), cluster.Seal(encapsulation, bid.ID{1}, []byte{1}), cluster.Seal(encapsulation, bid.ID{2}, nil)
-			_, err := cluster.Leader.ReadStandings([]*bidlog.Submission{first, conflicting, other})
+			_, err := cluster.Leader.ReadAdmissionStatuses([]*bidlog.Submission{first, conflicting, other})
 			require.NoError(t, err)
 			requireVerdicts(t, cluster.Submit(first, first), bidlog.VerdictStored, bidlog.VerdictDuplicate)
 			if restarts {
@@ -248,7 +248,7 @@ func TestReplicasAgreeWhateverTheirBatchesAndRestarts(t *testing.T) {
 			restarting.Restart()
 		case 4:
 			// A lagging replica's findings go into later commands.
-			_, err := restarting.ReadStandings(bids)
+			_, err := restarting.ReadAdmissionStatuses(bids)
 			require.NoError(t, err)
 		default:
 			cluster.Submit(bids[random.IntN(len(bids))], bids[random.IntN(len(bids))])

@@ -104,7 +104,7 @@ func TestReplicaAnswersLikeTheModelUnderRandomFaults(t *testing.T) {
 					m.checkReplica(replica, true)
 				case 17:
 					// A lagging replica's findings go into later commands.
-					_, err := lagging.ReadStandings(m.submitted)
+					_, err := lagging.ReadAdmissionStatuses(m.submitted)
 					require.NoError(t, err)
 				}
 			}

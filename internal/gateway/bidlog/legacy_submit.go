@@ -83,7 +83,7 @@ func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte, absentAt n
 				return nil, err
 			}
 		}
-		verdict, open, err := m.admitBid(batch, item.sealed, m.getStanding(&m.progress, item.sealed, item.hash, record))
+		verdict, open, err := m.admitBid(batch, item.sealed, m.getAdmissionStatus(&m.progress, item.sealed, item.hash, record))
 		if err == nil && open != nil {
 			m.recentIDs.addID(item.sealed, m.progress.ClosedThrough)
 			err = writeLegacyBid(batch, item, open.bidCount-1)

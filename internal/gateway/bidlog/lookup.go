@@ -100,13 +100,13 @@ func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID)
 	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
 }
 
-// standingsTimeout bounds the wait of ReadStandings for a gateway with a complete ID index.
-const standingsTimeout = 3 * time.Second
+// statusTimeout bounds the wait of ReadAdmissionStatuses for a gateway with a complete ID index.
+const statusTimeout = 3 * time.Second
 
-// ReadStandings returns the verdict that each submission would get from this replica's state.
+// ReadAdmissionStatuses returns the verdict that each submission would get from this replica's state.
 // It notes in each submission what it found, which saves Submit that work.
-func (l *Log) ReadStandings(submissions []*Submission) ([]Standing, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), standingsTimeout)
+func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatus, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	names := make([]bidstore.BidName, len(submissions))
 	for i, submission := range submissions {
@@ -116,24 +116,24 @@ func (l *Log) ReadStandings(submissions []*Submission) ([]Standing, error) {
 	if err != nil {
 		return nil, err
 	}
-	standings := make([]Standing, len(submissions))
+	statuses := make([]AdmissionStatus, len(submissions))
 	for i, submission := range submissions {
-		standings[i] = l.machine.getStanding(&progress, submission.Sealed, submission.Hash, findings.Records[i])
+		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
 		if submission.absence = (absence{}); findings.Records[i].Round == 0 {
 			submission.absence = absence{progress.Format, findings.Sequence, progress.ClosedThrough}
 		}
 	}
-	return standings, nil
+	return statuses, nil
 }
 
-// getStanding tests for a duplicate first, so that a retry of a stored bid is
+// getAdmissionStatus tests for a duplicate first, so that a retry of a stored bid is
 // acknowledged also after its round has closed or its trader has been revoked.
-func (m *Machine) getStanding(progress *Progress, sealed *bid.Sealed, hash network.Hash, record Record) Standing {
+func (m *Machine) getAdmissionStatus(progress *Progress, sealed *bid.Sealed, hash network.Hash, record Record) AdmissionStatus {
 	switch found := record.Round > 0; {
 	case found && record.Hash == hash:
-		return Standing{Verdict: VerdictDuplicate}
+		return AdmissionStatus{Verdict: VerdictDuplicate}
 	case found:
-		return Standing{Verdict: VerdictIDConflict}
+		return AdmissionStatus{Verdict: VerdictIDConflict}
 	}
-	return m.getNewBidStanding(progress, sealed)
+	return m.getNewBidStatus(progress, sealed)
 }

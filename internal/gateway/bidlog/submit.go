@@ -36,7 +36,7 @@ type Submission struct {
 	absence absence
 }
 
-// absence describes the state in which ReadStandings did not find a bid's ID. It is zero otherwise.
+// absence describes the state in which ReadAdmissionStatuses did not find a bid's ID. It is zero otherwise.
 type absence struct {
 	format, sequence uint64
 	closedThrough    network.Round
@@ -78,14 +78,14 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 		encode = encodeAppend
 		isUnchecked := func(submission *Submission) bool { return submission.absence.format != SegmentFormat }
 		if unchecked, indexes := selectUndecided(isUnchecked); len(unchecked) > 0 {
-			standings, err := l.ReadStandings(unchecked)
+			statuses, err := l.ReadAdmissionStatuses(unchecked)
 			if err != nil {
 				return err
 			}
-			for i, standing := range standings {
+			for i, status := range statuses {
 				// This replica may lag, so only a stored ID decides here.
-				if standing.Verdict == VerdictDuplicate || standing.Verdict == VerdictIDConflict {
-					verdicts[indexes[i]] = standing.Verdict
+				if status.Verdict == VerdictDuplicate || status.Verdict == VerdictIDConflict {
+					verdicts[indexes[i]] = status.Verdict
 				}
 			}
 		}
@@ -163,7 +163,7 @@ func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) 
 			verdicts[i] = byte(verdictCheckAgain)
 			continue
 		}
-		verdict, open, err := m.admitBid(batch, item.sealed, m.getNewBidStanding(&m.progress, item.sealed))
+		verdict, open, err := m.admitBid(batch, item.sealed, m.getNewBidStatus(&m.progress, item.sealed))
 		if err == nil && open != nil {
 			stored.sequence, err = m.writeBid(batch, item, key, open)
 			stored.value = appendUint64(stored.value, key.GetFingerprint())
@@ -198,11 +198,11 @@ type openRound struct {
 	isChanged bool
 }
 
-// admitBid counts sealed in its round and returns the round, unless standing or the quota refuses
+// admitBid counts sealed in its round and returns the round, unless status or the quota refuses
 // the bid. The caller then writes the bid, and calls saveOpenRounds after the last one.
-func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, standing Standing) (Verdict, *openRound, error) {
-	if standing.Verdict != VerdictStored {
-		return standing.Verdict, nil, nil
+func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status AdmissionStatus) (Verdict, *openRound, error) {
+	if status.Verdict != VerdictAdmissible {
+		return status.Verdict, nil, nil
 	}
 	open := m.openRounds[sealed.Round]
 	if open == nil {

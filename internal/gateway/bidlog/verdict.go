@@ -11,7 +11,7 @@ type Verdict byte
 
 // The verdicts, after VerdictStored in the order in which they are tested.
 const (
-	// VerdictStored is that of a new bid. A Standing uses it for a bid that nothing refuses.
+	// VerdictStored is that of a new bid.
 	VerdictStored Verdict = iota + 1
 	// VerdictDuplicate means that the same bytes were stored before.
 	VerdictDuplicate
@@ -20,6 +20,8 @@ const (
 	VerdictTooLate
 	VerdictNotEnrolled
 	VerdictRoundFull
+	// VerdictAdmissible is that of a bid that is not stored yet, and that nothing refuses.
+	VerdictAdmissible
 )
 
 // The refusals that admission gives without the log.
@@ -40,25 +42,25 @@ func (v Verdict) IsStored() bool { return v == VerdictStored || v == VerdictDupl
 // ErrNotProposed marks a failed Submit that has stored nothing.
 var ErrNotProposed = errors.New("not proposed")
 
-// Standing is what a replica's state says about a bid.
-type Standing struct {
+// AdmissionStatus is what a replica's state says about a bid.
+type AdmissionStatus struct {
 	// Verdict is never VerdictRoundFull, which only applying a bid decides.
 	Verdict Verdict
-	// BidsPerSecond is the trader's rate limit, if Verdict is VerdictStored.
+	// BidsPerSecond is the trader's rate limit, if Verdict is VerdictAdmissible.
 	BidsPerSecond uint32
 }
 
-// getNewBidStanding returns the standing of a bid whose ID is not stored.
-func (m *Machine) getNewBidStanding(progress *Progress, sealed *bid.Sealed) Standing {
+// getNewBidStatus returns the status of a bid whose ID is not stored.
+func (m *Machine) getNewBidStatus(progress *Progress, sealed *bid.Sealed) AdmissionStatus {
 	switch {
 	case sealed.Round <= progress.ExpiredThrough:
-		return Standing{Verdict: VerdictExpired}
+		return AdmissionStatus{Verdict: VerdictExpired}
 	case sealed.Round <= progress.ClosedThrough:
-		return Standing{Verdict: VerdictTooLate}
+		return AdmissionStatus{Verdict: VerdictTooLate}
 	}
 	bidsPerSecond, enrolled := m.traders.getRateLimit(sealed.Trader)
 	if !enrolled {
-		return Standing{Verdict: VerdictNotEnrolled}
+		return AdmissionStatus{Verdict: VerdictNotEnrolled}
 	}
-	return Standing{VerdictStored, bidsPerSecond}
+	return AdmissionStatus{VerdictAdmissible, bidsPerSecond}
 }
