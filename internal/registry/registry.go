@@ -64,8 +64,14 @@ func Setup(runtime *node.Runtime) error {
 	if s.machine, err = newMachine(runtime.Chain); err != nil {
 		return err
 	}
+	// An assignment cannot be withdrawn, and delays every later change of the keypers. A short schedule is easily extended.
+	horizon := &replicaadmin.Setting{
+		Key: "epochs_ahead", Rule: "the lowest value applies", Value: epochsAhead,
+		FormatValue: func(value uint64) string { return fmt.Sprint(value) },
+	}
 	s.group, err = replication.Open(replication.Config{
-		Name: GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
+		Settings: horizon.Encode(),
+		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, network.RoleRegistry), Bootstrap: runtime.Config.Bootstrap,
 		MaxFormat: 2,
 	})
@@ -73,6 +79,7 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	runtime.OnClose(s.group.Close)
+	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
 	replicaadmin.RegisterRecovery(runtime, source, s.group, s)
@@ -86,7 +93,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
-	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, epochsAhead) })
+	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
 	runtime.OnStatus(s.fillStatus)
 	s.registerMetrics()
 	return nil

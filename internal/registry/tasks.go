@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -26,13 +27,13 @@ const (
 )
 
 // runPlanner proposes what the planner decides while this node is the leader.
-func (s *server) runPlanner(ctx context.Context, epochsAhead uint64) error {
-	planner := schedule.Planner{EpochsAhead: epochsAhead}
+func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) error {
+	planner := schedule.Planner{}
 	roleChanges := s.group.Subscribe()
 	s.surveyAfterStart(ctx)
 	for wait := planInterval; wakeup.Wait(ctx, s.machine.wakePlanner, wait); {
 		for !s.group.IsLeader() {
-			planner = schedule.Planner{EpochsAhead: epochsAhead}
+			planner = schedule.Planner{}
 			if !wakeup.Wait(ctx, roleChanges, idleInterval) {
 				return nil
 			}
@@ -42,6 +43,7 @@ func (s *server) runPlanner(ctx context.Context, epochsAhead uint64) error {
 			wakeup.Sleep(ctx, idleInterval)
 			continue
 		}
+		planner.EpochsAhead = horizon.GetRange().Lowest
 		now, ok := s.clock.getAgreedTime()
 		if !ok {
 			continue
