@@ -21,6 +21,8 @@ func TestParseTraderList(t *testing.T) {
 	expected := []client.Trader{{Identity: firstTrader, BidsPerSecond: 50}, {Identity: secondTrader, BidsPerSecond: 7}}
 	for _, text := range []string{
 		"$1 50\n$2",
+		"Name,Bids per second,Identity,Desk\r\n\"Acme, Inc.\",50,$1,4\r\n,,,\r\n# left\r\n\"Two\nlines\",,$2,9\r\n",
+		"desk\tidentity\trate\n\t$1\t50\n7\t$2",
 		"\ufeffIdentity,Rate\r\n$UPPER,50\r\n\r\n$2,\r\n,\r\n",
 		"# desk A\r\"$1\";\"50\"\r\t$2 # default rate\r$1\t50",
 	} {
@@ -29,15 +31,20 @@ func TestParseTraderList(t *testing.T) {
 		}
 	}
 	for text, cause := range map[string]string{
-		"$1 50\n$1 60":    "line 2: trader",
-		"$1,\"1,000\"":    "line 1: rate",
-		"$1,#N/A":         "line 1: rate",
-		"#REF!,5":         "line 1: identity",
-		"$1 1.000":        "line 1: rate",
-		"$1 4294967296":   "line 1: rate",
-		"$1 $2":           "line 1: rate",
-		"\n\nabcd":        "line 3: identity",
-		"\xff\xfea\x00\n": "not UTF-8",
+		"$1 50\n$1 60":                      "line 2: trader",
+		"$1,\"1,000\"":                      "line 1: rate",
+		"$1,#N/A":                           "line 1: rate",
+		"name,identity\nAcme,":              "line 2: identity",
+		"identity,rate,desk\n$1,1,000,A":    "line 2 has 4 columns",
+		"name,identity,max rate\nAcme,$1,5": "may be the rate",
+		"identity,rate,rate\n$1,5,6":        "2 rates",
+		"identity,account\n$1,50":           "may be the rate",
+		"#REF!,5":                           "line 1: identity",
+		"$1 1.000":                          "line 1: rate",
+		"$1 4294967296":                     "line 1: rate",
+		"$1 $2":                             "line 1: rate",
+		"\n\nabcd":                          "line 3: identity",
+		"\xff\xfea\x00\n":                   "not UTF-8",
 	} {
 		if _, err := parseTraderList(expandTraders(text), 7); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: error is %v, expected %q", text, err, cause)

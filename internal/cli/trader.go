@@ -3,12 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"regexp"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -22,53 +17,6 @@ const (
 	byteOrderMark     = "\ufeff"
 	traderTimeout     = time.Minute
 )
-
-// commentPattern needs a space after the #, so that a spreadsheet's #N/A is an error.
-var commentPattern = regexp.MustCompile(`#+(\s.*)?$`)
-
-// parseTraderList reads one trader per line: an identity and an optional rate,
-// separated by white space, a comma or a semicolon. It skips blank lines,
-// comments after "# ", and a header whose first column is "identity".
-func parseTraderList(text string, defaultRate uint32) ([]client.Trader, error) {
-	if !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
-		return nil, errors.New("not UTF-8 text; save it as UTF-8")
-	}
-	var traders []client.Trader
-	rates := map[network.Identity]uint32{}
-	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, byteOrderMark))
-	for index, line := range strings.Split(text, "\n") {
-		line = commentPattern.ReplaceAllString(line, "")
-		fields := strings.FieldsFunc(line, func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(`,;"`, character) })
-		if len(fields) == 0 || (len(traders) == 0 && strings.EqualFold(fields[0], "identity")) {
-			continue
-		}
-		trader, err := parseTrader(fields, defaultRate)
-		rate, repeated := rates[trader.Identity]
-		if err == nil && repeated && rate != trader.BidsPerSecond {
-			err = fmt.Errorf("trader %s has the rate %d, but %d on an earlier line", trader.Identity, trader.BidsPerSecond, rate)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w (a line is IDENTITY [BIDS_PER_SECOND]; start a comment with \"# \")", index+1, err)
-		}
-		if !repeated {
-			traders, rates[trader.Identity] = append(traders, trader), trader.BidsPerSecond
-		}
-	}
-	return traders, nil
-}
-
-func parseTrader(fields []string, defaultRate uint32) (client.Trader, error) {
-	trader := client.Trader{BidsPerSecond: defaultRate}
-	if err := trader.Identity.UnmarshalText([]byte(fields[0])); err != nil || len(fields) == 1 {
-		return trader, err
-	}
-	rate, err := strconv.ParseUint(fields[1], 10, 32)
-	if err != nil || len(fields) > 2 {
-		return trader, fmt.Errorf("rate %q is not one whole number without separators", strings.Join(fields[1:], " "))
-	}
-	trader.BidsPerSecond = uint32(rate)
-	return trader, nil
-}
 
 // attachTraderList makes command pass the traders of its arguments and of --file to apply.
 func attachTraderList(command *cobra.Command, defaultRate *uint32, apply func(*session, *client.Exchange, []client.Trader) error) *cobra.Command {
