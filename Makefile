@@ -27,11 +27,12 @@ lint: lint-typescript $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run
 	GOEXPERIMENT= $(TOOLS)/golangci-lint run ./internal/crypto/pairing/...
 	cd benchmarks/peers && $(TOOLS)/golangci-lint run
+	cd deploy/image && go vet ./... && $(TOOLS)/golangci-lint run
 
 $(TOOLS)/golangci-lint:
 	GOBIN=$(TOOLS) GOEXPERIMENT= go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 
-# Static archives for linux/amd64 and linux/arm64, in dist/.
+# Static archives and an OCI image for linux/amd64 and linux/arm64, in dist/.
 .PHONY: dist check-alerts check-units
 dist:
 	deploy/build-archives.sh
