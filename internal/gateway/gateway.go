@@ -60,10 +60,10 @@ type gateway struct {
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
 	g := &gateway{runtime: nodeRuntime, retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
-	if g.follower, err = registrysync.New(nodeRuntime); err != nil {
+	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err
 	}
-	if g.releaser, err = releasedriver.NewObserver(nodeRuntime, g.follower); err != nil {
+	if g.releaser, err = releasedriver.New(releasedriver.NewObserverConfig(nodeRuntime, g.follower)); err != nil {
 		return err
 	}
 	if err := g.openStore(); err != nil {

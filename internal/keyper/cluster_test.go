@@ -81,10 +81,10 @@ func (c *testCluster) require(err error) {
 }
 
 func (c *testCluster) setupObserver(runtime *node.Runtime) (err error) {
-	if c.follower, err = registrysync.New(runtime); err != nil {
+	if c.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil {
 		return err
 	}
-	if c.observer, err = releasedriver.NewObserver(runtime, c.follower); err != nil {
+	if c.observer, err = releasedriver.New(releasedriver.NewObserverConfig(runtime, c.follower)); err != nil {
 		return err
 	}
 	c.observer.HandleAttestations(func(from network.Identity, first network.Round, attestations []network.Attestation) {

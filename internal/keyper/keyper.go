@@ -20,7 +20,7 @@ func Setup(runtime *node.Runtime) error {
 	if err := tuneRuntime(); err != nil {
 		runtime.Log.Debug("timer slack not set", "error", err)
 	}
-	source, err := registrysync.New(runtime)
+	source, err := registrysync.New(registrysync.NewConfig(runtime))
 	if err != nil {
 		return err
 	}
@@ -31,12 +31,17 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
-	releases, err := releasedriver.New(runtime, source, shares)
+	releaseConfig := releasedriver.NewObserverConfig(runtime, source)
+	releaseConfig.Secrets, releaseConfig.AttestationKey = shares, runtime.Keys.Identity
+	releases, err := releasedriver.New(releaseConfig)
 	if err != nil {
 		return err
 	}
 	// No task runs before Setup returns, so the cycle can be closed here.
-	if shares.secretSource, err = epochkeys.New(runtime, source, releases); err != nil {
+	shares.secretSource, err = epochkeys.New(epochkeys.Config{
+		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases,
+	})
+	if err != nil {
 		return err
 	}
 	scheduleChanges, secretChanges := source.Subscribe(), shares.Subscribe()

@@ -181,13 +181,13 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.role == network.RoleRegistry {
 		return registry.Setup(runtime)
 	}
-	if n.follower, err = registrysync.New(runtime); err != nil || n.role == network.RoleGateway {
+	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil || n.role == network.RoleGateway {
 		return err
 	}
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err
 	}
-	n.manager, err = epochkeys.New(runtime, n.follower, n)
+	n.manager, err = epochkeys.New(epochkeys.Config{Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: n.follower, Releases: n})
 	if err == nil && n.isBadDealer {
 		faultnode.AddBadDealer(runtime, func() bool { return true })
 	}

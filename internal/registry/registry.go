@@ -56,7 +56,7 @@ func Setup(runtime *node.Runtime) error {
 	} else if epochsAhead == 0 {
 		epochsAhead = schedule.DefaultEpochsAhead
 	}
-	source, err := registrysync.New(runtime)
+	source, err := registrysync.New(registrysync.NewConfig(runtime))
 	if err != nil {
 		return err
 	}

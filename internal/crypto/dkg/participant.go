@@ -110,6 +110,7 @@ func (p *Participant) getDealingStep() (Step, error) {
 	if err != nil {
 		return Step{}, fmt.Errorf("epoch %d: deal: %w", session.epoch, err)
 	}
+	p.Yield()
 	d := session.newDealing(p.index, secrets)
 	session.proveDealing(p.index, d, secrets)
 	p.dealingStep.Entry = p.signEntry(KindDealing, d.encode())
@@ -127,6 +128,7 @@ func (p *Participant) decryptShares() {
 	for _, dealer := range p.board.GetQualifiedDealers() {
 		state, share := &p.board.dealers[dealer], &p.received[dealer]
 		if !share.decrypted {
+			p.Yield()
 			sharedPoint := curve.MultiplySecretG1(&state.dealing.ephemeralKey, &p.decryptionKey)
 			share.value, share.valid = p.board.session.decryptShare(dealer, p.index, state.dealing, sharedPoint)
 			share.decrypted = true

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -17,36 +18,55 @@ import (
 // ErrBoardDiverged marks a copy that is not a prefix of the registry's board. The caller discards it.
 var ErrBoardDiverged = errors.New("board diverged")
 
-// BoardCopy is a keyper's verified copy of one board. It performs no I/O. Only
-// Verify is safe for concurrent use.
+// Operation is the next I/O that a board needs: FetchEntries, FetchProofs, SaveShare or PostEntry.
+type Operation interface{ isOperation() }
+
+// FetchEntries asks the registry for entries. Pass them to AddEntries.
+type FetchEntries struct{ Request *peerpb.BoardRequest }
+
+// FetchProofs asks the registry for the coverage proofs of bad dealers. Pass each to RecoverShare.
+type FetchProofs struct{ Requests []*peerpb.BoardRequest }
+
+// SaveShare syncs a secret share to disk. Then add it to the Ledger.
+type SaveShare struct {
+	EpochHash network.Hash
+	Share     *threshold.SecretShare
+}
+
+// PostEntry posts an entry to the registry. Call RecordPost once it is committed or redundant.
+type PostEntry struct{ Entry, CoverageProof []byte }
+
+func (FetchEntries) isOperation() {}
+func (FetchProofs) isOperation()  {}
+func (SaveShare) isOperation()    {}
+func (PostEntry) isOperation()    {}
+
+// BoardCopy is a keyper's copy of one board, and decides what the keyper does about it.
+// It performs no I/O and is not safe for concurrent use.
 type BoardCopy struct {
+	// VerifyEntry is dkg.Session.Verify. A simulation may put a cache in front of it.
+	VerifyEntry func(data []byte) (*dkg.Entry, error)
+
 	board       *dkg.Board
 	coverage    *peerpb.BoardCoverage
 	participant *dkg.Participant
-	// finished is the state for which the last step was executed.
-	finished *stepInput
+	// entries holds all fetched entries. The board has the verified prefix of them.
+	entries [][]byte
+	// hasPosted is set if the keyper has posted its answer to the current entries.
+	hasPosted bool
 }
 
-type stepInput struct {
-	entryCount    uint64
-	scheduledHash network.Hash
-}
-
-// Step is a dkg.Step with the hash of the record to which its secret share belongs.
-type Step struct {
-	dkg.Step
-	EpochHash network.Hash
-}
-
-// NewBoardCopy returns an empty copy of the board of task.
-func NewBoardCopy(networkID network.Hash, task Task, identity ed25519.PrivateKey, decryptionSeed [32]byte, random io.Reader) (*BoardCopy, error) {
+// NewBoardCopy returns an empty copy of the board of task. The keyper's dealing is drawn from random.
+func NewBoardCopy(
+	networkID network.Hash, task Task, identity ed25519.PrivateKey, decryptionSeed [32]byte, random io.Reader,
+) (*BoardCopy, error) {
 	session, err := schedule.NewSession(networkID, task.Epoch, task.Roster, task.Coverage)
 	if err != nil {
 		return nil, err
 	}
 	board := dkg.NewBoard(session)
 	participant, err := dkg.NewParticipant(board, identity, decryptionSeed, random)
-	return &BoardCopy{board: board, coverage: task.Coverage, participant: participant}, err
+	return &BoardCopy{VerifyEntry: session.Verify, board: board, coverage: task.Coverage, participant: participant}, err
 }
 
 // MatchesTask reports whether the copy has the parameters of task. A rebuilt registry can reuse an epoch with others.
@@ -54,48 +74,70 @@ func (c *BoardCopy) MatchesTask(task Task) bool {
 	return c.board.GetSession().GetRoster().Version == task.Roster.Version && proto.Equal(c.coverage, task.Coverage)
 }
 
-// GetEntryCount returns the index of the next entry to apply.
-func (c *BoardCopy) GetEntryCount() uint64 { return uint64(len(c.board.GetEntries())) }
-
-func markDiverged(err error) error {
-	if err == nil {
-		return nil
+// PlanOperation returns the next operation for task, or nil if there is none. It calls yield
+// between the parts of its curve arithmetic, which takes about 100 ms per DKG of 64 keypers.
+func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
+	if count := uint64(len(c.entries)); count < task.RelevantCount {
+		return FetchEntries{&peerpb.BoardRequest{Epoch: uint64(task.Epoch), FirstIndex: count}}, nil
 	}
-	return fmt.Errorf("%w: %w", ErrBoardDiverged, err)
-}
-
-// Verify checks an entry's signatures, proofs and points.
-func (c *BoardCopy) Verify(data []byte) (*dkg.Entry, error) {
-	entry, err := c.board.GetSession().Verify(data)
-	return entry, markDiverged(err)
-}
-
-// Apply appends an entry from Verify.
-func (c *BoardCopy) Apply(entry *dkg.Entry) error { return markDiverged(c.board.Apply(entry)) }
-
-// HasStep reports whether the copy or the task has changed since FinishStep.
-func (c *BoardCopy) HasStep(task Task) bool {
-	return c.finished == nil || *c.finished != stepInput{c.GetEntryCount(), task.ScheduledHash}
-}
-
-// ComputeStep returns what the keyper saves and then posts. The copy must have task.RelevantCount entries or more.
-// yield is called between the parts of a coverage proof.
-func (c *BoardCopy) ComputeStep(task Task, yield func()) (Step, error) {
-	_, hash, exists := c.board.GetRecord()
-	if task.ScheduledHash != (network.Hash{}) && exists && hash != task.ScheduledHash {
-		return Step{}, markDiverged(fmt.Errorf("epoch %d has hash %s on the board and %s in the schedule", task.Epoch, hash, task.ScheduledHash))
+	if err := c.verifyEntries(task, yield); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBoardDiverged, err)
+	}
+	if c.hasPosted {
+		return nil, nil
 	}
 	c.participant.Yield = yield
 	step, err := c.participant.ComputeStep()
-	return Step{Step: step, EpochHash: hash}, err
+	_, hash, _ := c.board.GetRecord()
+	switch {
+	case err != nil:
+		return nil, err
+	case len(step.BadDealers) > 0:
+		var fetch FetchProofs
+		for _, dealer := range step.BadDealers {
+			request := &peerpb.BoardRequest{Epoch: uint64(task.Epoch), CoverageDealer: new(uint32(dealer))}
+			fetch.Requests = append(fetch.Requests, request)
+		}
+		return fetch, nil
+	case step.SecretShare != nil && task.SavedHash != hash:
+		// Sync before endorsing: an endorsement promises that the share survives power loss.
+		return SaveShare{EpochHash: hash, Share: step.SecretShare}, nil
+	case step.Entry != nil:
+		return PostEntry{Entry: step.Entry, CoverageProof: step.CoverageProof}, nil
+	}
+	return nil, nil
 }
 
-// RecoverShare decrypts the keyper's share from the coverage proof of one of Step.BadDealers.
-func (c *BoardCopy) RecoverShare(dealer network.KeyperIndex, coverageProof []byte) error {
-	return markDiverged(c.participant.RecoverShare(dealer, coverageProof))
+// verifyEntries also refuses another record than the scheduled one, so the share of that is never replaced.
+func (c *BoardCopy) verifyEntries(task Task, yield func()) error {
+	for _, data := range c.entries[len(c.board.GetEntries()):] {
+		yield()
+		entry, err := c.VerifyEntry(data)
+		if err != nil {
+			return err
+		}
+		if err := c.board.Apply(entry); err != nil {
+			return err
+		}
+	}
+	if _, hash, exists := c.board.GetRecord(); exists && task.Scheduled != nil && hash != task.Scheduled.Hash {
+		return fmt.Errorf("epoch %d has hash %s on the board and %s in the schedule", task.Epoch, hash, task.Scheduled.Hash)
+	}
+	return nil
 }
 
-// FinishStep records that the last step has been saved and posted.
-func (c *BoardCopy) FinishStep(task Task) {
-	c.finished = &stepInput{c.GetEntryCount(), task.ScheduledHash}
+// AddEntries completes a FetchEntries with unverified entries.
+func (c *BoardCopy) AddEntries(entries [][]byte) {
+	c.entries, c.hasPosted = append(c.entries, entries...), false
 }
+
+// RecoverShare completes one request of a FetchProofs with an unverified proof.
+func (c *BoardCopy) RecoverShare(request *peerpb.BoardRequest, coverageProof []byte) error {
+	if err := c.participant.RecoverShare(network.KeyperIndex(request.GetCoverageDealer()), coverageProof); err != nil {
+		return fmt.Errorf("%w: %w", ErrBoardDiverged, err)
+	}
+	return nil
+}
+
+// RecordPost completes a PostEntry.
+func (c *BoardCopy) RecordPost() { c.hasPosted = true }

@@ -17,27 +17,27 @@ const maxArchiveWait = 48 * time.Hour
 func (m *Manager) eraseShares() error {
 	var erased []network.Epoch
 	m.updateLedger(func(ledger *Ledger) bool {
-		erased = ledger.EraseThrough(m.follower.GetErasure().Epoch)
+		erased = ledger.EraseThrough(m.config.Schedule.GetErasure().Epoch)
 		return len(erased) > 0
 	})
 	for _, epoch := range erased {
 		if err := m.store.Erase(epoch); err != nil {
 			return fmt.Errorf("%w: %w", errStorage, err)
 		}
-		m.runtime.Log.Info("secret share erased", "epoch", epoch)
+		m.config.Log.Info("secret share erased", "epoch", epoch)
 	}
 	return nil
 }
 
 func (m *Manager) voteForErasure(ctx context.Context) error {
-	durableThrough := m.releases.GetDurableThrough()
+	durableThrough := m.config.Releases.GetDurableThrough()
 	vote := readLedger(m, func(ledger *Ledger) *peerpb.RegistryErasureVote { return ledger.SignErasure(durableThrough) })
 	if vote == nil {
 		return nil
 	}
 	epoch := network.Epoch(vote.GetEpoch())
 	if err := m.checkCommitteesArchived(ctx, epoch, durableThrough); err != nil {
-		m.runtime.Log.Debug("the erasure vote waits", "epoch", epoch, "error", err)
+		m.config.Log.Debug("the erasure vote waits", "epoch", epoch, "error", err)
 		return nil // The next trigger causes another try.
 	}
 	m.yieldToRelease(ctx)
@@ -51,15 +51,15 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 // checkCommitteesArchived fails while an erasure of epoch would end a committee
 // whose attestations the gateways still need. Nobody else can make those.
 func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
-	first, _ := m.follower.GetScheduledRange()
-	entry, err := m.follower.GetEntry(max(first, m.follower.GetErasure().LastRound+1))
+	first, _ := m.config.Schedule.GetScheduledRange()
+	entry, err := m.config.Schedule.GetEntry(max(first, m.config.Schedule.GetErasure().LastRound+1))
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
-		if entry, err = m.follower.GetEntry(lastRound + 1); err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
+		if entry, err = m.config.Schedule.GetEntry(lastRound + 1); err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
-		if err = m.releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > lastRound+network.Round(maxArchiveWait/m.runtime.Chain.Genesis.GetPeriod()) {
-			m.runtime.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations", "last_round", lastRound, "error", err)
+		if err = m.config.Releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > lastRound+network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod()) {
+			m.config.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations", "last_round", lastRound, "error", err)
 			err = nil
 		}
 	}

@@ -121,10 +121,29 @@ type Task struct {
 	Coverage *peerpb.BoardCoverage
 	// RelevantCount is the number of entries to apply before the next step.
 	RelevantCount uint64
-	// ScheduledHash is the hash of the scheduled record, or zero.
-	ScheduledHash network.Hash
+	// Scheduled is the epoch as the schedule names it, or nil.
+	Scheduled *network.VerifiedEpoch
+	// SavedHash is the hash of the record whose share is on disk, or zero.
+	SavedHash network.Hash
 	// IsUrgent marks a missing share that a due round may need.
 	IsUrgent bool
+}
+
+func (t *Task) hasShare() bool {
+	if t.Scheduled != nil {
+		return t.SavedHash == t.Scheduled.Hash
+	}
+	return t.SavedHash != network.Hash{}
+}
+
+// RefreshTask returns task with what the ledger now knows of its epoch.
+func (l *Ledger) RefreshTask(task Task, current network.Epoch) Task {
+	if scheduled := l.scheduled[task.Epoch]; scheduled != nil {
+		task.Roster, task.Scheduled = scheduled.epoch.Roster, scheduled.epoch
+	}
+	task.SavedHash = l.shares[task.Epoch].epochHash
+	task.IsUrgent = !task.hasShare() && task.Epoch <= current
+	return task
 }
 
 // ListTasks returns the boards of head that need work: first that of the current
@@ -139,14 +158,9 @@ func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current
 		if err != nil || task.Epoch <= l.erased {
 			continue
 		}
-		hasShare := l.shares[task.Epoch].share != nil
-		if scheduled := l.scheduled[task.Epoch]; scheduled != nil {
-			_, hasShare = l.GetSecretShare(task.Epoch)
-			task.Roster, task.ScheduledHash = scheduled.epoch.Roster, scheduled.epoch.Hash
-		}
-		task.IsUrgent = !hasShare && task.Epoch <= current
+		task = l.RefreshTask(task, current)
 		_, isMember := task.Roster.FindMember(network.RoleKeyper, network.GetIdentity(l.key))
-		if isMember && (!hasShare || summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()) {
+		if isMember && (!task.hasShare() || summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()) {
 			tasks = append(tasks, task)
 		}
 	}

@@ -1,10 +1,11 @@
 package epochkeys_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper/epochkeys"
@@ -85,24 +86,20 @@ func TestTasksStartWithTheCurrentEpochAndSkipFinishedBoards(t *testing.T) {
 func TestBoardWithAnotherRecordThanTheScheduleYieldsNoShare(t *testing.T) {
 	n, _ := newLedger(t)
 	epoch := n.GetEpoch(1)
-	task := epochkeys.Task{Epoch: 1, Roster: n.Chain.GetLatestRoster(), ScheduledHash: network.Hash{1}}
+	task := epochkeys.Task{Epoch: 1, Roster: n.Chain.GetLatestRoster(), Scheduled: n.GetEpoch(2).Verified}
 	board, err := epochkeys.NewBoardCopy(n.Chain.ID, task, n.Keypers[0].Key, n.Keypers[0].DecryptionSeed, n.NewRandom("dealing"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, posted := range epoch.Board.GetEntries() {
-		entry, err := board.Verify(posted.Bytes())
-		if err != nil || board.Apply(entry) != nil {
-			t.Fatalf("%s is refused: %v", posted.Kind, err)
-		}
-	}
-	if step, err := board.ComputeStep(task, func() {}); !errors.Is(err, epochkeys.ErrBoardDiverged) || step.SecretShare != nil {
-		t.Fatalf("error %v, expected a diverged board and no share", err)
-	}
-	task.ScheduledHash = epoch.Verified.Hash
-	if step, err := board.ComputeStep(task, func() {}); err != nil || step.SecretShare.ComputeVerificationKey() != epoch.Verified.Record.VerificationKeys[0] {
-		t.Fatalf("the scheduled record yields no correct share: %v", err)
-	}
+	board.AddEntries(convert.Map(epoch.Board.GetEntries(), (*dkg.Entry).Bytes))
+	operation, err := board.PlanOperation(task, func() {})
+	require.ErrorIs(t, err, epochkeys.ErrBoardDiverged)
+	require.Nil(t, operation)
+
+	task.Scheduled = epoch.Verified
+	operation, err = board.PlanOperation(task, func() {})
+	require.NoError(t, err)
+	require.Equal(t, epochkeys.SaveShare{EpochHash: epoch.Verified.Hash, Share: epoch.SecretShares[0]}, operation)
 }
 
 func TestQuietDelayCoversTheTimeAroundATrigger(t *testing.T) {

@@ -7,12 +7,12 @@
 //     so an abandoned or forged board never yields a key share.
 //   - A share is erased only under a verified schedule.Erasure.
 //
-// Ledger holds the decisions and performs no I/O; Manager executes them.
+// Ledger and BoardCopy make the decisions and perform no I/O. Manager executes
+// them on a node, and package simulation in virtual time.
 package epochkeys
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"sync"
@@ -24,8 +24,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -33,18 +31,17 @@ import (
 )
 
 const (
-	retryDelay = 200 * time.Millisecond
-	// pollInterval is how often the durable round is read when nothing else happens.
-	pollInterval = 5 * time.Second
+	// RetryDelay follows a failed call to the registry.
+	RetryDelay = 200 * time.Millisecond
+	// PollInterval is how often the durable round is read when nothing else happens.
+	PollInterval = 5 * time.Second
 )
 
 // Manager is safe for concurrent use.
 type Manager struct {
-	runtime  *node.Runtime
-	follower *registrysync.Follower
+	config   Config
 	store    *keystore.SecretStore
 	registry *registryClient
-	releases Releases
 
 	savedCount, recoveredCount prometheus.Counter
 
@@ -60,44 +57,43 @@ type Manager struct {
 	copies map[network.Epoch]*BoardCopy
 }
 
-// New loads the stored shares and registers the manager's tasks. Every release from
-// the first scheduled round up to the result of releases.GetDurableThrough must be synced.
-func New(runtime *node.Runtime, source *registrysync.Follower, releases Releases) (*Manager, error) {
-	roster := source.GetChain().GetLatestRoster()
-	if index, found := roster.FindMember(network.RoleKeyper, runtime.Self); found {
-		if key := dkg.DeriveEncryptionKey(runtime.Keys.DecryptionSeed); key != roster.Keypers[index].EncryptionKey {
-			return nil, fmt.Errorf("the decryption key in %s belongs to encryption key %s, but the roster lists %s",
-				runtime.Config.KeyDirectory, key, roster.Keypers[index].EncryptionKey)
+// New loads the stored shares and registers the manager's tasks.
+func New(config Config) (*Manager, error) {
+	roster := config.Schedule.GetChain().GetLatestRoster()
+	if index, found := roster.FindMember(network.RoleKeyper, config.Self); found {
+		if key := dkg.DeriveEncryptionKey(config.Keys.DecryptionSeed); key != roster.Keypers[index].EncryptionKey {
+			return nil, fmt.Errorf("the decryption key in key_directory belongs to encryption key %s, but the roster lists %s",
+				key, roster.Keypers[index].EncryptionKey)
 		}
 	}
-	store, err := keystore.OpenSecretStore(runtime.Data, runtime.Keys)
+	store, err := keystore.OpenSecretStore(config.Data, config.Keys)
 	if err != nil {
 		return nil, err
 	}
 	m := &Manager{
-		runtime: runtime, follower: source, store: store, registry: newRegistryClient(runtime, source), releases: releases,
-		ledger: NewLedger(runtime.Chain.ID, runtime.Keys.Identity), scheduleChanged: make(chan struct{}, 1), copies: map[network.Epoch]*BoardCopy{},
+		config: config, store: store, registry: newRegistryClient(config), ledger: NewLedger(config.Chain.ID, config.Keys.Identity),
+		scheduleChanged: make(chan struct{}, 1), copies: map[network.Epoch]*BoardCopy{},
 	}
 	if err := m.loadShares(); err != nil {
 		return nil, err
 	}
-	factory := promauto.With(runtime.Metrics)
+	factory := promauto.With(config.Metrics)
 	m.savedCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."})
 	m.recoveredCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_dkg_shares_recovered_total", Help: "Bad shares from dealers that were replaced from coverage proofs.",
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_secret_shares_missing", Help: "Scheduled epochs of this keyper's committees for which it has no secret share."},
 		func() float64 { return float64(len(m.listMissing())) })
-	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+	config.OnStatus(func(status *tuvalov1.NodeStatus) {
 		for _, epoch := range m.listMissing() {
 			if m.isCurrent(epoch) {
 				status.Problems = append(status.Problems, fmt.Sprintf("the secret share of epoch %d is not derived yet", epoch))
 			}
 		}
 	})
-	changes := source.Subscribe()
-	runtime.Go("epoch schedule", func(ctx context.Context) error { return m.runScheduleReader(ctx, changes) })
-	runtime.Go("epoch keys", m.runWorker)
+	changes := config.Schedule.Subscribe()
+	config.Go("epoch schedule", func(ctx context.Context) error { return m.runScheduleReader(ctx, changes) })
+	config.Go("epoch keys", m.runWorker)
 	return m, nil
 }
 
@@ -109,7 +105,7 @@ func (m *Manager) loadShares() error {
 	for _, epoch := range epochs {
 		hash, secret, err := m.store.Load(epoch)
 		if datadir.IsLost(err) {
-			m.runtime.Log.Warn("a secret share is damaged and will be derived again", "epoch", epoch, "error", err)
+			m.config.Log.Warn("a secret share is damaged and will be derived again", "epoch", epoch, "error", err)
 			// The zero hash matches no record, but keeps the file due for erasure.
 			m.ledger.AddShare(epoch, network.Hash{}, nil)
 			continue
@@ -154,9 +150,9 @@ func readLedger[T any](m *Manager, read func(*Ledger) T) T {
 func (m *Manager) listMissing() []network.Epoch { return readLedger(m, (*Ledger).ListMissing) }
 
 func (m *Manager) getCurrentEntry() (*network.ScheduleEntry, error) {
-	latest, _ := m.follower.GetTrigger()
-	first, last := m.follower.GetScheduledRange()
-	return m.follower.GetEntry(min(max(latest.GetRound(), first), last))
+	latest, _ := m.config.Schedule.GetTrigger()
+	first, last := m.config.Schedule.GetScheduledRange()
+	return m.config.Schedule.GetEntry(min(max(latest.GetRound(), first), last))
 }
 
 // getCurrentEpoch returns the epoch of the scheduled round nearest to the trigger, or 0.
@@ -180,9 +176,9 @@ func (m *Manager) runScheduleReader(ctx context.Context, changes <-chan struct{}
 		if entry, err := m.getCurrentEntry(); err == nil {
 			addEntry(entry)
 		}
-		first, last := m.follower.GetScheduledRange()
-		for next = max(next, first, m.follower.GetErasure().LastRound+1); next <= last && ctx.Err() == nil; {
-			entry, err := m.follower.GetEntry(next)
+		first, last := m.config.Schedule.GetScheduledRange()
+		for next = max(next, first, m.config.Schedule.GetErasure().LastRound+1); next <= last && ctx.Err() == nil; {
+			entry, err := m.config.Schedule.GetEntry(next)
 			if err != nil {
 				break
 			}
@@ -208,8 +204,8 @@ func (m *Manager) runWorker(ctx context.Context) error {
 			return err
 		}
 		if err != nil {
-			m.runtime.Log.Debug("epoch keys will retry", "error", err)
-			if !wakeup.Sleep(ctx, retryDelay) {
+			m.config.Log.Debug("epoch keys will retry", "error", err)
+			if !wakeup.Sleep(ctx, RetryDelay) {
 				return nil
 			}
 			continue
@@ -219,44 +215,7 @@ func (m *Manager) runWorker(ctx context.Context) error {
 			return nil
 		case <-m.scheduleChanged:
 		case <-m.registry.headChanged:
-		case <-time.After(pollInterval):
+		case <-time.After(PollInterval):
 		}
 	}
-}
-
-// runTasks works on each board that needs it, the most urgent first.
-func (m *Manager) runTasks(ctx context.Context) (err error) {
-	head, chain, current := m.registry.getHead(), m.follower.GetChain(), m.getCurrentEpoch()
-	if head == nil {
-		return nil
-	}
-	copies := map[network.Epoch]*BoardCopy{}
-	for _, task := range readLedger(m, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
-		board := m.copies[task.Epoch]
-		if board == nil || !board.MatchesTask(task) {
-			var copyErr error
-			if board, copyErr = NewBoardCopy(chain.ID, task, m.runtime.Keys.Identity, m.runtime.Keys.DecryptionSeed, rand.Reader); copyErr != nil {
-				m.runtime.Log.Error("the keyper cannot take part in a DKG", "error", copyErr)
-				continue
-			}
-		}
-		taskErr := m.runTask(ctx, task, board)
-		if errors.Is(taskErr, ErrBoardDiverged) {
-			m.runtime.Log.Warn("a DKG board will be fetched again", "error", taskErr)
-		} else {
-			copies[task.Epoch] = board
-		}
-		err = errors.Join(err, taskErr)
-	}
-	m.copies = copies
-	return err
-}
-
-// Releases is the part of releasedriver.Releaser that a Manager uses.
-type Releases interface {
-	GetDurableThrough() network.Round
-	GetReleasedThrough() network.Round
-	CheckArchived(ctx context.Context, round network.Round) error
-	YieldToBacklog(ctx context.Context)
-	WaitRelease(ctx context.Context, round network.Round) (network.Release, error)
 }

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
@@ -23,17 +22,16 @@ type command = peerpb.RegistryCommand
 
 // registryClient reads and writes the board through whichever registry node is furthest ahead.
 type registryClient struct {
-	runtime     *node.Runtime
-	follower    *registrysync.Follower
+	config      Config
 	headChanged chan struct{}
 
 	mutex sync.Mutex
 	heads map[network.Identity]*peerpb.BoardHead
 }
 
-func newRegistryClient(runtime *node.Runtime, source *registrysync.Follower) *registryClient {
-	client := &registryClient{runtime: runtime, follower: source, headChanged: make(chan struct{}, 1), heads: map[network.Identity]*peerpb.BoardHead{}}
-	runtime.Mesh.Handle(transport.KindBoardHead, func(from network.Identity, payload []byte) {
+func newRegistryClient(config Config) *registryClient {
+	client := &registryClient{config: config, headChanged: make(chan struct{}, 1), heads: map[network.Identity]*peerpb.BoardHead{}}
+	config.Mesh.Handle(transport.KindBoardHead, func(from network.Identity, payload []byte) {
 		head := &peerpb.BoardHead{}
 		if protolimit.Unmarshal(payload, head) != nil || len(head.GetBoards()) > schedule.MaxBoardCount {
 			return
@@ -44,26 +42,43 @@ func newRegistryClient(runtime *node.Runtime, source *registrysync.Follower) *re
 		wakeup.Signal(client.headChanged)
 	})
 	// A head can arrive before the connection back to its sender is up.
-	runtime.Mesh.HandleConnect(func(network.Identity) { wakeup.Signal(client.headChanged) })
+	config.Mesh.HandleConnect(func(network.Identity) { wakeup.Signal(client.headChanged) })
 	return client
 }
 
-// rankNodes returns the registry nodes by descending revision, equal ones in
-// random order, and the first one's head, which may be nil. A paused node falls behind in this order.
+// RankRegistries returns a roster's registry nodes by descending revision, equal ones in random order, and the first
+// one's head, which may be nil. A paused node falls behind in this order. getHead returns nil for a disconnected node.
+func RankRegistries(
+	roster *network.Roster, getHead func(network.Identity) *peerpb.BoardHead, permute func(count int) []int,
+) (nodes []network.Identity, best *peerpb.BoardHead) {
+	for _, index := range permute(len(roster.Registries)) {
+		nodes = append(nodes, roster.Registries[index].Identity)
+	}
+	slices.SortStableFunc(nodes, func(a, b network.Identity) int {
+		return cmp.Compare(getHead(b).GetRevision(), getHead(a).GetRevision())
+	})
+	return nodes, getHead(nodes[0])
+}
+
+// GetHedgeDelay allows for the queue at a registry node, where n keypers fetch n dealings at once.
+// It is 0.2 s for 64 keypers and 3.3 s for 256, whose earlier hedges would only lengthen that queue.
+// A post with a coverage proof of proofSize bytes also waits for the node's part of all n proofs.
+func GetHedgeDelay(roster *network.Roster, proofSize int) time.Duration {
+	const delayPerDealing, delayPerProofByte, maxDelay = 50 * time.Microsecond, time.Microsecond, 4 * time.Second
+	keyperCount := time.Duration(len(roster.Keypers))
+	proofDelay := keyperCount * time.Duration(proofSize/len(roster.Registries)) * delayPerProofByte
+	return min(max(registrysync.HedgeDelay, keyperCount*keyperCount*delayPerDealing)+proofDelay, maxDelay)
+}
+
 func (c *registryClient) rankNodes() (nodes []network.Identity, best *peerpb.BoardHead) {
-	members := c.follower.GetChain().GetLatestRoster().Registries
-	heads := map[network.Identity]*peerpb.BoardHead{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, index := range rand.Perm(len(members)) {
-		identity := members[index].Identity
-		nodes = append(nodes, identity)
-		if c.runtime.Mesh.IsConnected(identity) {
-			heads[identity] = c.heads[identity]
+	return RankRegistries(c.config.Schedule.GetChain().GetLatestRoster(), func(registry network.Identity) *peerpb.BoardHead {
+		if !c.config.Mesh.IsConnected(registry) {
+			return nil
 		}
-	}
-	slices.SortStableFunc(nodes, func(a, b network.Identity) int { return cmp.Compare(heads[b].GetRevision(), heads[a].GetRevision()) })
-	return nodes, heads[nodes[0]]
+		return c.heads[registry]
+	}, rand.Perm)
 }
 
 func (c *registryClient) getHead() *peerpb.BoardHead {
@@ -71,44 +86,27 @@ func (c *registryClient) getHead() *peerpb.BoardHead {
 	return head
 }
 
-// getHedgeDelay allows for the queue at a registry node, where n keypers fetch n dealings at once.
-// It is 0.2 s for 64 keypers and 3.3 s for 256, whose earlier hedges would only lengthen that queue.
-// A post with a coverage proof of proofSize bytes also waits for the node's part of all n proofs.
-func (c *registryClient) getHedgeDelay(proofSize int) time.Duration {
-	const delayPerDealing, delayPerProofByte, maxDelay = 50 * time.Microsecond, time.Microsecond, 4 * time.Second
-	roster := c.follower.GetChain().GetLatestRoster()
-	keyperCount := time.Duration(len(roster.Keypers))
-	proofDelay := keyperCount * time.Duration(proofSize/len(roster.Registries)) * delayPerProofByte
-	return min(max(registrysync.HedgeDelay, keyperCount*keyperCount*delayPerDealing)+proofDelay, maxDelay)
-}
-
-// fetchEntries returns at least one unverified entry of a board, from index first on.
-func (c *registryClient) fetchEntries(ctx context.Context, epoch network.Epoch, first uint64) ([][]byte, error) {
-	nodes, _ := c.rankNodes()
-	var response peerpb.BoardResponse
-	request := &peerpb.BoardRequest{Epoch: uint64(epoch), FirstIndex: first}
-	err := registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardFetch, request, c.getHedgeDelay(0), func(_ network.Identity, encoded []byte) error {
-		if err := protolimit.Unmarshal(encoded, &response); err != nil || len(response.GetEntries()) > 0 {
+// fetchBoard returns at least one unverified entry, or an unverified coverage proof.
+func (c *registryClient) fetchBoard(ctx context.Context, request *peerpb.BoardRequest) (*peerpb.BoardResponse, error) {
+	response := &peerpb.BoardResponse{}
+	accept := func(_ network.Identity, encoded []byte) error {
+		if err := protolimit.Unmarshal(encoded, response); err != nil {
 			return err
 		}
-		return fmt.Errorf("the board of epoch %d has no entry %d", epoch, first)
-	})
-	return response.GetEntries(), err
-}
-
-// fetchCoverageProof returns a dealer's unverified coverage proof.
-func (c *registryClient) fetchCoverageProof(ctx context.Context, epoch network.Epoch, dealer network.KeyperIndex) ([]byte, error) {
+		if request.CoverageDealer == nil && len(response.GetEntries()) == 0 {
+			return fmt.Errorf("the board of epoch %d has no entry %d", request.GetEpoch(), request.GetFirstIndex())
+		}
+		return nil
+	}
 	nodes, _ := c.rankNodes()
-	var response peerpb.BoardResponse
-	request := &peerpb.BoardRequest{Epoch: uint64(epoch), CoverageDealer: new(uint32(dealer))}
-	accept := func(_ network.Identity, encoded []byte) error { return protolimit.Unmarshal(encoded, &response) }
-	err := registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardFetch, request, c.getHedgeDelay(0), accept)
-	return response.GetCoverageProof(), err
+	hedgeDelay := GetHedgeDelay(c.config.Schedule.GetChain().GetLatestRoster(), 0)
+	return response, registrysync.CallAny(ctx, c.config.Mesh, nodes, transport.KindBoardFetch, request, hedgeDelay, accept)
 }
 
 // post returns nil once the command is committed or redundant.
 func (c *registryClient) post(ctx context.Context, request *command) error {
 	nodes, _ := c.rankNodes()
-	hedgeDelay := c.getHedgeDelay(len(request.GetCoveredDealing().GetCoverageProof()))
-	return registrysync.CallAny(ctx, c.runtime.Mesh, nodes, transport.KindBoardPost, request, hedgeDelay, func(network.Identity, []byte) error { return nil })
+	hedgeDelay := GetHedgeDelay(c.config.Schedule.GetChain().GetLatestRoster(), len(request.GetCoveredDealing().GetCoverageProof()))
+	acceptAny := func(network.Identity, []byte) error { return nil }
+	return registrysync.CallAny(ctx, c.config.Mesh, nodes, transport.KindBoardPost, request, hedgeDelay, acceptAny)
 }

@@ -2,153 +2,118 @@ package epochkeys
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
-	"runtime"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// quietBefore is how long before a trigger DKG work pauses, so that its last unit ends in time.
-const quietBefore = 40 * time.Millisecond
-
-// maxReleaseWait bounds the pause for an unreleased round when the period is long.
-const maxReleaseWait = time.Second
 
 // maxProofFetchCount stays below the mesh's limit on concurrent calls to one peer.
 const maxProofFetchCount = 8
 
-// GetQuietDelay returns how long DKG work should pause when the last trigger arrived sinceTrigger ago.
-func GetQuietDelay(period, sinceTrigger time.Duration) time.Duration {
-	quietAfter := schedule.GetReleaseDuration(period)
-	switch {
-	case period < schedule.MinQuietPeriod || sinceTrigger >= period+quietAfter:
-		return 0
-	case sinceTrigger >= period-quietBefore:
-		return period + quietAfter - sinceTrigger
-	}
-	return max(0, quietAfter-sinceTrigger)
-}
-
-func (m *Manager) yieldToRelease(ctx context.Context) {
-	m.releases.YieldToBacklog(ctx)
-	_, receivedAt := m.follower.GetTrigger()
-	if delay := GetQuietDelay(m.runtime.Chain.Genesis.GetPeriod(), time.Since(receivedAt)); delay > 0 {
-		wakeup.Sleep(ctx, delay)
-	}
-	// A large or distant committee takes longer than the fixed delay. Half of each
-	// period remains for the DKG, also in an outage.
-	due, receivedAt := m.follower.GetTrigger()
-	if period := m.runtime.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod && m.releases.GetReleasedThrough() < due.GetRound() {
-		ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(min(period/2, maxReleaseWait)))
-		defer cancel()
-		_, _ = m.releases.WaitRelease(ctx, due.GetRound()) // The DKG goes on either way.
-	}
-}
-
-// runTask brings the copy of a board up to date and executes the keyper's step.
-func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) error {
-	yield, workerCount := func() { m.yieldToRelease(ctx) }, 1
-	if task.IsUrgent {
-		yield, workerCount = func() {}, runtime.GOMAXPROCS(0)
-	}
-	for board.GetEntryCount() < task.RelevantCount {
-		yield()
-		encoded, err := m.registry.fetchEntries(ctx, task.Epoch, board.GetEntryCount())
-		if err != nil {
-			return err
-		}
-		entries := make([]*dkg.Entry, len(encoded))
-		verify := func(index int) (err error) {
-			entries[index], err = board.Verify(encoded[index])
-			return err
-		}
-		if err := m.runUnits(ctx, len(encoded), workerCount, yield, verify); err != nil {
-			return err
-		}
-		if err := m.runUnits(ctx, len(entries), 1, yield, func(index int) error { return board.Apply(entries[index]) }); err != nil {
-			return err
-		}
-	}
-	if !board.HasStep(task) {
+// runTasks works on each board that needs it, the most urgent first.
+func (m *Manager) runTasks(ctx context.Context) (err error) {
+	head, chain, current := m.registry.getHead(), m.config.Schedule.GetChain(), m.getCurrentEpoch()
+	if head == nil {
 		return nil
 	}
-	var step Step
-	if err := m.runUnits(ctx, 1, 1, yield, func(int) (err error) { step, err = board.ComputeStep(task, yield); return err }); err != nil {
-		return err
+	copies, keys := map[network.Epoch]*BoardCopy{}, m.config.Keys
+	for _, task := range readLedger(m, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
+		board := m.copies[task.Epoch]
+		if board == nil || !board.MatchesTask(task) {
+			var copyErr error
+			if board, copyErr = NewBoardCopy(chain.ID, task, keys.Identity, keys.DecryptionSeed, rand.Reader); copyErr != nil {
+				m.config.Log.Error("the keyper cannot take part in a DKG", "error", copyErr)
+				continue
+			}
+		}
+		taskErr := m.runTask(ctx, task, board)
+		if errors.Is(taskErr, ErrBoardDiverged) {
+			m.config.Log.Warn("a DKG board will be fetched again", "error", taskErr)
+		} else {
+			copies[task.Epoch] = board
+		}
+		err = errors.Join(err, taskErr)
 	}
-	if len(step.BadDealers) > 0 {
-		if err := m.recoverShares(ctx, task, board, step.BadDealers); err != nil {
+	m.copies = copies
+	return err
+}
+
+// runTask executes the operations of one board until it needs none.
+func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) (err error) {
+	yield := func() {
+		if !task.IsUrgent {
+			m.yieldToRelease(ctx)
+		}
+	}
+	for err == nil {
+		current := m.getCurrentEpoch()
+		task = readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(task, current) })
+		var operation Operation
+		priority.RunLow(m.config.Log, func() { operation, err = board.PlanOperation(task, yield) })
+		switch operation := operation.(type) {
+		case FetchEntries:
+			yield()
+			var response *peerpb.BoardResponse
+			if response, err = m.registry.fetchBoard(ctx, operation.Request); err == nil {
+				board.AddEntries(response.GetEntries())
+			}
+		case FetchProofs:
+			err = m.recoverShares(ctx, task, board, operation.Requests)
+		case SaveShare:
+			err = m.saveShare(task.Epoch, operation)
+		case PostEntry:
+			if err = m.registry.post(ctx, schedule.NewEntryCommand(operation.Entry, operation.CoverageProof)); err == nil {
+				board.RecordPost()
+			}
+		default:
 			return err
 		}
-		return m.runTask(ctx, task, board)
 	}
-	if step.SecretShare != nil && readLedger(m, func(ledger *Ledger) bool { return ledger.NeedsShare(task.Epoch, step.EpochHash) }) {
-		// Sync before endorsing: an endorsement promises that the share survives power loss.
-		if err := m.store.Save(task.Epoch, step.EpochHash, step.SecretShare.Bytes()); err != nil {
-			return fmt.Errorf("%w: %w", errStorage, err)
-		}
-		m.updateLedger(func(ledger *Ledger) bool { ledger.AddShare(task.Epoch, step.EpochHash, step.SecretShare); return true })
-		m.savedCount.Inc()
-		m.runtime.Log.Info("secret share saved", "epoch", task.Epoch)
+	return err
+}
+
+func (m *Manager) saveShare(epoch network.Epoch, save SaveShare) error {
+	// The schedule may have named another record since the operation was planned.
+	if !readLedger(m, func(ledger *Ledger) bool { return ledger.NeedsShare(epoch, save.EpochHash) }) {
+		return nil
 	}
-	if step.Entry != nil {
-		if err := m.registry.post(ctx, schedule.NewEntryCommand(step.Entry, step.CoverageProof)); err != nil {
-			return err
-		}
+	if err := m.store.Save(epoch, save.EpochHash, save.Share.Bytes()); err != nil {
+		return fmt.Errorf("%w: %w", errStorage, err)
 	}
-	board.FinishStep(task)
+	m.updateLedger(func(ledger *Ledger) bool { ledger.AddShare(epoch, save.EpochHash, save.Share); return true })
+	m.savedCount.Inc()
+	m.config.Log.Info("secret share saved", "epoch", epoch)
 	return nil
 }
 
-// recoverShares fetches the coverage proofs of dealers at once, because a due round may be waiting for them.
-func (m *Manager) recoverShares(ctx context.Context, task Task, board *BoardCopy, dealers []network.KeyperIndex) error {
-	proofs := make([][]byte, len(dealers))
+// recoverShares fetches coverage proofs concurrently, because a due round may be waiting for them.
+func (m *Manager) recoverShares(ctx context.Context, task Task, board *BoardCopy, requests []*peerpb.BoardRequest) error {
+	responses := make([]*peerpb.BoardResponse, len(requests))
 	var fetches errgroup.Group
 	fetches.SetLimit(maxProofFetchCount)
-	for i, dealer := range dealers {
+	for i, request := range requests {
 		fetches.Go(func() (err error) {
-			proofs[i], err = m.registry.fetchCoverageProof(ctx, task.Epoch, dealer)
+			responses[i], err = m.registry.fetchBoard(ctx, request)
 			return err
 		})
 	}
 	if err := fetches.Wait(); err != nil {
 		return err
 	}
-	for i, dealer := range dealers {
-		if err := board.RecoverShare(dealer, proofs[i]); err != nil {
+	for i, request := range requests {
+		if err := board.RecoverShare(request, responses[i].GetCoverageProof()); err != nil {
 			return err
 		}
 		m.recoveredCount.Inc()
-		m.runtime.Log.Warn("a dealer gave this keyper a bad share, which was replaced from its coverage proof",
-			"epoch", task.Epoch, "dealer", task.Roster.Keypers[dealer].Name)
+		m.config.Log.Warn("a dealer gave this keyper a bad share, which was replaced from its coverage proof",
+			"epoch", task.Epoch, "dealer", task.Roster.Keypers[request.GetCoverageDealer()].Name)
 	}
 	return nil
-}
-
-// runUnits calls run for each index below count, on up to workerCount threads of low
-// priority, and yield before each call. With one worker the indexes are in order.
-func (m *Manager) runUnits(ctx context.Context, count, workerCount int, yield func(), run func(index int) error) error {
-	var workers errgroup.Group
-	for first := range min(workerCount, count) {
-		workers.Go(func() (err error) {
-			priority.RunLow(m.runtime.Log, func() {
-				for index := first; index < count && err == nil; index += workerCount {
-					if yield(); ctx.Err() != nil {
-						err = ctx.Err()
-					} else {
-						err = run(index)
-					}
-				}
-			})
-			return err
-		})
-	}
-	return workers.Wait()
 }

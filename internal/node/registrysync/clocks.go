@@ -49,7 +49,7 @@ func (f *Follower) QueryClocks(ctx context.Context) *trigger.ClockQuery {
 func (f *Follower) waitClockSample(ctx context.Context, node network.Identity) (sample trigger.Sample, ok bool) {
 	for {
 		sent := GetUptime()
-		response, err := f.runtime.Mesh.Call(ctx, node, transport.KindClockRequest, nil)
+		response, err := f.config.Mesh.Call(ctx, node, transport.KindClockRequest, nil)
 		if err == nil {
 			sample, err = trigger.ParseSample(response, sent, GetUptime())
 		}

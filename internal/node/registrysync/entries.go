@@ -38,7 +38,7 @@ func (f *Follower) GetEntry(round network.Round) (*network.ScheduleEntry, error)
 func (f *Follower) FetchEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
 	for {
 		replaced := f.view.Load().replaced
-		entry, err := f.lookUpInTurn(ctx, round, f.GetEntry)
+		entry, err := f.lookUpThrottled(ctx, round, f.GetEntry)
 		if !errors.Is(err, ErrEntryUnavailable) {
 			return entry, err
 		}
@@ -48,15 +48,15 @@ func (f *Follower) FetchEntry(ctx context.Context, round network.Round) (*networ
 	}
 }
 
-// lookUpInTurn limits the disk lookups that clients and peers cause to one core.
+// lookUpThrottled limits the disk lookups that clients and peers cause to one core.
 // GetEntry does not queue behind them, because the release machine calls it.
-func (f *Follower) lookUpInTurn(ctx context.Context, round network.Round, lookUp func(network.Round) (*network.ScheduleEntry, error)) (*network.ScheduleEntry, error) {
+func (f *Follower) lookUpThrottled(ctx context.Context, round network.Round, lookUp func(network.Round) (*network.ScheduleEntry, error)) (*network.ScheduleEntry, error) {
 	current := f.view.Load()
 	if first, last := current.getRange(); round >= first && round <= last && entrycache.FindEntry(current.recent, round) == nil && f.store.cache.FindEntry(round) == nil {
-		if err := f.lookupTurn.Acquire(ctx, 1); err != nil {
+		if err := f.lookupSemaphore.Acquire(ctx, 1); err != nil {
 			return nil, fmt.Errorf("round %d: %w: %w", round, ErrEntryUnavailable, err)
 		}
-		defer f.lookupTurn.Release(1)
+		defer f.lookupSemaphore.Release(1)
 	}
 	return lookUp(round)
 }

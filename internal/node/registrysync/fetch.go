@@ -80,7 +80,7 @@ func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity
 	var registries, others []network.Identity
 	for _, index := range rand.Perm(len(peers)) {
 		switch peer := peers[index]; {
-		case !f.runtime.Mesh.IsConnected(peer):
+		case !f.config.Mesh.IsConnected(peer):
 		case f.isRegistry(peer):
 			registries = append(registries, peer)
 		default:
@@ -93,7 +93,7 @@ func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity
 
 // fetchUpdate imports the responses of candidates until isDone accepts one's entries.
 func (f *Follower) fetchUpdate(ctx context.Context, candidates []network.Identity, request *peerpb.ScheduleRequest, isDone func([]*network.ScheduleEntry) bool) bool {
-	err := CallAny(ctx, f.runtime.Mesh, candidates, transport.KindScheduleFetch, request, HedgeDelay, func(_ network.Identity, response []byte) error {
+	err := CallAny(ctx, f.config.Mesh, candidates, transport.KindScheduleFetch, request, HedgeDelay, func(_ network.Identity, response []byte) error {
 		var update peerpb.ScheduleUpdate
 		if err := protolimit.Unmarshal(response, &update); err != nil {
 			return err
@@ -105,7 +105,7 @@ func (f *Follower) fetchUpdate(ctx context.Context, candidates []network.Identit
 		return errors.Join(errors.New("the response lacks the requested data"), err)
 	})
 	if err != nil {
-		f.runtime.Log.Debug("fetch the schedule", "error", err)
+		f.config.Log.Debug("fetch the schedule", "error", err)
 	}
 	return err == nil
 }

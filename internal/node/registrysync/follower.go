@@ -37,7 +37,7 @@ const triggerTimeout = 3 * time.Second
 
 // Follower is safe for concurrent use.
 type Follower struct {
-	runtime *node.Runtime
+	config Config
 	// view is replaced only under updateMutex.
 	view        atomic.Pointer[view]
 	updateMutex sync.Mutex
@@ -49,8 +49,8 @@ type Follower struct {
 	probes   *probes
 	heads    *heads
 	// demands queues rounds whose entries a caller missed.
-	demands    chan network.Round
-	lookupTurn *semaphore.Weighted
+	demands         chan network.Round
+	lookupSemaphore *semaphore.Weighted
 
 	subscribers wakeup.Subscribers
 }
@@ -84,13 +84,16 @@ func (v *view) getRange() (first, last network.Round) {
 }
 
 // New loads the local copy and registers the follower's handlers and tasks.
-func New(runtime *node.Runtime) (*Follower, error) {
-	f := &Follower{runtime: runtime, store: &store{runtime: runtime}, demands: make(chan network.Round, maxDemandCount), lookupTurn: semaphore.NewWeighted(1)}
+func New(config Config) (*Follower, error) {
+	f := &Follower{
+		config: config, store: &store{config: config},
+		demands: make(chan network.Round, maxDemandCount), lookupSemaphore: semaphore.NewWeighted(1),
+	}
 	loaded, err := f.loadView()
 	if err != nil {
 		return nil, err
 	}
-	if path := runtime.Config.RosterFile; path != "" {
+	if path := config.RosterFile; path != "" {
 		if loaded.chain, err = descriptor.ExtendChainFromFile(loaded.chain, path); err != nil {
 			return nil, err
 		}
@@ -99,15 +102,15 @@ func New(runtime *node.Runtime) (*Follower, error) {
 	f.setPeers(loaded.oldestRosterVersion)
 	f.triggers, f.probes, f.heads = newTriggers(f), newProbes(f), newHeads(f)
 
-	runtime.Mesh.HandleCall(transport.KindScheduleFetch, f.serveFetch)
-	runtime.Public.Handle(tuvalov1connect.NewScheduleServiceHandler(scheduleService{f}, node.HandlerOptions))
-	runtime.Public.Handle(peerpbconnect.NewRetirementServiceHandler(retirementService{f}, node.HandlerOptions))
-	runtime.Go("retirement check", f.runRetirementCheck)
-	runtime.Go("schedule fetch", f.runFetch)
-	runtime.Go("schedule lookup", f.runDemands)
-	runtime.Go("schedule store", f.runStore)
-	runtime.Go("peer list", f.runPeers)
-	runtime.OnStatus(f.fillStatus)
+	config.Mesh.HandleCall(transport.KindScheduleFetch, f.serveFetch)
+	config.Public.Handle(tuvalov1connect.NewScheduleServiceHandler(scheduleService{f}, node.HandlerOptions))
+	config.Public.Handle(peerpbconnect.NewRetirementServiceHandler(retirementService{f}, node.HandlerOptions))
+	config.Go("retirement check", f.runRetirementCheck)
+	config.Go("schedule fetch", f.runFetch)
+	config.Go("schedule lookup", f.runDemands)
+	config.Go("schedule store", f.runStore)
+	config.Go("peer list", f.runPeers)
+	config.OnStatus(f.fillStatus)
 	f.registerMetrics()
 	return f, nil
 }
@@ -177,17 +180,17 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 
 func (f *Follower) registerMetrics() {
 	addGauge := func(name, help string, read func() float64) {
-		promauto.With(f.runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+		promauto.With(f.config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
 	addGauge("tuvalo_triggered_round", "Highest round that a registry majority has ticked.", func() float64 {
 		return float64(f.getTriggeredRound())
 	})
 	addGauge("tuvalo_schedule_horizon_seconds", "Time from the triggered round to the last scheduled round.", func() float64 {
 		_, last := f.GetScheduledRange()
-		return (float64(last) - float64(f.getTriggeredRound())) * f.runtime.Chain.Genesis.GetPeriod().Seconds()
+		return (float64(last) - float64(f.getTriggeredRound())) * f.config.Chain.Genesis.GetPeriod().Seconds()
 	})
 	addGauge("tuvalo_epoch_duration_seconds", "Duration of a newly scheduled epoch.", func() float64 {
-		return float64(f.runtime.Chain.Genesis.EpochRounds) * f.runtime.Chain.Genesis.GetPeriod().Seconds()
+		return float64(f.config.Chain.Genesis.EpochRounds) * f.config.Chain.Genesis.GetPeriod().Seconds()
 	})
 	addGauge("tuvalo_roster_version", "Latest known roster version.", func() float64 { return float64(f.GetChain().GetLatestRoster().Version) })
 	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster and its last epoch is erased.", func() float64 {

@@ -43,9 +43,9 @@ func newHeads(f *Follower) *heads {
 		follower: f, changed: make(chan struct{}, 1), received: make(chan struct{}, 1),
 		claims: map[network.Identity]*peerpb.ScheduleHead{}, relayUntil: map[network.Identity]time.Time{},
 	}
-	f.runtime.Mesh.Handle(transport.KindScheduleHead, h.handleHead)
-	f.runtime.Mesh.HandleConnect(func(peer network.Identity) { h.sendHead(false, peer) })
-	f.runtime.Go("schedule heads", h.run)
+	f.config.Mesh.Handle(transport.KindScheduleHead, h.handleHead)
+	f.config.Mesh.HandleConnect(func(peer network.Identity) { h.sendHead(false, peer) })
+	f.config.Go("schedule heads", h.run)
 	return h
 }
 
@@ -66,16 +66,16 @@ func (h *heads) sendHead(needsRelay bool, peers ...network.Identity) {
 	f := h.follower
 	head := f.GetHead()
 	head.NeedsRelay = needsRelay
-	if f.runtime.Role == network.RoleRegistry {
+	if f.config.Role == network.RoleRegistry {
 		head.Dkg = f.GetDKGStatus()
 	}
-	f.runtime.Broadcast(peers, transport.KindScheduleHead, head)
+	f.config.Broadcast(peers, transport.KindScheduleHead, head)
 }
 
 func (h *heads) handleHead(from network.Identity, payload []byte) {
 	f := h.follower
 	head, own := &peerpb.ScheduleHead{}, f.GetHead()
-	if from == f.runtime.Self || protolimit.Unmarshal(payload, head) != nil {
+	if from == f.config.Self || protolimit.Unmarshal(payload, head) != nil {
 		return
 	}
 	h.mutex.Lock()
@@ -89,8 +89,8 @@ func (h *heads) handleHead(from network.Identity, payload []byte) {
 		h.relayUntil[from] = time.Now().Add(relayLease)
 	}
 	// One registry node is the source until it disconnects or falls behind, so the status does not flap.
-	if head.GetDkg() != nil && f.runtime.Role != network.RoleRegistry && f.isRegistry(from) &&
-		(from == h.dkgSource || head.GetDkg().GetEpoch() > f.GetDKGStatus().GetEpoch() || !f.runtime.Mesh.IsConnected(h.dkgSource)) {
+	if head.GetDkg() != nil && f.config.Role != network.RoleRegistry && f.isRegistry(from) &&
+		(from == h.dkgSource || head.GetDkg().GetEpoch() > f.GetDKGStatus().GetEpoch() || !f.config.Mesh.IsConnected(h.dkgSource)) {
 		h.dkgSource = from
 		f.dkg.Store(head.GetDkg())
 	}
@@ -98,7 +98,7 @@ func (h *heads) handleHead(from network.Identity, payload []byte) {
 
 	if head.GetNeedsRelay() {
 		if latest, _ := f.GetTrigger(); uint64(latest.GetRound()) > head.GetTriggeredRound() {
-			f.runtime.Mesh.Send(from, transport.KindTicks, latest.Encode())
+			f.config.Mesh.Send(from, transport.KindTicks, latest.Encode())
 		}
 		if isAhead(own, head) {
 			h.sendHead(false, from)
@@ -112,7 +112,7 @@ func (h *heads) listPeersAhead(own *peerpb.ScheduleHead) (peers []network.Identi
 	defer h.mutex.Unlock()
 	maps.DeleteFunc(h.claims, func(_ network.Identity, head *peerpb.ScheduleHead) bool { return !isAhead(head, own) })
 	for peer := range h.claims {
-		if h.follower.runtime.Mesh.IsConnected(peer) {
+		if h.follower.config.Mesh.IsConnected(peer) {
 			peers = append(peers, peer)
 		}
 	}
@@ -146,7 +146,7 @@ func (h *heads) listRelayTargets() (peers []network.Identity) {
 func (h *heads) run(ctx context.Context) error {
 	f := h.follower
 	// A head can arrive before the connection back to its sender is up.
-	f.runtime.Mesh.HandleConnect(func(network.Identity) { wakeup.Signal(h.received) })
+	f.config.Mesh.HandleConnect(func(network.Identity) { wakeup.Signal(h.received) })
 	ticker := time.NewTicker(relayRequestInterval)
 	defer ticker.Stop()
 	var announcedAt time.Time
@@ -162,7 +162,7 @@ func (h *heads) run(ctx context.Context) error {
 		switch {
 		case !changed && f.triggers.needsRelay():
 			h.sendHead(true, f.ListPeers(network.Roles...)...)
-		case f.runtime.Role == network.RoleRegistry && (changed || time.Since(announcedAt) >= AnnounceInterval):
+		case f.config.Role == network.RoleRegistry && (changed || time.Since(announcedAt) >= AnnounceInterval):
 			announcedAt = time.Now()
 			h.sendHead(false, f.ListPeers(network.Roles...)...)
 		case changed:

@@ -22,7 +22,7 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 		}
 		rosters = append(rosters, roster)
 	}
-	f.runtime.SetRosters(rosters...)
+	f.config.SetRosters(rosters...)
 	f.peerRosters.Store(&rosters)
 }
 
@@ -30,7 +30,7 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 // node: the latest roster's, and those of rosters with an epoch that is not erased.
 func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	var peers []network.Identity
-	seen := map[network.Identity]bool{f.runtime.Self: true}
+	seen := map[network.Identity]bool{f.config.Self: true}
 	for _, role := range roles {
 		for _, roster := range *f.peerRosters.Load() {
 			for _, member := range roster.GetMembers(role) {
@@ -49,7 +49,7 @@ func (f *Follower) isRetired() bool {
 	current := f.view.Load()
 	for count := current.chain.GetLatestRoster().Version + 1; count > 0; count-- {
 		if roster, err := current.chain.GetRoster(count - 1); err == nil {
-			if _, found := roster.FindMember(f.runtime.Role, f.runtime.Self); found {
+			if _, found := roster.FindMember(f.config.Role, f.config.Self); found {
 				return roster.Version < current.oldestRosterVersion
 			}
 		}

@@ -49,11 +49,11 @@ type probes struct {
 
 func newProbes(f *Follower) *probes {
 	p := &probes{follower: f, wake: make(chan struct{}, 1), prober: trigger.NewProber(rand.Uint64())}
-	p.latency = promauto.With(f.runtime.Metrics).NewHistogram(prometheus.HistogramOpts{
+	p.latency = promauto.With(f.config.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_probe_latency_seconds", Help: "Time from sending a probe to the answers of a registry majority.", Buckets: LatencyBuckets,
 	})
-	f.runtime.Mesh.Handle(transport.KindProbeAnswer, p.handleAnswer)
-	f.runtime.Go("probes", p.runSender)
+	f.config.Mesh.Handle(transport.KindProbeAnswer, p.handleAnswer)
+	f.config.Go("probes", p.runSender)
 	return p
 }
 
@@ -113,7 +113,7 @@ func (p *probes) sendIfDue() {
 	}
 	encoded := probe.Encode()
 	for _, member := range p.follower.GetChain().GetLatestRoster().Registries {
-		p.follower.runtime.Mesh.Send(member.Identity, transport.KindProbe, encoded)
+		p.follower.config.Mesh.Send(member.Identity, transport.KindProbe, encoded)
 	}
 }
 

@@ -30,7 +30,7 @@ func (c observedContext) Done() <-chan struct{} {
 func TestCallerNeverJoinsAProbeThatWasAlreadySent(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
 	mesh := transporttest.NewCluster(t, transporttest.Node{Key: fixture.Gateways[0].Key, Role: network.RoleGateway}).Meshes[0]
-	follower := &Follower{runtime: &node.Runtime{Mesh: mesh, Metrics: prometheus.NewRegistry()}}
+	follower := &Follower{config: NewConfig(&node.Runtime{Mesh: mesh, Metrics: prometheus.NewRegistry()})}
 	follower.view.Store(&view{chain: fixture.Chain})
 	probes := newProbes(follower)
 

@@ -40,7 +40,7 @@ func (s retirementService) GetErasure(
 	if lastRound := current.erasure.LastRound; uint64(lastRound) > head.GetErasedRound() {
 		firstRound, _ := current.getRange()
 		for _, round := range []network.Round{firstRound, lastRound, lastRound + 1} {
-			entry, err := f.lookUpInTurn(ctx, round, f.GetEntry)
+			entry, err := f.lookUpThrottled(ctx, round, f.GetEntry)
 			if err != nil {
 				return nil, connect.NewError(connect.CodeUnavailable, err)
 			}
@@ -57,7 +57,7 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 		CheckRedirect: func(*http.Request, []*http.Request) error { return errors.New("a node must not redirect") },
 		Transport: &http.Transport{
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return f.runtime.Env.Dial(ctx, address)
+				return f.config.Dial(ctx, address)
 			},
 			// The request is public and the response is verified against the genesis. Checking the
 			// certificate would only make the erasure depend on this host's list of authorities.
@@ -82,7 +82,7 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 			err = f.Import(response.Msg)
 		}
 		if err != nil {
-			f.runtime.Log.Debug("fetch the latest erasure from a public listener", "node", member.Name, "error", err)
+			f.config.Log.Debug("fetch the latest erasure from a public listener", "node", member.Name, "error", err)
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 	update := &peerpb.ScheduleUpdate{RosterChanges: encodeChangesAfter(current.chain, head.GetRosterVersion())}
 	switch selector := request.GetSelector().(type) {
 	case *peerpb.ScheduleRequest_Round:
-		if entry, err := f.lookUpInTurn(ctx, network.Round(selector.Round), f.lookUpEntry); err == nil {
+		if entry, err := f.lookUpThrottled(ctx, network.Round(selector.Round), f.lookUpEntry); err == nil {
 			// A node that lacks one entry of an outage lacks the following ones too.
 			following := f.ReadEntries(entry.Assignment.Index + 1)
 			update.Entries = append([]*peerpb.ScheduleEntry{encodeEntry(entry)}, following...)
@@ -81,7 +81,7 @@ func (s scheduleService) GetRosterChanges(_ context.Context, request *connect.Re
 
 func (s scheduleService) GetAssignment(ctx context.Context, request *connect.Request[tuvalov1.GetAssignmentRequest]) (*connect.Response[tuvalov1.GetAssignmentResponse], error) {
 	round := network.Round(request.Msg.GetRound())
-	if err := s.follower.runtime.Chain.Genesis.CheckRound(round); err != nil {
+	if err := s.follower.config.Chain.Genesis.CheckRound(round); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)

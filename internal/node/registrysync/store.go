@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -30,11 +29,9 @@ const (
 	repairInterval = 2 * time.Second
 )
 
-var errNotStored = errors.New("it is not stored locally")
-
 // store keeps a prefix of the schedule on disk, and some old entries in memory.
 type store struct {
-	runtime *node.Runtime
+	config Config
 	// source is nil except in registry nodes.
 	source Source
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
@@ -51,7 +48,7 @@ func formatEntryFileName(index uint64) string {
 }
 
 func (s *store) readFile(name string, message proto.Message) error {
-	data, err := s.runtime.Data.ReadFile(name)
+	data, err := s.config.Data.ReadFile(name)
 	if err != nil {
 		return err
 	}
@@ -66,7 +63,7 @@ func (s *store) writeFile(name string, message proto.Message) error {
 	if err != nil {
 		return err
 	}
-	return s.runtime.Data.WriteFile(name, data)
+	return s.config.Data.WriteFile(name, data)
 }
 
 func (s *store) readEntry(index uint64) (*peerpb.ScheduleEntry, error) {
@@ -81,7 +78,11 @@ func (s *store) readEntry(index uint64) (*peerpb.ScheduleEntry, error) {
 }
 
 func (s *store) logDamage(name string, err error) {
-	s.runtime.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
+	s.config.LogDamage("the local schedule is damaged and will be fetched again", datadir.NewDamage(name, err))
+}
+
+func (s *store) newNotStoredError() error {
+	return fmt.Errorf("none of the stored entries, those below index %d, covers the round", s.storedCount.Load())
 }
 
 // findEntry searches the cache, then the files by bisection. It starts at
@@ -91,7 +92,7 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 		return entry, nil
 	}
 	if first := s.unstoredRound.Load(); first > 0 && uint64(round) >= first {
-		return nil, errNotStored
+		return nil, s.newNotStoredError()
 	}
 	for low, high := uint64(0), s.storedCount.Load(); low < high; {
 		middle := low + (high-low)/2
@@ -108,19 +109,19 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 			low = middle + 1
 		default:
 			s.nextIndex.Store(middle + 1)
-			entry, err := verifyEntry(getChain(), message)
+			entry, err := schedule.VerifyEntry(getChain(), message)
 			if err == nil {
 				s.cache.AddEntry(entry)
 			}
 			return entry, err
 		}
 	}
-	return nil, errNotStored
+	return nil, s.newNotStoredError()
 }
 
 // loadView reads the state file, entry 0 and the last stored entry.
 func (f *Follower) loadView() (*view, error) {
-	loaded := &view{chain: f.runtime.Chain, replaced: make(chan struct{})}
+	loaded := &view{chain: f.config.Chain, replaced: make(chan struct{})}
 	err := f.readView(loaded)
 	if err != nil && !datadir.IsLost(err) {
 		return nil, err

@@ -16,7 +16,7 @@ import (
 func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err error) {
 	var mutex sync.Mutex
 	var fetches sync.WaitGroup
-	hasAnswered := map[network.Identity]bool{f.runtime.Self: true}
+	hasAnswered := map[network.Identity]bool{f.config.Self: true}
 	for _, peer := range f.ListPeers(network.Roles...) {
 		fetches.Go(func() {
 			isComplete := f.fetchUntilCurrent(ctx, peer)

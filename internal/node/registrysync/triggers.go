@@ -36,9 +36,9 @@ type triggers struct {
 func newTriggers(f *Follower) *triggers {
 	t := &triggers{follower: f, tracker: trigger.NewTracker(f.GetChain()), heardAt: map[network.Identity]time.Time{}}
 	t.latest.Store(&receivedTrigger{})
-	f.runtime.Mesh.Handle(transport.KindTicks, t.handleTicks)
+	f.config.Mesh.Handle(transport.KindTicks, t.handleTicks)
 
-	factory := promauto.With(f.runtime.Metrics)
+	factory := promauto.With(f.config.Metrics)
 	t.lateness = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_trigger_lateness_seconds", Help: "Time from a round's trigger time to its trigger, by this node's wall clock.", Buckets: LatencyBuckets,
 	})
@@ -81,7 +81,7 @@ func (t *triggers) handleTicks(from network.Identity, payload []byte) {
 		})
 	}
 	if err != nil {
-		t.follower.runtime.Log.Debug("ticks refused", "peer", from, "error", err)
+		t.follower.config.Log.Debug("ticks refused", "peer", from, "error", err)
 	}
 }
 
@@ -106,10 +106,10 @@ func (t *triggers) update(change func() (advanced bool)) {
 	if peers := f.heads.listRelayTargets(); len(peers) > 0 {
 		encoded := latest.Encode()
 		for _, peer := range peers {
-			f.runtime.Mesh.Send(peer, transport.KindTicks, encoded)
+			f.config.Mesh.Send(peer, transport.KindTicks, encoded)
 		}
 	}
-	t.lateness.Observe(f.runtime.Env.Now().Sub(f.runtime.Chain.Genesis.GetTriggerTime(latest.GetRound())).Seconds())
+	t.lateness.Observe(f.config.Now().Sub(f.config.Chain.Genesis.GetTriggerTime(latest.GetRound())).Seconds())
 }
 
 // needsRelay reports whether the node has stopped getting triggers from the
@@ -121,7 +121,7 @@ func (t *triggers) needsRelay() bool {
 	defer t.mutex.Unlock()
 	heardCount := 0
 	for _, member := range roster.Registries {
-		if time.Since(t.heardAt[member.Identity]) < timeout && t.follower.runtime.Mesh.IsConnected(member.Identity) {
+		if time.Since(t.heardAt[member.Identity]) < timeout && t.follower.config.Mesh.IsConnected(member.Identity) {
 			heardCount++
 		}
 	}

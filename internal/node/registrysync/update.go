@@ -27,19 +27,6 @@ func encodeEntry(entry *network.ScheduleEntry) *peerpb.ScheduleEntry {
 	return &peerpb.ScheduleEntry{Assignment: convert.EncodeAssignment(entry.Assignment), Epoch: convert.EncodeEpoch(entry.Epoch.EndorsedEpoch)}
 }
 
-func verifyEntry(chain *network.Chain, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
-	var reader convert.Reader
-	signed, endorsed := reader.ReadAssignment(message.GetAssignment()), reader.ReadEpoch(message.GetEpoch())
-	if reader.Err != nil {
-		return nil, reader.Err
-	}
-	epoch, err := chain.VerifyEpoch(endorsed)
-	if err != nil {
-		return nil, err
-	}
-	return chain.VerifyAssignment(signed, epoch)
-}
-
 // extendChain skips the changes that chain has. After an error it returns the
 // chain up to the last valid change.
 func extendChain(chain *network.Chain, changes []*tuvalov1.RosterChange) (*network.Chain, error) {
@@ -61,21 +48,6 @@ func extendChain(chain *network.Chain, changes []*tuvalov1.RosterChange) (*netwo
 	return chain, nil
 }
 
-// checkOrder refuses an entry that contradicts a known one. In particular, the
-// registry nodes of a retired roster cannot sign after those of a later one.
-func checkOrder(known, entry *network.ScheduleEntry) error {
-	earlier, later := &known.Assignment.Assignment, &entry.Assignment.Assignment
-	if earlier.Index > later.Index {
-		earlier, later = later, earlier
-	}
-	isAdjacent := later.Index == earlier.Index+1
-	if *earlier != *later && (earlier.Index == later.Index || earlier.LastRound >= later.FirstRound || earlier.Epoch > later.Epoch ||
-		earlier.RosterVersion > later.RosterVersion || isAdjacent != (later.FirstRound == earlier.LastRound+1)) {
-		return fmt.Errorf("assignment %+v contradicts the known assignment %+v", entry.Assignment.Assignment, known.Assignment.Assignment)
-	}
-	return nil
-}
-
 // addEntry verifies an entry and adds it to the unpublished view next.
 func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
 	position, found := slices.BinarySearchFunc(next.recent, message.GetAssignment().GetIndex(), func(entry *network.ScheduleEntry, index uint64) int {
@@ -84,7 +56,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 	if found {
 		return next.recent[position], nil
 	}
-	entry, err := verifyEntry(next.chain, message)
+	entry, err := schedule.VerifyEntry(next.chain, message)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +67,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 		next.first = entry
 	}
 	for _, known := range append([]*network.ScheduleEntry{next.first}, next.recent...) {
-		if err := checkOrder(known, entry); err != nil {
+		if err := schedule.CheckEntryOrder(known, entry); err != nil {
 			return nil, err
 		}
 	}
@@ -147,7 +119,7 @@ func (f *Follower) importErasure(message *peerpb.ScheduleErasure) error {
 	if err := errors.Join(reader.Err, lastErr, successorErr); err != nil {
 		return fmt.Errorf("erasure of epoch %d: %w", erasure.Epoch, err)
 	}
-	if err := erasure.Verify(f.runtime.Chain.ID, last, successor); err != nil {
+	if err := erasure.Verify(f.config.Chain.ID, last, successor); err != nil {
 		return err
 	}
 	next := *f.view.Load()
@@ -162,7 +134,7 @@ func (f *Follower) publish(next view) {
 	previous := f.view.Swap(&next)
 	close(previous.replaced)
 	if next.chain != previous.chain {
-		f.runtime.Log.Info("roster changed", "version", next.chain.GetLatestRoster().Version)
+		f.config.Log.Info("roster changed", "version", next.chain.GetLatestRoster().Version)
 		f.triggers.setChain(next.chain)
 		f.probes.completeBatches()
 	}

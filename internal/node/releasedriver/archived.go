@@ -20,7 +20,7 @@ const (
 
 // HandleArchiveChecks makes a gateway answer CheckArchived with check. It may be called only during setup.
 func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round) error) {
-	r.runtime.Mesh.HandleCall(transport.KindCheckArchived, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	r.config.Mesh.HandleCall(transport.KindCheckArchived, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
 		round, err := r.admitArchiveCheck(from, payload)
 		if err != nil {
 			return nil, err
@@ -43,6 +43,6 @@ func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error
 	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
 	defer cancel()
 	request := &peerpb.RoundRangeRequest{FirstRound: uint64(round), Count: 1}
-	return registrysync.CallAny(ctx, r.runtime.Mesh, r.follower.ListPeers(network.RoleGateway), transport.KindCheckArchived, request, registrysync.HedgeDelay,
+	return registrysync.CallAny(ctx, r.config.Mesh, r.follower.ListPeers(network.RoleGateway), transport.KindCheckArchived, request, registrysync.HedgeDelay,
 		func(network.Identity, []byte) error { return nil })
 }

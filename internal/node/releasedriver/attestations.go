@@ -39,13 +39,13 @@ type attestationState struct {
 }
 
 func (r *Releaser) registerAttestations() {
-	if r.runtime.Role != network.RoleKeyper {
-		r.runtime.Mesh.Handle(transport.KindAttestations, r.receiveAttestations)
+	if r.config.Role != network.RoleKeyper {
+		r.config.Mesh.Handle(transport.KindAttestations, r.receiveAttestations)
 		return
 	}
 	r.attestations.wake = make(chan struct{}, 1)
-	r.runtime.Go("attestation pusher", r.runPusher)
-	r.runtime.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	r.config.Go("attestation pusher", r.runPusher)
+	r.config.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
 		first, count, err := r.admitRangeRequest(from, payload, MaxAttestationBatch)
 		if err != nil {
 			return nil, err
@@ -96,7 +96,7 @@ func (r *Releaser) receiveAttestations(from network.Identity, payload []byte) {
 			run = append(run, reader.ReadAttestation(items[0].Attestation))
 			r.reports.addArrival(network.Round(items[0].Round), from, ArrivalAttestation)
 		}
-		if reader.Err != nil || r.runtime.Chain.Genesis.CheckRound(first) != nil {
+		if reader.Err != nil || r.config.Chain.Genesis.CheckRound(first) != nil {
 			r.metrics.malformedMessages.Inc()
 			return
 		}
@@ -108,14 +108,14 @@ func (r *Releaser) receiveAttestations(from network.Identity, payload []byte) {
 
 // findOwnIndex returns the node's index in the committee of round.
 func (r *Releaser) findOwnIndex(round network.Round) (index network.KeyperIndex, isMember bool, err error) {
-	if r.runtime.Role != network.RoleKeyper {
+	if r.config.Role != network.RoleKeyper {
 		return 0, false, nil
 	}
 	entry, err := r.follower.GetEntry(round)
 	if err != nil {
 		return 0, false, err
 	}
-	position, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, r.runtime.Self)
+	position, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, r.config.Self)
 	return network.KeyperIndex(position), isMember, nil
 }
 
@@ -139,7 +139,7 @@ func (r *Releaser) encodeAttestations(first network.Round, count int) ([]byte, e
 			if heldAtMillis == 0 {
 				continue
 			}
-			attestation = network.Attest(r.runtime.Keys.Identity, index, r.runtime.Chain.ID, &record.Release, heldAtMillis)
+			attestation = network.Attest(r.config.AttestationKey, index, r.config.Chain.ID, &record.Release, heldAtMillis)
 		}
 		batch.Attestations = append(batch.Attestations, &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)})
 	}
@@ -178,7 +178,7 @@ func (r *Releaser) runPusher(ctx context.Context) error {
 		remaining, payloads := map[network.Identity]roundset.Set{}, map[roundset.Range][]byte{}
 		for _, gateway := range r.follower.GetChain().GetLatestRoster().Gateways {
 			rounds := unsent[gateway.Identity].Union(saved)
-			if len(rounds) > 0 && r.runtime.Mesh.IsConnected(gateway.Identity) {
+			if len(rounds) > 0 && r.config.Mesh.IsConnected(gateway.Identity) {
 				newest := rounds.GetHighest()
 				window := rounds.Intersect(roundset.New(newest+1-min(newest, MaxAttestationBatch), newest))
 				span := roundset.Range{First: window[0].First, Last: newest}
@@ -188,7 +188,7 @@ func (r *Releaser) runPusher(ctx context.Context) error {
 						return err
 					}
 				}
-				if r.runtime.Mesh.Send(gateway.Identity, transport.KindAttestations, payloads[span]) {
+				if r.config.Mesh.Send(gateway.Identity, transport.KindAttestations, payloads[span]) {
 					rounds = rounds.Subtract(window)
 				}
 			}

@@ -16,7 +16,7 @@ func TestOnlyTheKeysOfABacklogYieldToIt(t *testing.T) {
 		keys := map[network.Round]network.G2{9: {}, 10: {}}
 		for _, releasedThrough := range []network.Round{9, 500} {
 			releaser.view.Store(&view{releasedThrough: releasedThrough, keys: keys})
-			releaser.noteBacklogProgress(start)
+			releaser.recordBacklogProgress(start)
 		}
 		for index, expected := range []time.Duration{0, backlogYieldTime} {
 			_, err := releaser.WaitKey(t.Context(), network.Round(9+index))

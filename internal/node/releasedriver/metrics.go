@@ -40,13 +40,13 @@ func (r *Releaser) fillStatus(target *tuvalov1.NodeStatus) {
 			target.Problems = append(target.Problems, fmt.Sprintf("%d keypers are reachable, threshold %d", status.LiveKeypers, status.Committee.Threshold))
 		}
 	}
-	if status.LagRounds > 1+uint64(maxReadyLag/r.runtime.Chain.Genesis.GetPeriod()) {
+	if status.LagRounds > 1+uint64(maxReadyLag/r.config.Chain.Genesis.GetPeriod()) {
 		target.Problems = append(target.Problems, fmt.Sprintf("%d triggered rounds are not released", status.LagRounds))
 	}
 }
 
 func (r *Releaser) registerMetrics() {
-	factory := promauto.With(r.runtime.Metrics)
+	factory := promauto.With(r.config.Metrics)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}

@@ -36,7 +36,7 @@ type controllerKey struct{}
 
 func (r *Releaser) registerService() {
 	path, handler := tuvalov1connect.NewRoundServiceHandler(&roundService{releaser: r}, node.HandlerOptions)
-	r.runtime.Public.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+	r.config.Public.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
 	})
 }
@@ -70,7 +70,7 @@ func (s *roundService) waitReleases(ctx context.Context, first network.Round, ma
 	}
 	releases, err := s.releaser.waitReleases(ctx, first, maxCount)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("this node does not hold round %d yet; its trigger time is %s", first, s.releaser.runtime.Chain.Genesis.GetTriggerTime(first).Format(time.RFC3339Nano))
+		err = fmt.Errorf("this node does not hold round %d yet; its trigger time is %s", first, s.releaser.config.Chain.Genesis.GetTriggerTime(first).Format(time.RFC3339Nano))
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -80,7 +80,7 @@ func (s *roundService) waitReleases(ctx context.Context, first network.Round, ma
 
 func (s *roundService) GetRound(ctx context.Context, request *connect.Request[tuvalov1.GetRoundRequest]) (*connect.Response[tuvalov1.GetRoundResponse], error) {
 	round := network.Round(request.Msg.GetRound())
-	if err := s.releaser.runtime.Chain.Genesis.CheckRound(round); err != nil && !request.Msg.GetLatest() {
+	if err := s.releaser.config.Chain.Genesis.CheckRound(round); err != nil && !request.Msg.GetLatest() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	defer s.countRequest()()
@@ -99,7 +99,7 @@ func (s *roundService) GetRound(ctx context.Context, request *connect.Request[tu
 
 func (s *roundService) WatchRounds(ctx context.Context, request *connect.Request[tuvalov1.WatchRoundsRequest], stream *connect.ServerStream[tuvalov1.WatchRoundsResponse]) error {
 	next := network.Round(request.Msg.FirstRound)
-	if err := s.releaser.runtime.Chain.Genesis.CheckRound(next); err != nil && next != 0 {
+	if err := s.releaser.config.Chain.Genesis.CheckRound(next); err != nil && next != 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	defer s.countRequest()()

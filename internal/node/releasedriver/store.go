@@ -59,20 +59,20 @@ func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
 	r.store = &store{
 		wake: make(chan struct{}, 1), needsTimestamp: make(chan struct{}, 1), unsaved: map[network.Round]roundlog.Record{},
 	}
-	if r.store.rounds, err = roundlog.Open(r.runtime.Data); err != nil {
+	if r.store.rounds, err = roundlog.Open(r.config.Data); err != nil {
 		return nil, err
 	}
-	r.runtime.OnClose(r.store.rounds.Close)
+	r.config.OnClose(r.store.rounds.Close)
 	if damaged := r.store.rounds.GetRecovery().Damaged; len(damaged) > 0 {
-		r.runtime.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
+		r.config.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
 	}
-	r.runtime.LogDamage("a round log header is damaged and was rewritten", r.store.rounds.GetRecovery().Headers...)
+	r.config.LogDamage("a round log header is damaged and was rewritten", r.store.rounds.GetRecovery().Headers...)
 	var entries []sharelog.Entry
-	if r.store.shares, entries, err = sharelog.Open(r.runtime.Data); err != nil {
+	if r.store.shares, entries, err = sharelog.Open(r.config.Data); err != nil {
 		return nil, err
 	}
-	r.runtime.OnClose(r.store.shares.Close)
-	r.runtime.LogDamage("the share log is damaged; peers will send the shares again", r.store.shares.GetDamage()...)
+	r.config.OnClose(r.store.shares.Close)
+	r.config.LogDamage("the share log is damaged; peers will send the shares again", r.store.shares.GetDamage()...)
 	for _, entry := range entries {
 		if len(entry.Share) == len(release.Share{}) {
 			share := release.RoundShare{Round: entry.Round, Stage: release.Stage(entry.Kind), Share: new(release.Share(entry.Share))}
@@ -143,7 +143,7 @@ func (r *Releaser) reportDamage() {
 		unsaved := slices.Collect(maps.Keys(r.store.unsaved))
 		r.store.mutex.RUnlock()
 		if lost := r.machine.GetHeld().Subtract(roundset.CollectRounds(unsaved)).Subtract(r.store.getDurable()); len(lost) > 0 {
-			r.runtime.Log.Warn("round log is damaged; fetching the rounds from peers", "first_round", lost[0].First, "round_count", lost.Count())
+			r.config.Log.Warn("round log is damaged; fetching the rounds from peers", "first_round", lost[0].First, "round_count", lost.Count())
 			r.machine.HandleDamage(lost)
 		}
 	})
@@ -201,13 +201,13 @@ func (r *Releaser) saveRecords(waitsForTimestamp bool) error {
 		case record.HeldAtMillis == 0:
 			unattested = append(unattested, record.Release.Round)
 		default:
-			record.Attestation = network.Attest(r.runtime.Keys.Identity, keyper, r.runtime.Chain.ID, &record.Release, record.HeldAtMillis).Signature
+			record.Attestation = network.Attest(r.config.AttestationKey, keyper, r.config.Chain.ID, &record.Release, record.HeldAtMillis).Signature
 			attested = append(attested, record.Release.Round)
 		}
 		records = append(records, record)
 	}
 	if entryError != nil && !r.store.isDeferring {
-		r.runtime.Log.Warn("releases stay unsaved until their schedule entries are fetched", "release_count", len(pending)-len(records), "error", entryError)
+		r.config.Log.Warn("releases stay unsaved until their schedule entries are fetched", "release_count", len(pending)-len(records), "error", entryError)
 	}
 	r.store.isDeferring = entryError != nil
 	if err := r.store.rounds.Put(records...); err != nil {

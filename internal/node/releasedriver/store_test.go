@@ -19,7 +19,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -39,7 +38,7 @@ func (l logLines) Write(line []byte) (int, error) {
 func newIdleReleaser(t *testing.T, fixture *networktest.Network, log logLines) *Releaser {
 	self := fixture.Keypers[0]
 	runtime := &node.Runtime{
-		Env: node.NewEnvironment(), Role: network.RoleKeyper, Chain: fixture.Chain, Keys: &keystore.Keys{Identity: self.Key}, Self: self.Member.Identity,
+		Env: node.NewEnvironment(), Role: network.RoleKeyper, Chain: fixture.Chain, Self: self.Member.Identity,
 		Data: datadirtest.Open(t, vfs.NewMem()), Metrics: prometheus.NewRegistry(), Public: http.NewServeMux(), Admin: http.NewServeMux(),
 		Log: slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
@@ -48,9 +47,11 @@ func newIdleReleaser(t *testing.T, fixture *networktest.Network, log logLines) *
 	t.Cleanup(func() { _ = listener.Close() })
 	runtime.Mesh, err = transport.New(transport.Config{NetworkID: fixture.Chain.ID, Key: self.Key, Role: runtime.Role, Listener: listener, Log: runtime.Log})
 	require.NoError(t, err)
-	source, err := registrysync.New(runtime)
+	source, err := registrysync.New(registrysync.NewConfig(runtime))
 	require.NoError(t, err)
-	r, err := New(runtime, source, nil)
+	config := NewObserverConfig(runtime, source)
+	config.AttestationKey = self.Key
+	r, err := New(config)
 	require.NoError(t, err)
 	return r
 }

@@ -37,7 +37,7 @@ type syncServer struct {
 }
 
 func (r *Releaser) registerSync() {
-	r.runtime.Mesh.HandleCall(transport.KindFetchReleases, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	r.config.Mesh.HandleCall(transport.KindFetchReleases, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
 		first, count, err := r.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
 		if err != nil {
 			return nil, err
@@ -66,7 +66,7 @@ func (r *Releaser) parseRangeRequest(payload []byte, maxCount uint32) (first net
 		return 0, 0, err
 	}
 	first, count = network.Round(request.FirstRound), int(request.Count)
-	if err := r.runtime.Chain.Genesis.CheckRound(first); err != nil {
+	if err := r.config.Chain.Genesis.CheckRound(first); err != nil {
 		return 0, 0, err
 	}
 	if request.Count == 0 || request.Count > maxCount {
@@ -92,7 +92,7 @@ func (r *Releaser) callRange(ctx context.Context, peer network.Identity, kind tr
 	if err != nil {
 		return err
 	}
-	payload, err := r.runtime.Mesh.Call(ctx, peer, kind, request)
+	payload, err := r.config.Mesh.Call(ctx, peer, kind, request)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (r *Releaser) fetchRange(ctx context.Context, request rangesync.Request) {
 	}
 	releases, err := r.fetchReleases(ctx, request)
 	if err != nil {
-		r.runtime.Log.Debug("range request failed", "peer", request.Peer, "first_round", request.First, "error", err)
+		r.config.Log.Debug("range request failed", "peer", request.Peer, "first_round", request.First, "error", err)
 	}
 	r.update(func(now time.Time) { r.machine.HandleFetch(now, request, releases) })
 }

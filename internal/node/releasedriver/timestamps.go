@@ -29,7 +29,7 @@ type timestamp struct {
 
 // runTimestamper queries the clocks after the start and after each new release.
 func (r *Releaser) runTimestamper(ctx context.Context) error {
-	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, r.runtime.Chain.Genesis.GetPeriod()/2)), 2)
+	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, r.config.Chain.Genesis.GetPeriod()/2)), 2)
 	for limiter.Wait(ctx) == nil {
 		r.mutex.Lock()
 		held := r.machine.GetHeld()
@@ -54,7 +54,7 @@ func (r *Releaser) timestampRounds(ctx context.Context, rounds roundset.Set) boo
 		r.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
 	}
 	if wasUnavailable := r.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
-		r.runtime.Log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
+		r.config.Log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
 	}
 	return ok
 }

@@ -56,7 +56,7 @@ type checker struct {
 	// everSynced holds the releases that each node has had on disk at some time.
 	everSynced map[*node]roundset.Set
 
-	hasLied        map[*node]bool
+	wasByzantine   map[*node]bool
 	secretShares   map[epochOfNode]*threshold.SecretShare
 	verifiedShares map[*threshold.SecretShare]bool
 	// isExcluded and repairCounts are indexed by dealer.
@@ -67,7 +67,7 @@ type checker struct {
 func newChecker(s *simulation) *checker {
 	return &checker{
 		simulation: s, highestTicks: map[*node]network.Round{}, sentShares: map[shareOfNode]release.Share{}, releases: map[network.Round]network.Release{},
-		everSynced: map[*node]roundset.Set{}, hasLied: map[*node]bool{}, secretShares: map[epochOfNode]*threshold.SecretShare{},
+		everSynced: map[*node]roundset.Set{}, wasByzantine: map[*node]bool{}, secretShares: map[epochOfNode]*threshold.SecretShare{},
 		verifiedShares: map[*threshold.SecretShare]bool{}, isExcluded: map[epochOfNode]bool{}, repairCounts: map[epochOfNode]int{},
 	}
 }
@@ -82,7 +82,7 @@ func (c *checker) describeNodes() string {
 	fmt.Fprintf(&text, "log: %d commands, erased through round %d, DKG %v", len(c.log.records), c.log.view.erasure.LastRound, c.log.state.GetDKGStatus())
 	for _, n := range filterNodes(c.nodes, func(n *node) bool { return n.isUp }) {
 		_, last := n.view.getRange()
-		fmt.Fprintf(&text, "\n%s: healed %t, liar %t, roster %d, schedule through %d, ", n.Member.Name, n.isHealed, n.lies != nil, n.view.chain.GetLatestRoster().Version, last)
+		fmt.Fprintf(&text, "\n%s: healed %t, liar %t, roster %d, schedule through %d, ", n.Member.Name, n.isHealed, n.byzantine != nil, n.view.chain.GetLatestRoster().Version, last)
 		if n.registry != nil {
 			fmt.Fprintf(&text, "ticked %d, clock offset %v, applied %d", n.registry.ticked, n.clockOffset, n.disk.appliedCount)
 		} else if machine := n.releaser.Machine; machine != nil {

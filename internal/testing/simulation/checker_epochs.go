@@ -40,7 +40,7 @@ func (c *checker) requireCheater(board *dkg.Board, index int, kind dkg.Kind) epo
 func (c *checker) checkPost(n *node, command *peerpb.RegistryCommand) {
 	data, _ := schedule.GetPostedEntry(command)
 	c.recordTrace(n, command.GetErasureVote().GetEpoch(), data)
-	if c.hasLied[n] {
+	if c.wasByzantine[n] {
 		return
 	}
 	if vote := command.GetErasureVote(); vote != nil {
@@ -164,7 +164,7 @@ func (c *checker) listRoundsThrough(epoch network.Epoch) roundset.Set {
 // checkErasable requires that a threshold of keypers, less the liars, have saved every release of epoch.
 func (c *checker) checkErasable(epoch network.Epoch) {
 	rounds := c.listRoundsThrough(epoch)
-	holders := filterNodes(c.keypers, func(n *node) bool { return c.hasLied[n] || len(rounds.Subtract(c.everSynced[n])) == 0 })
+	holders := filterNodes(c.keypers, func(n *node) bool { return c.wasByzantine[n] || len(rounds.Subtract(c.everSynced[n])) == 0 })
 	if len(holders) < c.plan.Threshold {
 		c.fail(checkErasure, "epoch %d is erased, but only %d keypers lie or have saved rounds %v", epoch, len(holders), rounds)
 	}

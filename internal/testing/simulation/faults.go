@@ -35,54 +35,54 @@ func listFaults() []fault {
 // selectFaultyNodes chooses the liars, the wrong clocks and the run's kinds of
 // fault. A run has only some kinds, so that none always masks another.
 func (s *simulation) selectFaultyNodes() {
-	strategy := s.drawLies()
+	strategy := s.sampleByzantineFaults()
 	keypers := s.shuffleNodes(s.keypers)
 	for _, n := range keypers[s.plan.LiarCount:][:s.plan.AbsentCount] {
 		n.staysDown, strategy.isVictim = true, func(member *node) bool { return !member.isUp }
 	}
 	for _, n := range keypers[:s.plan.LiarCount] {
-		n.setLies(strategy)
-		s.checker.hasLied[n] = true
+		n.setByzantineFaults(strategy)
+		s.checker.wasByzantine[n] = true
 	}
 	for _, n := range s.shuffleNodes(s.registries)[:s.plan.RegistryCount/2] {
 		n.mayHaveWrongClock = true
 	}
 	for _, n := range s.keypers {
-		n.dkgStepDelay = drawElement(s.random, 0, 0, 0, 0, 30*time.Millisecond, 300*time.Millisecond)
+		n.dkgStepDelay = sampleElement(s.random, 0, 0, 0, 0, 30*time.Millisecond, 300*time.Millisecond)
 	}
 	for len(s.faults) < 2 {
-		s.faults = slices.DeleteFunc(listFaults(), func(fault) bool { return s.drawChance(0.4) })
+		s.faults = slices.DeleteFunc(listFaults(), func(fault) bool { return s.sampleBernoulli(0.4) })
 	}
-	s.meanFaultGap = drawElement(s.random, 200*time.Millisecond, 500*time.Millisecond, 1200*time.Millisecond)
+	s.meanFaultGap = sampleElement(s.random, 200*time.Millisecond, 500*time.Millisecond, 1200*time.Millisecond)
 }
 
 // scheduleFault injects faults until the run ends.
 func (s *simulation) scheduleFault() {
-	delay := s.drawDuration(0, 2*s.meanFaultGap)
-	if s.drawChance(0.3) {
+	delay := s.sampleDuration(0, 2*s.meanFaultGap)
+	if s.sampleBernoulli(0.3) {
 		// A fault in the middle of a release leaves the nodes with different parts of it.
 		next := s.genesis.GetTriggerTime(s.genesis.GetDueRound(s.getNow()) + 1)
-		delay = next.Sub(s.getNow()) + s.drawDuration(0, 3*s.plan.MaxDelay+8*time.Millisecond)
+		delay = next.Sub(s.getNow()) + s.sampleDuration(0, 3*s.plan.MaxDelay+8*time.Millisecond)
 	}
 	s.cluster.Schedule(delay, func() {
 		for _, n := range s.nodes {
-			if s.drawChance(0.1) {
+			if s.sampleBernoulli(0.1) {
 				n.backup = n.disk.clone()
 			}
 		}
-		candidates := drawElement(s.random, s.keypers, s.keypers, s.keypers, s.registries, s.gateways, s.nodes)
+		candidates := sampleElement(s.random, s.keypers, s.keypers, s.keypers, s.registries, s.gateways, s.nodes)
 		candidates = s.shuffleNodes(filterNodes(candidates, func(n *node) bool { return !n.isHealed && !n.isSpare }))
-		count := drawElement(s.random, 1, 1, 1+len(candidates)/4, 1+len(candidates)/3, 1+s.random.IntN(len(candidates)+1))
-		selected := drawElement(s.random, s.faults...)
+		count := sampleElement(s.random, 1, 1, 1+len(candidates)/4, 1+len(candidates)/3, 1+s.random.IntN(len(candidates)+1))
+		selected := sampleElement(s.random, s.faults...)
 		s.countEvent(selected.name)
 		selected.inject(s, candidates[:min(count, len(candidates))])
-		s.updateConnections(s.drawChance(0.5))
+		s.updateConnections(s.sampleBernoulli(0.5))
 		s.scheduleFault()
 	})
 }
 
-func (s *simulation) drawOutage() time.Duration {
-	return s.drawDuration(0, drawElement(s.random, 100*time.Millisecond, 2*time.Second, 8*time.Second))
+func (s *simulation) sampleOutage() time.Duration {
+	return s.sampleDuration(0, sampleElement(s.random, 100*time.Millisecond, 2*time.Second, 8*time.Second))
 }
 
 func (s *simulation) restartNodes(targets []*node, damageDisk func(*node)) {
@@ -91,7 +91,7 @@ func (s *simulation) restartNodes(targets []*node, damageDisk func(*node)) {
 		n.losePower()
 		damageDisk(n)
 	}
-	s.cluster.Schedule(s.drawOutage(), func() {
+	s.cluster.Schedule(s.sampleOutage(), func() {
 		for _, n := range targets {
 			if !n.isUp && !n.staysDown {
 				n.start()
@@ -102,7 +102,7 @@ func (s *simulation) restartNodes(targets []*node, damageDisk func(*node)) {
 }
 
 func (s *simulation) pauseNodes(targets []*node) {
-	duration := s.drawOutage()
+	duration := s.sampleOutage()
 	if s.healedAt.IsZero() {
 		// Events that a pause has deferred cannot be brought forward, so it ends by the healing.
 		duration = min(duration, s.genesis.Time.Add(s.plan.FaultDuration-s.plan.Period).Sub(s.getNow()))
@@ -116,7 +116,7 @@ func (s *simulation) pauseNodes(targets []*node) {
 
 // partitionNodes cuts targets off from some or all other nodes, in one direction or both.
 func (s *simulation) partitionNodes(targets []*node) {
-	others := filterNodes(drawElement(s.random, s.nodes, s.nodes, s.keypers, s.registries), func(n *node) bool { return !slices.Contains(targets, n) })
+	others := filterNodes(sampleElement(s.random, s.nodes, s.nodes, s.keypers, s.registries), func(n *node) bool { return !slices.Contains(targets, n) })
 	direction := s.random.IntN(3)
 	setBlocked := func(isBlocked bool) {
 		for _, target := range targets {
@@ -131,27 +131,27 @@ func (s *simulation) partitionNodes(targets []*node) {
 		}
 	}
 	setBlocked(true)
-	s.cluster.Schedule(s.drawOutage(), func() {
+	s.cluster.Schedule(s.sampleOutage(), func() {
 		setBlocked(false)
 		s.updateConnections(false)
 	})
 }
 
 func (s *simulation) degradeLinks([]*node) {
-	s.links.lossRate, s.links.duplicationRate = drawElement(s.random, 0, 0, 0.02, 0.1, 0.4), drawElement(s.random, 0, 0.1)
-	s.links.maxJitter = drawElement(s.random, 0, 50*time.Millisecond, 1500*time.Millisecond)
+	s.links.lossRate, s.links.duplicationRate = sampleElement(s.random, 0, 0, 0.02, 0.1, 0.4), sampleElement(s.random, 0, 0.1)
+	s.links.maxJitter = sampleElement(s.random, 0, 50*time.Millisecond, 1500*time.Millisecond)
 }
 
 func (s *simulation) slowDisks(targets []*node) {
 	for _, n := range targets {
-		n.fsyncDelay = drawElement(s.random, normalFsyncDelay, 50*time.Millisecond, 700*time.Millisecond)
+		n.fsyncDelay = sampleElement(s.random, normalFsyncDelay, 50*time.Millisecond, 700*time.Millisecond)
 	}
 }
 
 func (s *simulation) stepClocks([]*node) {
 	for _, n := range s.registries {
 		if n.mayHaveWrongClock {
-			n.clockOffset = drawElement[time.Duration](s.random, -1, 0, 1) * drawElement(s.random, 200*time.Millisecond, 2*time.Second, 30*time.Second, time.Hour)
+			n.clockOffset = sampleElement[time.Duration](s.random, -1, 0, 1) * sampleElement(s.random, 200*time.Millisecond, 2*time.Second, 30*time.Second, time.Hour)
 		}
 	}
 }
@@ -160,7 +160,7 @@ func (s *simulation) stepClocks([]*node) {
 func (s *simulation) replayTriggers(targets []*node) {
 	for _, n := range filterNodes(targets, func(n *node) bool { return n.isUp && !n.isPaused() && len(s.checker.sentTicks) > 0 }) {
 		for _, peer := range s.shuffleNodes(s.keypers)[:3] {
-			tick := drawElement(s.random, s.checker.sentTicks...)
+			tick := sampleElement(s.random, s.checker.sentTicks...)
 			n.relayTrigger(peer)
 			n.send(peer, func() { peer.receiveTicks(tick) })
 		}
@@ -183,7 +183,7 @@ func (s *simulation) runOperatorAction([]*node) {
 				n.start()
 			}
 		})
-	case spareRegistry.isSpare && s.drawChance(0.5):
+	case spareRegistry.isSpare && s.sampleBernoulli(0.5):
 		s.countEvent("registry node replaced")
 		s.log.changeRoster(func(roster *network.Roster) {
 			roster.Registries = append(slices.Clone(roster.Registries[1:]), spareRegistry.Member)

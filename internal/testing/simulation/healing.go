@@ -25,10 +25,10 @@ const (
 func (s *simulation) heal() {
 	s.healedAt = s.getNow()
 	keypers := s.shuffleNodes(s.selectHealedKeypers())
-	if s.drawChance(0.3) {
+	if s.sampleBernoulli(0.3) {
 		// The hardest start: at most two of the healed keypers still have the newest releases.
 		s.countEvent("mass disk loss at the healing")
-		isWipe := s.drawChance(0.5)
+		isWipe := s.sampleBernoulli(0.5)
 		for _, n := range slices.Concat(keypers[s.random.IntN(3):], s.gateways) {
 			if n.isUp {
 				n.losePower()
@@ -52,21 +52,21 @@ func (s *simulation) heal() {
 	if leader := s.log.leader; leader != nil && !leader.isHealed {
 		s.log.leader = nil
 	}
-	s.gateways[0].isHealed = s.drawChance(0.5)
-	stopRate := drawElement(s.random, 0, 0.5, 1, 1)
+	s.gateways[0].isHealed = s.sampleBernoulli(0.5)
+	stopRate := sampleElement(s.random, 0, 0.5, 1, 1)
 	for _, n := range s.nodes {
 		switch {
 		case n.isHealed:
 			if n.fsyncDelay = normalFsyncDelay; !n.isUp {
 				n.start()
 			}
-		case n.lies == nil && s.drawChance(stopRate), n.lies != nil && s.plan.AbsentCount > 0:
+		case n.byzantine == nil && s.sampleBernoulli(stopRate), n.byzantine != nil && s.plan.AbsentCount > 0:
 			if n.staysDown = true; n.isUp {
 				n.losePower()
 			}
 		}
 	}
-	s.updateConnections(s.drawChance(0.5))
+	s.updateConnections(s.sampleBernoulli(0.5))
 }
 
 // listCommittees returns the latest roster and those of the epochs that are not erased.
@@ -109,31 +109,31 @@ func (s *simulation) selectHealedKeypers() (healed []*node) {
 		members := s.shuffleNodes(s.getNodes(roster.Keypers))
 		missingCount := roster.Threshold - len(filterNodes(members, func(n *node) bool { return slices.Contains(healed, n) }))
 		candidates := filterNodes(members, func(n *node) bool {
-			return n.lies == nil && !slices.Contains(cheated, n) && !slices.Contains(healed, n)
+			return n.byzantine == nil && !slices.Contains(cheated, n) && !slices.Contains(healed, n)
 		})
 		if len(candidates) < missingCount {
 			// The liars and their victims together exceed the fault model, so the liars must cooperate.
 			s.countEvent("healing needed the liars")
 			for _, n := range s.keypers {
-				if n.lies != nil && n.isUp {
+				if n.byzantine != nil && n.isUp {
 					// The restart makes it post the repairs that it has withheld.
 					n.losePower()
 				}
-				n.setLies(nil)
+				n.setByzantineFaults(nil)
 			}
 			return filterNodes(s.keypers, func(n *node) bool { return !n.isSpare })
 		}
 		healed = append(healed, candidates[:max(missingCount, 0)]...)
 	}
-	if s.drawChance(0.7) {
+	if s.sampleBernoulli(0.7) {
 		healed = append(healed, cheated...)
 	}
 	return healed
 }
 
-// demandProgress runs until the healed nodes have caught up and completed a key
+// requireProgress runs until the healed nodes have caught up and completed a key
 // change, and holds each round to its deadline meanwhile.
-func (s *simulation) demandProgress() {
+func (s *simulation) requireProgress() {
 	healed := filterNodes(s.nodes, func(n *node) bool { return n.isHealed && n.releaser != nil })
 	dueAtHealing, firstNewEpoch := s.genesis.GetDueRound(s.healedAt), s.log.state.GetNextEpoch()
 	for served := network.Round(0); ; {

@@ -22,7 +22,7 @@ func (s *simulation) connectLinks() {
 		s.links.connected = append(s.links.connected, make([]bool, len(s.nodes)))
 	}
 	s.cluster.GetDelay = func(from, to *releasetest.Node) time.Duration {
-		return s.drawDelay(s.nodes[from.Index], s.nodes[to.Index])
+		return s.sampleDelay(s.nodes[from.Index], s.nodes[to.Index])
 	}
 	s.cluster.IsLost = func(from, to *releasetest.Node) bool { return s.drawLoss(s.nodes[from.Index], s.nodes[to.Index]) }
 	s.cluster.IsDuplicated = func(from, to *releasetest.Node) bool {
@@ -46,17 +46,17 @@ func (s *simulation) canExchange(a, b *node) bool {
 }
 
 func (s *simulation) drawLoss(from, to *node) bool {
-	return s.isBlocked(from, to) || (!isReliable(from, to) && s.drawChance(s.links.lossRate))
+	return s.isBlocked(from, to) || (!isReliable(from, to) && s.sampleBernoulli(s.links.lossRate))
 }
 
 func (s *simulation) drawDuplication(from, to *node) bool {
-	return !isReliable(from, to) && s.drawChance(s.links.duplicationRate)
+	return !isReliable(from, to) && s.sampleBernoulli(s.links.duplicationRate)
 }
 
-func (s *simulation) drawDelay(from, to *node) time.Duration {
-	delay := s.drawDuration(s.plan.MaxDelay/4, s.plan.MaxDelay)
-	if s.links.maxJitter > 0 && !isReliable(from, to) && s.drawChance(0.3) {
-		delay += s.drawDuration(0, s.links.maxJitter)
+func (s *simulation) sampleDelay(from, to *node) time.Duration {
+	delay := s.sampleDuration(s.plan.MaxDelay/4, s.plan.MaxDelay)
+	if s.links.maxJitter > 0 && !isReliable(from, to) && s.sampleBernoulli(0.3) {
+		delay += s.sampleDuration(0, s.links.maxJitter)
 	}
 	return delay
 }
@@ -66,9 +66,9 @@ func (n *node) send(to *node, receive func()) {
 	if !n.isConnected(n, to) || n.drawLoss(n, to) {
 		return
 	}
-	to.runAfter(n.drawDelay(n, to), receive)
+	to.runAfter(n.sampleDelay(n, to), receive)
 	if n.drawDuplication(n, to) {
-		to.runAfter(n.drawDelay(n, to), receive)
+		to.runAfter(n.sampleDelay(n, to), receive)
 	}
 }
 

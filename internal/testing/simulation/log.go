@@ -95,7 +95,7 @@ func (l *registryLog) runElections() {
 		return
 	}
 	if candidates := filterNodes(l.listVoters(), isEligible); l.leader == nil && len(candidates) > 0 {
-		l.leader = drawElement(l.random, candidates...)
+		l.leader = sampleElement(l.random, candidates...)
 		l.countEvent("election")
 	}
 	l.replicate()
@@ -118,11 +118,11 @@ func (l *registryLog) propose(proposer *node, command *peerpb.RegistryCommand, c
 		return
 	}
 	proposer.call(leader, func(respond func(func())) {
-		follower := drawElement(l.random, l.listVoters()...)
+		follower := sampleElement(l.random, l.listVoters()...)
 		if leader.isHealed {
 			follower = leader
 		}
-		leader.runAfter(l.drawDelay(leader, follower)+leader.fsyncDelay, func() {
+		leader.runAfter(l.sampleDelay(leader, follower)+leader.fsyncDelay, func() {
 			if l.leader == leader && l.hasQuorum(leader) {
 				l.appendCommand(command)
 				respond(committed)
@@ -150,11 +150,12 @@ func (l *registryLog) updateView() {
 	messages, err := schedule.ReadEntries(l.store, uint64(len(next.entries)), 1)
 	l.checker.requireNoError("read the schedule", err)
 	for _, message := range messages {
-		epoch, err := next.chain.VerifyEpoch(reader.ReadEpoch(message.GetEpoch()))
-		l.checker.requireNoError("verify an epoch", err)
-		entry, err := next.chain.VerifyAssignment(reader.ReadAssignment(message.GetAssignment()), epoch)
-		l.checker.requireNoError("verify an assignment", err)
+		entry, err := schedule.VerifyEntry(next.chain, message)
+		l.checker.requireNoError("verify a schedule entry", err)
 		l.checker.checkScheduleEntry(entry)
+		for _, known := range next.entries {
+			l.checker.requireNoError("check the order of a schedule entry", schedule.CheckEntryOrder(known, entry))
+		}
 		next.entries = append(slices.Clip(next.entries), entry)
 	}
 	if message := l.state.GetErasure(); network.Epoch(message.GetEpoch()) != next.erasure.Epoch {

@@ -27,8 +27,8 @@ type node struct {
 	addedVersion uint64
 	// The healing sets isHealed, which ends the node's faults, or staysDown, or neither.
 	isHealed, staysDown bool
-	// lies is nil for an honest node.
-	lies *lies
+	// byzantine is nil for an honest node.
+	byzantine *byzantineFaults
 	// mayHaveWrongClock is set for a minority of the registry nodes. No other role's protocol code takes a wall time.
 	mayHaveWrongClock bool
 	clockOffset       time.Duration
@@ -103,7 +103,7 @@ func (n *node) runEvery(interval time.Duration, run func()) {
 		run()
 		n.runAfter(interval, repeat)
 	}
-	n.runAfter(n.drawDuration(0, interval), repeat)
+	n.runAfter(n.sampleDuration(0, interval), repeat)
 }
 
 func (n *node) setPause(duration time.Duration) {
@@ -154,7 +154,7 @@ func (n *node) start() {
 	first, last := n.view.getRange()
 	n.releaser.StartMachine(backend, func(round network.Round) *network.ScheduleEntry { return n.view.getEntry(round) }, first, last)
 	n.updateReleaser()
-	if n.lies != nil {
+	if n.byzantine != nil {
 		n.runEvery(300*time.Millisecond, n.sendForgeries)
 	}
 }
@@ -168,7 +168,7 @@ func (n *node) losePower() {
 	n.releaser.Stop(false)
 	for _, unsynced := range n.releaser.Disk.Subtract(n.disk.releases) {
 		for round := unsynced.First; round <= unsynced.Last; round++ {
-			if n.drawChance(0.3) {
+			if n.sampleBernoulli(0.3) {
 				n.markSynced(roundset.New(round, round))
 			} else {
 				n.countEvent("unsynced release lost")
@@ -182,7 +182,7 @@ func (n *node) losePower() {
 func (n *node) handleConnection(peer *node, isConnected bool) {
 	switch {
 	case n.registry != nil && isConnected:
-		n.runAfter(0, func() { n.registry.greetPeer(peer) })
+		n.runAfter(0, func() { n.registry.sendStateToPeer(peer) })
 	case n.releaser == nil || peer.releaser == nil:
 	case isConnected:
 		n.releaser.After(0, func() { n.releaser.Machine.HandleConnect(peer.Member.Identity) })

@@ -56,7 +56,7 @@ func NewPlan(seed uint64) Plan {
 	case seed%100 == 1:
 		return NewSizedPlan(seed, 4+random.IntN(4), RealSignatures)
 	}
-	return NewSizedPlan(seed, drawElement(random, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7, 7, 10), RealDKG)
+	return NewSizedPlan(seed, sampleElement(random, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7, 7, 10), RealDKG)
 }
 
 // NewSizedPlan returns a plan for a given committee size.
@@ -64,15 +64,15 @@ func NewSizedPlan(seed uint64, keyperCount int, cryptography Cryptography) Plan 
 	random := rand.New(rand.NewPCG(seed, 3))
 	plan := Plan{
 		Seed: seed, Cryptography: cryptography, KeyperCount: keyperCount, Threshold: 2*keyperCount/3 + 1,
-		RegistryCount: drawElement(random, 3, 3, 5), Period: time.Second,
-		MaxDelay:      drawElement(random, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond),
+		RegistryCount: sampleElement(random, 3, 3, 5), Period: time.Second,
+		MaxDelay:      sampleElement(random, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond),
 		FaultDuration: time.Duration(3000+random.IntN(11_000)) * time.Millisecond,
-		ReplacedCount: drawElement(random, 0, 0, 1, 1+random.IntN(keyperCount)),
+		ReplacedCount: sampleElement(random, 0, 0, 1, 1+random.IntN(keyperCount)),
 	}
 	spareCount := keyperCount - plan.Threshold
-	plan.LiarCount = drawElement(random, 0, 1+random.IntN(spareCount), spareCount, spareCount)
+	plan.LiarCount = sampleElement(random, 0, 1+random.IntN(spareCount), spareCount, spareCount)
 	if cryptography != RealSignatures && keyperCount < 64 {
-		plan.Period = drawElement(random, time.Second, time.Second, 500*time.Millisecond, 200*time.Millisecond)
+		plan.Period = sampleElement(random, time.Second, time.Second, 500*time.Millisecond, 200*time.Millisecond)
 	}
 	if keyperCount > 64 {
 		plan.FaultDuration, plan.ReplacedCount = plan.FaultDuration/2, min(plan.ReplacedCount, spareCount)

@@ -109,7 +109,7 @@ func (r *registryNode) answerProbe(probe trigger.Probe) (trigger.Answer, bool) {
 	return trigger.Answer{Probe: probe, Round: round, RosterVersion: r.view.chain.GetLatestRoster().Version}, ok
 }
 
-func (r *registryNode) greetPeer(peer *node) {
+func (r *registryNode) sendStateToPeer(peer *node) {
 	r.sampleClock(peer)
 	r.sendTick(peer)
 	r.sendHeads(peer)

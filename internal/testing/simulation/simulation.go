@@ -4,7 +4,7 @@
 //
 // Every protocol decision is made by the production packages trigger, dkg,
 // schedule, epochkeys, release and rangesync. This package replaces their I/O:
-// the mesh, the disks, the follower and Raft. docs/design/simulation.md has the details.
+// the mesh, the disks, registrysync and Raft. docs/design/simulation.md has the details.
 //
 // Invariant: a run is a function of its Plan. It uses one goroutine, reads no
 // clock and iterates over no map. Production code must not import this package.
@@ -85,7 +85,7 @@ func Run(t testing.TB, plan Plan) Result {
 	s.scheduleFault()
 	s.cluster.Run(plan.FaultDuration)
 	s.heal()
-	s.demandProgress()
+	s.requireProgress()
 	s.result.TraceHash = s.trace.Sum64()
 	return s.result
 }
@@ -135,11 +135,11 @@ func (s *simulation) recordTrace(n *node, value uint64, data []byte) {
 	s.trace.Write(data)
 }
 
-func (s *simulation) drawChance(probability float64) bool {
+func (s *simulation) sampleBernoulli(probability float64) bool {
 	return probability > 0 && s.random.Float64() < probability
 }
 
-func (s *simulation) drawDuration(minimum, maximum time.Duration) time.Duration {
+func (s *simulation) sampleDuration(minimum, maximum time.Duration) time.Duration {
 	return minimum + time.Duration(s.random.Int64N(int64(maximum-minimum)+1))
 }
 
@@ -167,6 +167,6 @@ func filterNodes(nodes []*node, keep func(*node) bool) (kept []*node) {
 	return kept
 }
 
-func drawElement[T any](random *rand.Rand, elements ...T) T {
+func sampleElement[T any](random *rand.Rand, elements ...T) T {
 	return elements[random.IntN(len(elements))]
 }

@@ -12,7 +12,7 @@ import (
 const probeInterval = 230 * time.Millisecond
 
 // view is the verified rosters, schedule and erasure at one point of the log. It
-// stands for what package follower fetches, and is immutable.
+// stands for what package registrysync fetches, and is immutable.
 type view struct {
 	sequence int
 	chain    *network.Chain

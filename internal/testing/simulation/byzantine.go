@@ -17,8 +17,8 @@ import (
 // floodItemCount is the number of shares, and of requests, in one flood message.
 const floodItemCount = 100
 
-// lies is the strategy that a run's liars share. A liar runs the real code and edits what it sends.
-type lies struct {
+// byzantineFaults is the strategy that a run's liars share. A liar runs the real code and edits what it sends.
+type byzantineFaults struct {
 	// Each rate is the probability for one message.
 	corruptionRate, silenceRate, floodRate float64
 	// falseRanges is nil, or returns the rounds that the liar advertises.
@@ -30,24 +30,24 @@ type lies struct {
 	complainsFalsely, withholdsRepairs, votesEarly bool
 }
 
-func (s *simulation) drawLies() *lies {
-	if s.drawChance(0.3) {
+func (s *simulation) sampleByzantineFaults() *byzantineFaults {
+	if s.sampleBernoulli(0.3) {
 		// These liars claim every round and deliver nothing that is valid.
-		return &lies{
+		return &byzantineFaults{
 			corruptionRate: 1, falseRanges: func(network.Round) roundset.Set { return roundset.New(1, roundset.MaxRound) },
 			editResponse: func([]network.Release) []network.Release { return nil }, withholdsRepairs: true,
 			isVictim: func(member *node) bool { return s.makeAbsent(member) || !member.isUp },
 		}
 	}
-	return &lies{
-		corruptionRate: drawElement(s.random, 0, 0.3, 1), silenceRate: drawElement(s.random, 0, 0, 0.5), floodRate: drawElement(s.random, 0, 0, 0.03),
-		falseRanges: drawElement(s.random, nil,
+	return &byzantineFaults{
+		corruptionRate: sampleElement(s.random, 0, 0.3, 1), silenceRate: sampleElement(s.random, 0, 0, 0.5), floodRate: sampleElement(s.random, 0, 0, 0.03),
+		falseRanges: sampleElement(s.random, nil,
 			func(network.Round) roundset.Set { return nil },
 			func(network.Round) roundset.Set { return roundset.New(1, roundset.MaxRound) },
 			func(trigger network.Round) roundset.Set {
 				return roundset.New(1, trigger-min(trigger, network.Round(s.random.IntN(3))))
 			}),
-		editResponse: drawElement(s.random,
+		editResponse: sampleElement(s.random,
 			func([]network.Release) []network.Release { return nil },
 			func(releases []network.Release) []network.Release { return releases[:len(releases)/2] },
 			func(releases []network.Release) []network.Release {
@@ -56,18 +56,18 @@ func (s *simulation) drawLies() *lies {
 				}
 				return releases
 			}),
-		isVictim: drawElement(s.random, nil,
-			func(*node) bool { return s.drawChance(0.3) },
+		isVictim: sampleElement(s.random, nil,
+			func(*node) bool { return s.sampleBernoulli(0.3) },
 			func(member *node) bool { return !member.isUp || member.isPaused() },
 			s.makeAbsent),
-		complainsFalsely: s.drawChance(0.3), withholdsRepairs: s.drawChance(0.5), votesEarly: s.drawChance(0.5),
+		complainsFalsely: s.sampleBernoulli(0.3), withholdsRepairs: s.sampleBernoulli(0.5), votesEarly: s.sampleBernoulli(0.5),
 	}
 }
 
 // makeAbsent selects about one member of a dealing and cuts its power, so that
 // it cannot complain in time. A healed member stays up.
 func (s *simulation) makeAbsent(member *node) bool {
-	if !s.drawChance(1 / float64(s.plan.KeyperCount)) {
+	if !s.sampleBernoulli(1 / float64(s.plan.KeyperCount)) {
 		return false
 	}
 	if !member.isHealed {
@@ -76,23 +76,23 @@ func (s *simulation) makeAbsent(member *node) bool {
 	return true
 }
 
-// setLies makes the keyper a liar or, with nil, honest.
-func (n *node) setLies(strategy *lies) {
-	n.lies, n.releaser.EditMessage, n.releaser.EditResponse = strategy, nil, nil
+// setByzantineFaults makes the keyper a liar or, with nil, honest.
+func (n *node) setByzantineFaults(strategy *byzantineFaults) {
+	n.byzantine, n.releaser.EditMessage, n.releaser.EditResponse = strategy, nil, nil
 	if strategy != nil {
 		n.releaser.EditMessage, n.releaser.EditResponse = n.editMessage, strategy.editResponse
 	}
 }
 
 func (n *node) editMessage(message *release.Message) *release.Message {
-	if n.drawChance(n.lies.silenceRate) {
+	if n.sampleBernoulli(n.byzantine.silenceRate) {
 		return nil
 	}
 	triggered := n.getTriggeredRound()
-	if n.lies.falseRanges != nil {
-		message.Held = n.lies.falseRanges(triggered)
+	if n.byzantine.falseRanges != nil {
+		message.Held = n.byzantine.falseRanges(triggered)
 	}
-	if n.drawChance(n.lies.floodRate) {
+	if n.sampleBernoulli(n.byzantine.floodRate) {
 		n.countEvent("flood")
 		message = &release.Message{Held: message.Held}
 		for offset := range network.Round(floodItemCount) {
@@ -101,9 +101,9 @@ func (n *node) editMessage(message *release.Message) *release.Message {
 			message.Shares = append(message.Shares, release.RoundShare{Round: round, Stage: stage, Share: &release.Share{}})
 			message.Requests = append(message.Requests, release.ShareRequest{Round: round, Stage: stage})
 		}
-	} else if n.drawChance(n.lies.corruptionRate) {
+	} else if n.sampleBernoulli(n.byzantine.corruptionRate) {
 		// A liar also claims a release that nobody has combined.
-		if len(message.Shares) > 0 && len(message.Values) == 0 && n.drawChance(0.3) {
+		if len(message.Shares) > 0 && len(message.Values) == 0 && n.sampleBernoulli(0.3) {
 			message = &release.Message{Held: message.Held, Values: []release.Value{{Round: message.Shares[0].Round, Stage: release.StageSignature}}}
 		}
 		message = releasetest.Lie(message)
@@ -113,10 +113,10 @@ func (n *node) editMessage(message *release.Message) *release.Message {
 
 // sendForgeries sends one peer a trigger for a future round, signed with the liar's own key.
 func (n *node) sendForgeries() {
-	if n.lies == nil {
+	if n.byzantine == nil {
 		return
 	}
-	tick, peer := trigger.SignTick(n.Key, n.view.chain.ID, n.getTriggeredRound()+100), drawElement(n.random, n.keypers...)
+	tick, peer := trigger.SignTick(n.Key, n.view.chain.ID, n.getTriggeredRound()+100), sampleElement(n.random, n.keypers...)
 	ticks := []trigger.Tick{tick}
 	for _, member := range n.view.chain.GetLatestRoster().Registries {
 		tick.Node = member.Identity
@@ -125,34 +125,34 @@ func (n *node) sendForgeries() {
 	n.send(peer, func() { peer.receiveTicks(trigger.EncodeTicks(ticks...)) })
 }
 
-// editStep returns what the keyper posts instead of the entry of step, which may be nothing.
-func (k *epochKeys) editStep(task epochkeys.Task, work *boardWork, step dkg.Step) dkg.Step {
-	_, kind, _ := dkg.ParseHeader(step.Entry)
-	if k.lies != nil && k.lies.complainsFalsely && (kind == dkg.KindReview || kind == dkg.KindEndorsement) {
+// editPost returns what the keyper posts instead of post, which may be nothing.
+func (k *epochKeys) editPost(task epochkeys.Task, work *boardWork, post epochkeys.PostEntry) epochkeys.PostEntry {
+	_, kind, _ := dkg.ParseHeader(post.Entry)
+	if k.byzantine != nil && k.byzantine.complainsFalsely && (kind == dkg.KindReview || kind == dkg.KindEndorsement) {
 		k.postFalseComplaint(task, kind == dkg.KindEndorsement)
 	}
-	if k.lies != nil && k.lies.withholdsRepairs && kind == dkg.KindRepair {
-		return dkg.Step{}
+	if k.byzantine != nil && k.byzantine.withholdsRepairs && kind == dkg.KindRepair {
+		return epochkeys.PostEntry{}
 	}
 	if kind != dkg.KindDealing {
-		return step
+		return post
 	}
 	victims := filterNodes(k.getNodes(task.Roster.Keypers), func(member *node) bool {
-		return k.lies != nil && k.lies.isVictim != nil && member.lies == nil && k.lies.isVictim(member)
+		return k.byzantine != nil && k.byzantine.isVictim != nil && member.byzantine == nil && k.byzantine.isVictim(member)
 	})
 	if len(victims) == 0 {
-		k.dealings.randomLabels[string(step.Entry)] = work.randomLabel
-		return step
+		k.dealings.randomLabels[string(post.Entry)] = work.randomLabel
+		return post
 	}
 	key := epochOfNode{task.Epoch, k.node}
 	k.dealings.victims[key] = append(k.dealings.victims[key], victims...)
 	bad := k.buildBadDealing(task, work.randomLabel, victims)
-	if bad.CoverageProof != nil && k.drawChance(0.3) {
+	if bad.CoverageProof != nil && k.sampleBernoulli(0.3) {
 		// The victims could not decrypt the proof of another dealing.
 		k.countEvent("false coverage proof")
-		bad.CoverageProof = step.CoverageProof
+		bad.CoverageProof = post.CoverageProof
 	}
-	return bad
+	return epochkeys.PostEntry{Entry: bad.Entry, CoverageProof: bad.CoverageProof}
 }
 
 func (n *node) buildBadDealing(task epochkeys.Task, randomLabel string, victims []*node) dkg.Step {
@@ -183,7 +183,7 @@ func (k *epochKeys) postFalseComplaint(task epochkeys.Task, isLate bool) {
 			break
 		}
 		data, dealer := entry.Bytes(), k.nodesByIdentity[task.Roster.Keypers[entry.Author].Identity]
-		if !isForged && !k.checker.hasLied[dealer] {
+		if !isForged && !k.checker.wasByzantine[dealer] {
 			data, isForged = dealer.buildBadDealing(task, k.dealings.randomLabels[string(data)], []*node{k.node}).Entry, true
 		}
 		verified, err := k.dealings.verifyEntry(session.Verify, data)

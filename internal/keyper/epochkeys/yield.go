@@ -1,0 +1,43 @@
+package epochkeys
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
+
+// quietBefore is how long before a trigger DKG work pauses, so that its last unit ends in time.
+const quietBefore = 40 * time.Millisecond
+
+// maxReleaseWait bounds the pause for an unreleased round when the period is long.
+const maxReleaseWait = time.Second
+
+// GetQuietDelay returns how long DKG work should pause when the last trigger arrived sinceTrigger ago.
+func GetQuietDelay(period, sinceTrigger time.Duration) time.Duration {
+	quietAfter := schedule.GetReleaseDuration(period)
+	switch {
+	case period < schedule.MinQuietPeriod || sinceTrigger >= period+quietAfter:
+		return 0
+	case sinceTrigger >= period-quietBefore:
+		return period + quietAfter - sinceTrigger
+	}
+	return max(0, quietAfter-sinceTrigger)
+}
+
+func (m *Manager) yieldToRelease(ctx context.Context) {
+	m.config.Releases.YieldToBacklog(ctx)
+	_, receivedAt := m.config.Schedule.GetTrigger()
+	if delay := GetQuietDelay(m.config.Chain.Genesis.GetPeriod(), time.Since(receivedAt)); delay > 0 {
+		wakeup.Sleep(ctx, delay)
+	}
+	// A large or distant committee takes longer than the fixed delay. Half of each
+	// period remains for the DKG, also in an outage.
+	due, receivedAt := m.config.Schedule.GetTrigger()
+	if period := m.config.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod && m.config.Releases.GetReleasedThrough() < due.GetRound() {
+		ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(min(period/2, maxReleaseWait)))
+		defer cancel()
+		_, _ = m.config.Releases.WaitRelease(ctx, due.GetRound()) // The DKG goes on either way.
+	}
+}

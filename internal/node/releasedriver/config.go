@@ -1,0 +1,27 @@
+package releasedriver
+
+import (
+	"crypto/ed25519"
+	"net/http"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+)
+
+// Config holds a Releaser's dependencies.
+type Config struct {
+	node.Host
+	Data     *datadir.Directory
+	Public   *http.ServeMux
+	Follower *registrysync.Follower
+	// Secrets supplies a keyper's shares, and AttestationKey is its identity key. An observer has neither.
+	Secrets        release.Secrets
+	AttestationKey ed25519.PrivateKey
+}
+
+// NewObserverConfig returns the Config of a node that signs nothing.
+func NewObserverConfig(runtime *node.Runtime, follower *registrysync.Follower) Config {
+	return Config{Host: runtime.GetHost(), Data: runtime.Data, Public: runtime.Public, Follower: follower}
+}

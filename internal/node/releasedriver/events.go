@@ -1,0 +1,90 @@
+package releasedriver
+
+import (
+	"context"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func (r *Releaser) run(ctx context.Context, changes <-chan struct{}) error {
+	r.mutex.Lock()
+	r.ctx, r.running = ctx, true
+	r.mutex.Unlock()
+	r.followRegistry()
+	for _, peer := range r.follower.ListPeers(network.RoleKeyper, network.RoleGateway) {
+		r.updateConnection(peer)
+	}
+	for {
+		select {
+		case <-changes:
+			r.followRegistry()
+		case <-r.timer.C:
+			r.update(func(time.Time) { r.deadline = time.Time{} })
+		case <-ctx.Done():
+			r.mutex.Lock()
+			r.running = false
+			r.mutex.Unlock()
+			r.workers.Wait()
+			return nil
+		}
+	}
+}
+
+func (r *Releaser) followRegistry() {
+	due, receivedAt := r.follower.GetTrigger()
+	first, last := r.follower.GetScheduledRange()
+	r.update(func(time.Time) {
+		r.reports.addTrigger(due.GetRound(), receivedAt)
+		r.machine.HandleSchedule(first, last)
+		r.machine.HandleErasure(r.follower.GetErasure().LastRound)
+		r.machine.HandleTrigger(due.GetRound(), receivedAt)
+	})
+}
+
+// update applies one event to the machine and carries out its output.
+func (r *Releaser) update(apply func(now time.Time)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.running {
+		return
+	}
+	now := time.Now()
+	apply(now)
+	output := r.machine.Flush(now)
+	for _, job := range output.Jobs {
+		r.workers.Go(func() {
+			if job.IsBackground {
+				priority.RunLow(r.config.Log, job.Run)
+			} else {
+				job.Run()
+			}
+			r.update(func(now time.Time) { r.machine.HandleJob(now, job) })
+		})
+	}
+	r.store.enqueue(output.Records, output.Shares)
+	if output.BacklogAdvanced {
+		r.recordBacklogProgress(now)
+	}
+	r.publish(output.Keys)
+	for _, envelope := range output.Messages {
+		if !r.config.Mesh.Send(envelope.To, transport.KindRelease, envelope.Message.Encode()) {
+			r.metrics.droppedMessages.Inc()
+		}
+	}
+	for _, request := range output.Fetches {
+		r.workers.Go(func() { r.fetchRange(r.ctx, request) })
+	}
+	for _, record := range output.Records {
+		if latency, isLive := r.reports.addRelease(record.Release.Round, now); isLive {
+			r.metrics.releaseLatency.Observe(latency.Seconds())
+		}
+	}
+	// Postponing the timer is far cheaper than waking an idle process for nothing.
+	if !output.Deadline.IsZero() && !output.Deadline.Equal(r.deadline) {
+		r.deadline = output.Deadline
+		r.timer.Reset(time.Until(output.Deadline))
+	}
+}

@@ -1,0 +1,118 @@
+package releasedriver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// view is what readers may see. It is immutable.
+type view struct {
+	held            roundset.Set
+	releasedThrough network.Round
+	// keys holds the verified keys of unfinished rounds.
+	keys map[network.Round]network.G2
+	// replaced is closed by the next view; releasesChanged, by the next view
+	// that differs in held or releasedThrough.
+	replaced, releasesChanged chan struct{}
+}
+
+// publish replaces the view if the machine's state has changed.
+func (r *Releaser) publish(keys []release.RoundKey) {
+	previous := r.view.Load()
+	held, releasedThrough := r.machine.GetHeld(), r.machine.GetReleasedThrough()
+	releasesChanged := releasedThrough != previous.releasedThrough || !slices.Equal(held, previous.held)
+	if !releasesChanged && len(keys) == 0 {
+		return
+	}
+	next := &view{held: held, releasedThrough: releasedThrough, keys: map[network.Round]network.G2{}, replaced: make(chan struct{}), releasesChanged: previous.releasesChanged}
+	maps.Copy(next.keys, previous.keys)
+	for _, key := range keys {
+		next.keys[key.Round] = key.Key
+	}
+	maps.DeleteFunc(next.keys, func(round network.Round, _ network.G2) bool { return held.Contains(round) })
+	if releasesChanged {
+		next.releasesChanged = make(chan struct{})
+		defer close(previous.releasesChanged)
+	}
+	r.view.Store(next)
+	close(previous.replaced)
+}
+
+// GetReleasedThrough returns the highest round that the node serves. The network
+// has released every round up to it, but the node may still be fetching some.
+func (r *Releaser) GetReleasedThrough() network.Round { return r.view.Load().releasedThrough }
+
+// GetDurableThrough returns the round up to which every release since the first
+// scheduled round is synced in the round log, or 0.
+func (r *Releaser) GetDurableThrough() network.Round {
+	first, _ := r.follower.GetScheduledRange()
+	if durable := r.store.getDurable(); first > 0 && durable.Contains(first) {
+		return durable.Intersect(roundset.New(first, roundset.MaxRound))[0].Last
+	}
+	return 0
+}
+
+// WaitKey returns the verified key of round as soon as the node has it, which
+// may be before its signature and before the keys of earlier rounds. Since a key
+// starts the pairings of its bids, WaitKey also yields to a backlog that round is part of.
+func (r *Releaser) WaitKey(ctx context.Context, round network.Round) (network.G2, error) {
+	key, err := r.waitKey(ctx, round)
+	if uint64(round) >= r.backlogStart.Load() {
+		r.YieldToBacklog(ctx)
+	}
+	return key, err
+}
+
+func (r *Releaser) waitKey(ctx context.Context, round network.Round) (network.G2, error) {
+	for {
+		current := r.view.Load()
+		if key, found := current.keys[round]; found {
+			return key, nil
+		}
+		if current.held.Contains(round) {
+			if releases, err := r.readReleases(round, 1); err != nil {
+				return network.G2{}, err
+			} else if len(releases) == 1 {
+				return releases[0].Key, nil
+			}
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return network.G2{}, fmt.Errorf("wait for the key of round %d: %w", round, ctx.Err())
+		}
+	}
+}
+
+// WaitRelease returns the release of round once GetReleasedThrough has reached it.
+func (r *Releaser) WaitRelease(ctx context.Context, round network.Round) (network.Release, error) {
+	releases, err := r.waitReleases(ctx, round, 1)
+	if err != nil {
+		return network.Release{}, err
+	}
+	return releases[0], nil
+}
+
+// waitReleases returns between 1 and maxCount consecutive releases from first.
+func (r *Releaser) waitReleases(ctx context.Context, first network.Round, maxCount int) ([]network.Release, error) {
+	for {
+		current := r.view.Load()
+		if first <= current.releasedThrough && current.held.Contains(first) {
+			releases, err := r.readReleases(first, min(maxCount, int(current.releasedThrough-first)+1))
+			if err != nil || len(releases) > 0 {
+				return releases, err
+			}
+		}
+		select {
+		case <-current.releasesChanged:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("wait for round %d: %w", first, ctx.Err())
+		}
+	}
+}
