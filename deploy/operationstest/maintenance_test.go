@@ -62,9 +62,13 @@ func TestMaintenance(t *testing.T) {
 		require.NoError(d, err)
 		exported += metrics
 	}
-	for _, series := range regexp.MustCompile(`\b(tuvalo|process)_\w+(\{le="[^"]+"\})?`).FindAllString(string(d.readFile(rulesFile)), -1) {
-		if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + `(\{.*\})? -?\d`).MatchString(exported) {
-			t.Errorf("no node exports a number for %s, which an alert uses", series)
+	for _, path := range []string{rulesFile, "../grafana/dashboard.json"} {
+		used := regexp.MustCompile(`\b(tuvalo|process)_\w+(\{le="[^"]+"\})?`).FindAllString(string(d.readFile(path)), -1)
+		require.NotEmpty(t, used)
+		for _, series := range used {
+			if !regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + `(\{.*\})? -?\d`).MatchString(exported) {
+				t.Errorf("no node exports a number for %s, which %s uses", series, path)
+			}
 		}
 	}
 }
