@@ -38,6 +38,8 @@ type testNetwork struct {
 	exchange *client.Exchange
 	gateways []*devnet.Node
 	stoppers map[*devnet.Node]func()
+	// environment applies to the nodes that start next.
+	environment node.Environment
 }
 
 func requireValue[T any](value T, err error) func(testing.TB) T {
@@ -53,7 +55,7 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	n := &testNetwork{t: t, ctx: ctx, stoppers: map[*devnet.Node]func(){}}
+	n := &testNetwork{t: t, ctx: ctx, stoppers: map[*devnet.Node]func(){}, environment: node.NewEnvironment()}
 	n.Cluster = requireValue(devnet.Open(devnet.Options{
 		Directory: t.TempDir(), KeyperCount: 4, RegistryCount: 1, GatewayCount: 3, NonVotingGatewayCount: 1, Period: 100 * time.Millisecond,
 		Configure: func(_ string, _ network.Role, config *node.Config) {
@@ -79,12 +81,12 @@ func (n *testNetwork) startNode(member *devnet.Node) {
 	setups := map[network.Role]func(*node.Runtime) error{
 		network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
 	}
-	config := member.Config
+	config, environment := member.Config, n.environment
 	config.Bootstrap = n.stoppers[member] == nil && member.Role != network.RoleKeyper
 	ctx, cancel := context.WithCancel(n.ctx)
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := node.Run(ctx, member.Role, config, node.NewEnvironment(), setups[member.Role]); err != nil {
+		if err := node.Run(ctx, member.Role, config, environment, setups[member.Role]); err != nil {
 			n.t.Errorf("%s: %v", member.Name, err)
 		}
 	})
