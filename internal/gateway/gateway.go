@@ -73,6 +73,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		return err
 	}
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
+	g.connectPeerLookups()
 	g.trees = bidtree.NewCache(g.log)
 	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group.IsLeader)
 	g.admitter = admission.New(admission.Config{

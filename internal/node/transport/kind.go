@@ -105,6 +105,9 @@ const (
 // Gateways: 96 to 127.
 const ()
 
+// KindFindBids looks bid IDs up at another gateway.
+const KindFindBids Kind = 106
+
 // kindSpecs lists every kind. Example: KindTick: {"tick", Live, registries, 256}.
 var kindSpecs = [256]kindSpec{
 	// Replication.
@@ -149,6 +152,9 @@ var kindSpecs = [256]kindSpec{
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64},
+
+	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
+	KindFindBids: {"find bids", Raft, gateways, 4 << 20},
 
 	// Gateways.
 	//
