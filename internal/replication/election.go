@@ -49,13 +49,13 @@ func (r *replica) forgetLeader() {
 }
 
 func (r *replica) isDiskStalled() bool {
-	return !r.appendStartedAt.IsZero() && time.Since(r.appendStartedAt) > diskStallTimeout
+	return r.storage.getAppendDuration() > diskStallTimeout
 }
 
 // checkDiskStall deposes a leader that still sends heartbeats but cannot apply.
 func (r *replica) checkDiskStall() {
 	if r.isDiskStalled() && len(listVoters(r.membership)) > 1 {
-		r.log.Error("stepping down: the Raft log write is stalled", "duration", time.Since(r.appendStartedAt))
+		r.log.Error("stepping down: the Raft log write is stalled", "duration", r.storage.getAppendDuration())
 		r.advanceTerm(r.term + 1)
 	}
 }
@@ -64,21 +64,18 @@ func (r *replica) canCampaign() bool {
 	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.shutdownAt.IsZero() && !r.isDiskStalled()
 }
 
-// recordElectionMessage handles an outgoing message that may support a campaign, this
-// node's own included. Package recovery relies on the horizon that it raises.
-func (r *replica) recordElectionMessage(message *raftpb.Message) {
-	term := message.GetTerm()
+// getSupportedTerm returns the term whose election an outgoing message supports, or 0.
+// Package recovery relies on that term being in the durable horizon before the message leaves.
+func getSupportedTerm(message *raftpb.Message) uint64 {
 	switch message.GetType() {
 	case raftpb.MsgTimeoutNow:
-		term++
+		return message.GetTerm() + 1
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-	default:
-		return
+		if !message.GetReject() {
+			return message.GetTerm()
+		}
 	}
-	if !message.GetReject() {
-		r.metadata.Horizon = max(r.metadata.Horizon, term)
-		r.election.RecordSupport(time.Now())
-	}
+	return 0
 }
 
 func (r *replica) tryCampaign() {

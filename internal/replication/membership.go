@@ -140,7 +140,7 @@ func (r *replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.membership = next
 	r.node.ApplyConfChange(change)
 	// Store the commit index, so that a restart does not wait for a removed voter.
-	r.queuedAppends = append(r.queuedAppends, &appendBatch{metadata: r.metadata, mustWrite: true})
+	r.storage.storeCommitIndex()
 	r.log.Info("membership changed", "change", change.GetType().String(), "version", next.GetVersion(),
 		"voter_count", len(listVoters(next)), "member_count", len(next.GetMembers()))
 }

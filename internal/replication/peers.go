@@ -166,7 +166,7 @@ func (r *replica) sendStatuses() {
 	if r.isReplaying() {
 		return
 	}
-	summary := statusSummary{r.term, r.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
+	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
 	if !r.isBroadcastDue && summary == r.lastSummary {
 		for _, p := range r.peers {
 			if p.isReplyDue {
@@ -214,7 +214,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		RaftId:            r.id,
 		SentAt:            int64(time.Since(r.startedAt)),
 		Term:              r.term,
-		DurableTerm:       r.durableTerm,
+		DurableTerm:       r.storage.durableTerm,
 		Horizon:           r.getHorizon(),
 		LastTerm:          r.last.Term,
 		LastIndex:         r.last.Index,

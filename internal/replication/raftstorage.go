@@ -13,7 +13,7 @@ type raftStorage struct {
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	metadata := s.replica.metadata
+	metadata := s.replica.storage.metadata
 	return &raftpb.HardState{Term: &metadata.Term, Vote: &metadata.Vote, Commit: &metadata.Commit}, newConfState(s.replica.membership), nil
 }
 

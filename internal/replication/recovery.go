@@ -25,7 +25,7 @@ type recoveryState struct {
 	lost map[network.Identity]bool
 }
 
-func (r *replica) getHorizon() uint64 { return max(r.term, r.metadata.Horizon) }
+func (r *replica) getHorizon() uint64 { return max(r.term, r.storage.metadata.Horizon) }
 
 // admitMessage reports whether Raft may see message, which it may modify.
 func (r *replica) admitMessage(message *raftpb.Message) bool {

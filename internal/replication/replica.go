@@ -36,9 +36,9 @@ type replica struct {
 	tasks       chan func()
 
 	// Shared with the workers.
-	workers       sync.WaitGroup
-	appendBatches chan *appendBatch
-	applyJobs     chan applyJob
+	workers sync.WaitGroup
+	// workerFailure takes precedence over any other reason to stop the replica.
+	workerFailure atomic.Pointer[error]
 	appliedIndex  atomic.Uint64
 	retainedIndex atomic.Uint64
 	isLowOnSpace  atomic.Bool
@@ -59,15 +59,14 @@ type replica struct {
 	// its log allows.
 	replayIndex       uint64
 	route             route
-	cancelRoute       context.CancelFunc
 	isGroupLowOnSpace bool
 
+	storage  *storageQueue
 	election *election.Machine
 	pending  pendingRequests
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
 
-	storageQueues
 	peerTable
 	recoveryState
 	membershipState
@@ -96,7 +95,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	g.replica = nil
 	g.mutex.Unlock()
 	g.publishStatus(Status{Term: r.term, AppliedIndex: r.applied.GetIndex(), Waiting: "replica is not running"}, route{})
-	r.cancelRoute()
+	r.route.close()
 	r.pending.abandonProposals()
 	r.pending.abandonReads()
 	r.workers.Wait()
@@ -124,24 +123,21 @@ func (g *Group) newReplica() (*replica, error) {
 	metadata := g.store.log.GetMetadata()
 	metadata.Commit = max(metadata.Commit, applied.GetIndex())
 	r := &replica{
-		group:         g,
-		log:           g.log.With("raft_id", fmt.Sprintf("%x", metadata.RaftID)),
-		raftLog:       g.store.log,
-		id:            metadata.RaftID,
-		incarnation:   newRandomID(),
-		startedAt:     time.Now(),
-		tasks:         make(chan func()),
-		appendBatches: make(chan *appendBatch, 1),
-		applyJobs:     make(chan applyJob, 1),
-		term:          metadata.Term,
-		commitIndex:   metadata.Commit,
-		membership:    applied.GetMembership(),
-		applied:       applied,
-		replayIndex:   metadata.Commit,
-		cancelRoute:   func() {},
+		group:       g,
+		log:         g.log.With("raft_id", fmt.Sprintf("%x", metadata.RaftID)),
+		raftLog:     g.store.log,
+		id:          metadata.RaftID,
+		incarnation: newRandomID(),
+		startedAt:   time.Now(),
+		tasks:       make(chan func()),
+		storage:     newStorageQueue(metadata),
+		term:        metadata.Term,
+		commitIndex: metadata.Commit,
+		membership:  applied.GetMembership(),
+		applied:     applied,
+		replayIndex: metadata.Commit,
 	}
 	_, r.last = r.raftLog.GetBounds()
-	r.metadata, r.durableTerm = metadata, metadata.Term
 	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
 	r.recovery = recovery.NewMachine(g.isTrusted)
 	r.hasDamaged = g.store.hasDamaged
@@ -240,7 +236,7 @@ func (r *replica) handleTick() {
 	r.updateGroupSpace()
 	r.logWaiting()
 	if r.election.GetTimeWithoutLeader(time.Now()) > noLeaderTimeout {
-		r.cancelRoute()
+		r.route.close()
 		r.pending.abandonProposals()
 	}
 	if r.tickCount++; r.tickCount%int(statusInterval/tickInterval) == 0 || !r.isCaughtUp {
@@ -289,7 +285,7 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 		if message.GetTerm() >= r.term && message.GetFrom() == r.leaderID {
 			r.election.RecordLeaderContact()
 		}
-		if len(r.queuedAppends) >= maxQueuedAppends && message.GetType() == raftpb.MsgApp {
+		if r.storage.isFull() && message.GetType() == raftpb.MsgApp {
 			return
 		}
 	}
@@ -338,7 +334,7 @@ func (r *replica) handleReady() {
 			case raftpb.MsgStorageAppend:
 				r.queueAppend(message)
 			case raftpb.MsgStorageApply:
-				r.queuedApplies = append(r.queuedApplies, applyJob{message: message})
+				r.storage.pushApply(applyJob{message: message})
 			case raftpb.MsgSnap:
 				r.startSnapshotTransfer(message)
 			case raftpb.MsgTimeoutNow:
@@ -349,7 +345,7 @@ func (r *replica) handleReady() {
 			}
 		}
 	}
-	r.dispatchStorageWork()
+	r.storage.dispatch(r.getRequiredFormat())
 }
 
 func (r *replica) changeLeader(leaderID uint64) {
@@ -363,11 +359,7 @@ func (r *replica) changeLeader(leaderID uint64) {
 	if p := r.findPeer(leaderID); p != nil {
 		leader = p.identity
 	}
-	if r.route.ctx == nil || r.route.ctx.Err() != nil || r.route.leader != leader {
-		r.cancelRoute()
-		r.route.leader = leader
-		r.route.ctx, r.cancelRoute = context.WithCancel(context.Background())
-	}
+	r.route.setLeader(leader)
 	r.group.metrics.leaderChanges.Inc()
 	r.log.Info("leader is known", "leader", leader, "term", r.term, "is_self", r.isLeader())
 }

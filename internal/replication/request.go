@@ -45,12 +45,6 @@ type request struct {
 	index, term uint64
 }
 
-// route leads to the leader. Its context ends when another leader is known.
-type route struct {
-	leader network.Identity
-	ctx    context.Context
-}
-
 // Propose replicates command from any node and returns the result of its Apply
 // on the leader, after a majority has synced it. The local state may still lag.
 // Concurrent proposals share fsyncs and have no defined order. The caller must

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -13,39 +12,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
-
-// storageQueues hold Raft's storage work while a worker is busy, so the loop
-// never blocks. Everything queued during one fsync shares the next.
-type storageQueues struct {
-	queuedAppends []*appendBatch
-	queuedApplies []applyJob
-	// appendStartedAt is zero while the append worker is idle.
-	appendStartedAt time.Time
-	isApplying      bool
-	// metadata is what the log will hold after the queued appends.
-	metadata    raftlog.Metadata
-	durableTerm uint64
-	// workerFailure takes precedence over any other reason to stop the replica.
-	workerFailure atomic.Pointer[error]
-}
-
-type appendBatch struct {
-	metadata raftlog.Metadata
-	// mustWrite is false if only the commit index changed, which may be lost.
-	mustWrite bool
-	// format is the highest that the log or the state has after this batch.
-	format   uint32
-	snapshot *stagedSnapshot
-	entries  []*raftpb.Entry
-	// responses are delivered once the batch is durable.
-	responses []*raftpb.Message
-}
-
-// applyJob is Raft's MsgStorageApply or a snapshot to install.
-type applyJob struct {
-	message  *raftpb.Message
-	snapshot *stagedSnapshot
-}
 
 func (r *replica) startWorker(work func() error) {
 	r.workers.Go(func() {
@@ -73,57 +39,25 @@ func (r *replica) watchState(state *stateDatabase) {
 
 // queueAppend queues Raft's MsgStorageAppend.
 func (r *replica) queueAppend(message *raftpb.Message) {
-	previous := r.metadata
-	if message.GetTerm() != 0 {
-		r.metadata.Term, r.metadata.Vote, r.metadata.Commit = message.GetTerm(), message.GetVote(), message.GetCommit()
-		previous.Commit = message.GetCommit()
-	}
+	var horizon uint64
 	for _, response := range message.GetResponses() {
-		r.recordElectionMessage(response)
-	}
-	batch := &appendBatch{entries: message.GetEntries(), responses: message.GetResponses()}
-	if !raft.IsEmptySnap(message.GetSnapshot()) {
-		batch.snapshot = r.offeredSnapshot
-		r.metadata.StateGeneration, r.offeredSnapshot = batch.snapshot.state.generation, nil
-	}
-	batch.metadata, batch.mustWrite = r.metadata, r.metadata != previous || len(batch.entries) > 0
-	r.queuedAppends = append(r.queuedAppends, batch)
-}
-
-// merge adds the batch that follows b.
-func (b *appendBatch) merge(next *appendBatch) {
-	b.metadata, b.mustWrite = next.metadata, b.mustWrite || next.mustWrite
-	b.responses = append(b.responses, next.responses...)
-	for len(next.entries) > 0 && len(b.entries) > 0 && b.entries[len(b.entries)-1].GetIndex() >= next.entries[0].GetIndex() {
-		b.entries = b.entries[:len(b.entries)-1]
-	}
-	b.entries = append(b.entries, next.entries...)
-}
-
-func (r *replica) dispatchStorageWork() {
-	if r.appendStartedAt.IsZero() && len(r.queuedAppends) > 0 {
-		// A snapshot starts a batch, and merged slices must not alias Raft's.
-		batch := &appendBatch{snapshot: r.queuedAppends[0].snapshot, format: r.getRequiredFormat()}
-		count := 0
-		for ; count < len(r.queuedAppends) && (count == 0 || r.queuedAppends[count].snapshot == nil); count++ {
-			batch.merge(r.queuedAppends[count])
+		if term := getSupportedTerm(response); term != 0 {
+			horizon = max(horizon, term)
+			r.election.RecordSupport(time.Now())
 		}
-		clear(r.queuedAppends[:count])
-		r.queuedAppends, r.appendStartedAt = r.queuedAppends[count:], time.Now()
-		r.appendBatches <- batch
 	}
-	if !r.isApplying && len(r.queuedApplies) > 0 {
-		r.applyJobs <- r.queuedApplies[0]
-		r.queuedApplies[0] = applyJob{}
-		r.queuedApplies, r.isApplying = r.queuedApplies[1:], true
+	var snapshot *stagedSnapshot
+	if !raft.IsEmptySnap(message.GetSnapshot()) {
+		snapshot, r.offeredSnapshot = r.offeredSnapshot, nil
 	}
+	r.storage.pushAppend(message, horizon, snapshot)
 }
 
 func (r *replica) runAppendWorker() error {
 	for {
 		var batch *appendBatch
 		select {
-		case batch = <-r.appendBatches:
+		case batch = <-r.storage.appendBatches:
 		case <-r.ctx.Done():
 			return nil
 		}
@@ -153,12 +87,12 @@ func (r *replica) runAppendWorker() error {
 
 func (r *replica) finishAppend(batch *appendBatch) {
 	if batch.mustWrite {
-		r.election.RecordAppend(time.Since(r.appendStartedAt))
+		r.election.RecordAppend(r.storage.getAppendDuration())
 	}
-	r.appendStartedAt, r.durableTerm = time.Time{}, batch.metadata.Term
+	r.storage.finishAppend(batch)
 	if batch.snapshot != nil {
 		// Entries after the snapshot queue behind it.
-		r.queuedApplies = append(r.queuedApplies, applyJob{snapshot: batch.snapshot})
+		r.storage.pushApply(applyJob{snapshot: batch.snapshot})
 	}
 	r.deliverResponses(batch.responses)
 }
@@ -177,7 +111,7 @@ func (r *replica) runApplyWorker(applied *peerpb.ReplicationAppliedState) error 
 	for {
 		var job applyJob
 		select {
-		case job = <-r.applyJobs:
+		case job = <-r.storage.applyJobs:
 		case <-r.ctx.Done():
 			return nil
 		}
@@ -229,7 +163,8 @@ func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries
 }
 
 func (r *replica) finishApply(job applyJob, applied *peerpb.ReplicationAppliedState, results [][]byte) {
-	r.applied, r.isApplying = applied, false
+	r.applied = applied
+	r.storage.finishApply()
 	// A caller that has its result must find it in the status too.
 	r.publishStatus()
 	if job.snapshot != nil {
