@@ -1,15 +1,19 @@
 package main
 
 import (
+	"bufio"
+	"cmp"
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"io"
+	"path/filepath"
+	"sync"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/examples/auction/secondprice"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/examples/auction/uniformprice"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -17,49 +21,41 @@ import (
 
 func TestMain(m *testing.M) { devnettest.Main(m) }
 
-func TestSettleRounds(t *testing.T) {
-	cluster := devnettest.Start(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
-	connection, exchange := devnettest.Connect(t, cluster)
+// runUntilSettlement starts the service, and stops it after its first output.
+func runUntilSettlement(t *testing.T, settings settings) (settled settlement) {
 	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
-	defer cancel()
-	_, rival, _ := ed25519.GenerateKey(nil)
-	if err := exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(rival)}); err != nil {
-		t.Fatal(err)
-	}
-	// The winner bids last. If a round closes in between, bid again in a more distant one.
-	var round network.Round
-	err := client.ErrTooLate
-	for offset := uint64(5); errors.Is(err, client.ErrTooLate); offset *= 2 {
-		round, err = connection.FindRoundAfter(ctx, offset)
-		for _, offer := range []struct {
-			key     ed25519.PrivateKey
-			payload string
-		}{{rival, "900"}, {rival, "not a price"}, {cluster.TraderKey, "1250\n"}} {
-			if err == nil {
-				sealed, sealError := connection.Seal(ctx, offer.key, round, []byte(offer.payload))
-				if err = sealError; err == nil {
-					_, err = connection.Submit(ctx, sealed)
-				}
-			}
-		}
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-
 	reader, writer := io.Pipe()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		writer.CloseWithError(settleRounds(ctx, settings{cluster.Join(devnet.NetworkFileName), cluster.Join(devnet.ExchangeKeyFileName), uint64(round), 100}, writer))
-	}()
-	var settled settlement
-	err = json.NewDecoder(reader).Decode(&settled)
+	var running sync.WaitGroup
+	running.Go(func() { writer.CloseWithError(settleRounds(ctx, settings, writer)) })
+	line, err := bufio.NewReader(reader).ReadBytes('\n')
 	cancel()
 	reader.Close()
-	<-done
-	expected := secondprice.Sale{Winner: network.GetIdentity(cluster.TraderKey), HighestBid: 1250, Price: 900}
-	if err != nil || settled.Round != round || settled.Sale != expected || settled.OpenedAt.Before(cluster.Genesis.GetTriggerTime(round)) {
-		t.Fatalf("settlement is %+v, %v; expected %+v in round %d", settled, err, expected, round)
+	running.Wait()
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(line, &settled))
+	return settled
+}
+
+func TestServiceSettlesEachRoundOnceAcrossRestarts(t *testing.T) {
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
+	connection, _ := devnettest.Connect(t, cluster)
+	options := settings{
+		networkFile: cluster.Join(devnet.NetworkFileName), keyFile: cluster.Join(devnet.ExchangeKeyFileName),
+		directory: t.TempDir(), supply: 10,
+	}
+	for _, price := range []uint64{900, 1250} {
+		payload := fmt.Appendf(nil, `{"order":"a","quantity":25,"price":%d}`, price)
+		receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, payload)
+		require.NoError(t, err)
+		_, err = connection.GetRelease(ctx, receipt.Round)
+		require.NoError(t, err)
+
+		options.firstRound = cmp.Or(options.firstRound, uint64(receipt.Round))
+		settled := runUntilSettlement(t, options)
+		fill := uniformprice.Fill{Trader: network.GetIdentity(cluster.TraderKey), Order: "a", Quantity: 10}
+		require.Equal(t, receipt.Round, settled.Round)
+		require.Equal(t, uniformprice.Result{Price: price, Fills: []uniformprice.Fill{fill}}, settled.Result)
+		require.False(t, settled.OpenedAt.Before(cluster.Genesis.GetTriggerTime(receipt.Round)))
+		require.FileExists(t, filepath.Join(options.directory, fmt.Sprintf("round-%d.jsonl", receipt.Round)))
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/examples/auction/secondprice"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/demo/secondprice"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
