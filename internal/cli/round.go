@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"encoding/hex"
 	"fmt"
 	"time"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
+
+// outputBufferSize is that of a pipe.
+const outputBufferSize = 64 << 10
 
 type releaseOutput struct {
 	network.Release
@@ -23,11 +27,40 @@ func (s *session) describeRelease(release network.Release) releaseOutput {
 }
 
 type bidOutput struct {
-	BidID   bid.ID           `json:"bid_id"`
-	Trader  network.Identity `json:"trader"`
-	Status  string           `json:"status"`
-	Payload payloadBytes     `json:"payload"`
-	BidHash network.Hash     `json:"bid_hash"`
+	BidID   bid.ID
+	Trader  network.Identity
+	Status  string
+	Payload payloadBytes
+	BidHash network.Hash
+}
+
+// appendJSON needs no escaping, since every value is hexadecimal or a fixed word.
+// On a large round, encoding/json would take longer than the opening itself.
+func (b bidOutput) appendJSON(text []byte) []byte {
+	text = hex.AppendEncode(append(text, `{"bid_id":"`...), b.BidID[:])
+	text = hex.AppendEncode(append(text, `","trader":"`...), b.Trader[:])
+	text = append(append(text, `","status":"`...), b.Status...)
+	text = hex.AppendEncode(append(text, `","payload":"`...), b.Payload)
+	text = hex.AppendEncode(append(text, `","bid_hash":"`...), b.BidHash[:])
+	return append(text, `"}`...)
+}
+
+func (b bidOutput) MarshalJSON() ([]byte, error) { return b.appendJSON(nil), nil }
+
+// printBids writes each bid between prefix and suffix, and separator between two. It holds
+// the text of only one, because that of a whole round is several times the round's size.
+func printBids(command *cobra.Command, output *bufio.Writer, bids []client.OpenedBid, prefix, suffix, separator string) {
+	var text []byte
+	asJSON := isJSON(command)
+	for _, opened := range bids {
+		if text = append(text, prefix...); asJSON {
+			text = describeBid(opened).appendJSON(text)
+		} else {
+			text = append(text, describeBid(opened).String()...) // The payload is quoted.
+		}
+		_, _ = output.Write(append(text, suffix...)) // Flush returns the first error.
+		text = append(text[:0], separator...)
+	}
 }
 
 func describeBid(opened client.OpenedBid) bidOutput {
@@ -141,14 +174,8 @@ func newRoundOpenCommand() *cobra.Command {
 			printNote(command, "round %d has %d bids (bid ID, trader, status, payload) and is %s",
 				opened.Release.Round, len(opened.Bids), describeAnchor(opened.Anchor != nil))
 		}
-		buffer := bufio.NewWriter(command.OutOrStdout())
-		command.SetOut(buffer)
-		for _, opened := range opened.Bids {
-			output := describeBid(opened)
-			if err := printResult(command, output, "%s", output); err != nil {
-				return err
-			}
-		}
+		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
+		printBids(command, buffer, opened.Bids, "", "\n", "")
 		return buffer.Flush()
 	})
 }

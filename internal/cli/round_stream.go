@@ -159,19 +159,16 @@ type openedRoundOutput struct {
 	MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
 }
 
-// printOpenedRound writes bid by bid, because the text of a round is several times its size.
 func printOpenedRound(s *session, opened *client.OpenedRound) error {
 	header := openedRoundOutput{s.describeRelease(opened.Release), opened.Root.Root, opened.Anchor != nil, opened.Root.MayBeIncomplete}
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	// A bufio.Writer keeps its first error for Flush.
-	output := bufio.NewWriterSize(s.command.OutOrStdout(), 64<<10)
+	output := bufio.NewWriterSize(s.command.OutOrStdout(), outputBufferSize)
 	if !isJSON(s.command) {
 		anchoring := describeAnchor(header.Anchored)
 		fmt.Fprintf(output, "round %d  due %s  %d bids  %s\n", header.Round, formatTime(header.TriggerTime), len(opened.Bids), anchoring)
-		for _, opened := range opened.Bids {
-			fmt.Fprintf(output, "  %s\n", describeBid(opened)) // The payload is quoted.
-		}
+		printBids(s.command, output, opened.Bids, "  ", "\n", "")
 		return output.Flush()
 	}
 	encoded, err := json.Marshal(header)
@@ -179,14 +176,7 @@ func printOpenedRound(s *session, opened *client.OpenedRound) error {
 		return err
 	}
 	fmt.Fprintf(output, `%s,"bids":[`, bytes.TrimSuffix(encoded, []byte("}")))
-	separator := ""
-	for _, opened := range opened.Bids {
-		if encoded, err = json.Marshal(describeBid(opened)); err != nil {
-			return err
-		}
-		fmt.Fprintf(output, "%s%s", separator, encoded)
-		separator = ","
-	}
+	printBids(s.command, output, opened.Bids, "", "", ",")
 	fmt.Fprintln(output, "]}")
 	return output.Flush()
 }

@@ -29,7 +29,8 @@ func (c *Cluster) prepareOpeners() error {
 		return err
 	}
 	for index := range cmp.Or(c.options.OpenerCount, len(previous)) {
-		name, address := fmt.Sprint("opener-", index), ""
+		var address string
+		name := fmt.Sprint("opener-", index)
 		if index < len(previous) {
 			address = strings.TrimPrefix(previous[index].URL, "https://")
 			err = c.ports.reclaimAddress(address)
