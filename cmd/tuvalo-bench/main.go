@@ -14,7 +14,7 @@ import (
 func main() {
 	root := &cobra.Command{Use: "tuvalo-bench", Short: "Run load and faults against a Tuvalo network"}
 	root.AddCommand(newRunCommand(), newGenerateCommand())
-	for _, command := range cli.NewNodeCommands(faultnode.Run) {
+	for _, command := range append(cli.NewNodeCommands(faultnode.Run), cli.NewOpenerCommand()) {
 		command.Hidden = true
 		root.AddCommand(command)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
 )
 
@@ -20,6 +21,7 @@ type runFlags struct {
 	options scenario.Options
 	networkFlags
 	listenAddress, historyFile string
+	openersFile                string
 	asJSON, promisesOnly       bool
 }
 
@@ -38,6 +40,7 @@ func newRunCommand() *cobra.Command {
 	flags.addFlags(command)
 	set.IntVar(&flags.options.GeneratorCount, "generators", 0, `leave the bids to this many "generate" processes; needs --network`)
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7500", "the address to which the generators connect")
+	set.StringVar(&flags.openersFile, "openers", "", "JSON file that lists the openers for --network")
 	set.DurationVar(&flags.options.ClockTolerance, "clock-tolerance", 0, "largest difference between this machine's clock and the registry's")
 	set.DurationVar(&flags.options.BidRetention, "bid-retention", 0, "the gateways' bid_retention for --network, if it is shorter than the run")
 	set.StringVar(&flags.options.OutageFile, "outages", "", "TOML file with the outages of --network, read after the run")
@@ -59,6 +62,14 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer f.options.GeneratorListener.Close()
+	}
+	if f.openersFile != "" {
+		if f.networkFile == "" {
+			return errors.New("--openers needs --network; for a new devnet, set openers in the scenario's [network] table")
+		}
+		if f.options.Openers, err = client.LoadOpeners(f.openersFile); err != nil {
+			return err
+		}
 	}
 	isTemporary := f.networkFile == "" && f.options.Directory == ""
 	if err := f.selectNetwork(isTemporary); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -38,9 +39,10 @@ const (
 )
 
 var (
+	openerActions   = []string{actionKill, actionStop, actionPause}
 	stoppingActions = []string{actionKill, actionStop, actionPowerLoss}
 	actions         = append([]string{actionPause, actionPartition, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup, actionBadDealer}, stoppingActions...)
-	targetPattern   = regexp.MustCompile(`^(registry|keyper|gateway):(all|leader|follower|(\d{1,4})(?:-(\d{1,4}))?)$`)
+	targetPattern   = regexp.MustCompile(`^(registry|keyper|gateway|opener):(all|leader|follower|(\d{1,4})(?:-(\d{1,4}))?)$`)
 )
 
 // Fault is one entry of the timeline.
@@ -88,6 +90,10 @@ func (f *Fault) validate(duration time.Duration) (err error) {
 	for _, target := range f.Targets {
 		if !targetPattern.MatchString(target) {
 			return fmt.Errorf("target %q is not a role followed by :all, :leader, :follower, :N or :N-M", target)
+		}
+		isProcessFault := slices.Contains(openerActions, f.Action) && f.Disk == "" && f.Name == ""
+		if strings.HasPrefix(target, "opener:") && (!isProcessFault || target == "opener:leader" || target == "opener:follower") {
+			return fmt.Errorf("target %q: an opener is selected by index, and takes only the actions %q without disk or name", target, openerActions)
 		}
 	}
 	if f.Offset != "" {

@@ -38,6 +38,7 @@ type Network struct {
 	Registries        int           `toml:"registries"`
 	Gateways          int           `toml:"gateways"`
 	NonVotingGateways int           `toml:"non_voting_gateways"`
+	Openers           int           `toml:"openers"`
 	Period            node.Duration `toml:"period"`
 	EpochDuration     node.Duration `toml:"epoch_duration"`
 	// CutoffMargin, if set, also applies to a running network, until the run ends.

@@ -38,6 +38,7 @@ type Options struct {
 	// Genesis and ExchangeKey select a running network instead.
 	Genesis        *network.Genesis
 	ExchangeKey    ed25519.PrivateKey
+	Openers        []client.Opener
 	ClockTolerance time.Duration
 	// BidRetention is that of a running network's gateways, if it is shorter than the run.
 	BidRetention time.Duration
@@ -81,7 +82,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	} else if len(scenario.Faults) > 0 {
 		return nil, errors.New("a scenario with faults needs its own devnet, not a running network")
 	}
-	if r.recorder.client, err = client.New(r.options.Genesis, client.Options{}); err != nil {
+	if r.recorder.client, err = client.New(r.options.Genesis, client.Options{Openers: r.options.Openers}); err != nil {
 		return nil, err
 	}
 	defer r.recorder.client.Close()
@@ -133,7 +134,7 @@ func (r *runner) setCutoffMargin(ctx context.Context, margin time.Duration) erro
 func (r *runner) openDevnet() (err error) {
 	size := r.scenario.Network
 	r.timeline.cluster, err = devnet.Open(devnet.Options{
-		Directory: r.options.Directory, OnExit: r.timeline.recordExit,
+		Directory: r.options.Directory, OnExit: r.timeline.recordExit, OpenerCount: size.Openers,
 		KeyperCount: size.Keypers, Threshold: size.Threshold, RegistryCount: size.Registries, GatewayCount: size.Gateways,
 		NonVotingGatewayCount: size.NonVotingGateways, Period: size.Period.Duration, EpochDuration: size.EpochDuration.Duration,
 	})
@@ -143,7 +144,8 @@ func (r *runner) openDevnet() (err error) {
 func (r *runner) startDevnet(ctx context.Context) error {
 	cluster := r.timeline.cluster
 	r.options.Genesis, r.options.ExchangeKey = cluster.Genesis, cluster.ExchangeKey
-	for _, member := range cluster.GetNodes() {
+	r.options.Openers = cluster.ListOpeners()
+	for _, member := range append(cluster.GetNodes(), cluster.GetNodes(devnet.RoleOpener)...) {
 		r.endpoints = append(r.endpoints, adminEndpoint{member.Role, member.AdminURL})
 	}
 	if err := r.timeline.publishFaults(); err != nil {
