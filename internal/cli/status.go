@@ -32,6 +32,7 @@ type nodeOutput struct {
 	Epoch         uint64   `json:"epoch"`
 	MissingCount  uint64   `json:"missing_round_count,omitempty"`
 	RaftState     string   `json:"raft_state,omitempty"`
+	ActiveFormat  uint32   `json:"active_format,omitempty"`
 	Version       string   `json:"version,omitempty"`
 	PairingKernel string   `json:"pairing_kernel,omitempty"`
 	Problems      []string `json:"problems,omitempty"`
@@ -104,7 +105,7 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 		entry := nodeOutput{
 			Name: report.Member.Name, Role: report.Role, URL: report.Member.URL, State: stateReady, Round: status.GetReleasedRound(), Epoch: status.GetEpoch(),
 			MissingCount: status.GetMissingRoundCount(), RaftState: status.GetRaftState(), Version: status.GetVersion(), Problems: status.GetProblems(),
-			PairingKernel: status.GetPairingKernel(), Warnings: status.GetWarnings(),
+			PairingKernel: status.GetPairingKernel(), Warnings: status.GetWarnings(), ActiveFormat: status.GetActiveFormat(),
 		}
 		if report.Role == network.RoleRegistry {
 			entry.Round = status.GetTriggeredRound()

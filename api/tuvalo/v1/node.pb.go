@@ -129,6 +129,8 @@ type NodeStatus struct {
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
+	// The data format of the node's Raft group. It rises once every member is upgraded. 0 for keypers.
+	ActiveFormat uint32 `protobuf:"varint,25,opt,name=active_format,json=activeFormat,proto3" json:"active_format,omitempty"`
 	// Gateways: whether the node holds every retained bid and every proof. False during a backfill or a repair.
 	HistoryComplete *bool `protobuf:"varint,17,opt,name=history_complete,json=historyComplete,proto3,oneof" json:"history_complete,omitempty"`
 	// The node's Raft group has lost a majority, and stays stopped until RecoverGroup is called.
@@ -284,6 +286,13 @@ func (x *NodeStatus) GetRaftState() string {
 func (x *NodeStatus) GetMissingRoundCount() uint64 {
 	if x != nil {
 		return x.MissingRoundCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetActiveFormat() uint32 {
+	if x != nil {
+		return x.ActiveFormat
 	}
 	return 0
 }
@@ -821,7 +830,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x9f\a\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xc4\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -842,7 +851,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
-	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12.\n" +
+	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12#\n" +
+	"\ractive_format\x18\x19 \x01(\rR\factiveFormat\x12.\n" +
 	"\x10history_complete\x18\x11 \x01(\bH\x01R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
 	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12(\n" +
