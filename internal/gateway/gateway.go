@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
@@ -117,11 +118,14 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 
 func (g *gateway) openLog() (err error) {
 	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
+	history := backfill.New(backfill.Config{
+		Self: nodeRuntime.Self, Store: g.store, Mesh: nodeRuntime.Mesh, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+	})
 	g.group, err = replication.Open(replication.Config{
 		Settings: g.retention.Encode(),
 		Name:     "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
 		InitialMembers: replicaadmin.ListMembers(&nodeRuntime.Chain.Genesis.Roster, network.RoleGateway), Bootstrap: nodeRuntime.Config.Bootstrap,
-		Machine: machine, History: localHistory{g.store}, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		Machine: machine, History: history, MaxFormat: bidlog.SegmentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err
@@ -129,6 +133,8 @@ func (g *gateway) openLog() (err error) {
 	g.log = bidlog.NewLog(machine, caughtUpGroup{g.group})
 	nodeRuntime.OnClose(g.group.Close)
 	g.retention.Register(nodeRuntime, g.follower, g.group)
+	history.Connect(g.group)
+	nodeRuntime.Go("backfill", history.Run)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
 	return nil

@@ -73,11 +73,3 @@ func (g *gateway) startLeaderTask(name string, runPass func(context.Context) (ha
 		return nil
 	})
 }
-
-// localHistory is the replication.History of a store that fetches nothing from its peers.
-type localHistory struct{ *bidstore.Store }
-
-func (localHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
-	return nil
-}
-func (localHistory) IsHeldByMajority([]network.Identity) bool { return true }
