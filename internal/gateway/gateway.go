@@ -25,7 +25,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/drandapi"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
@@ -112,7 +111,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		drandapi.RegisterRefusal(nodeRuntime.Public)
 	}
 	reportPairingKernel(nodeRuntime)
-	livepage.Register(nodeRuntime.Public, livepage.Config{GetStatus: nodeRuntime.GetStatus, Schedule: g.follower, Releases: g.releaser})
+	g.registerLivePage()
 	return nil
 }
 

@@ -1,7 +1,7 @@
 // Package livepage serves a gateway's status page and the JSON that the page polls.
 //
 // Invariants:
-//   - It has no access to the bid log, so it cannot show a bid.
+//   - It reads only what the public API serves, so it cannot show a bid.
 //   - It builds at most one snapshot per snapshotLifetime, whatever the number of
 //     viewers, and none while there is no viewer. It keeps no state per viewer.
 //   - The page loads nothing from another origin and treats all data as text.
@@ -13,12 +13,14 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	snapshotLifetime = 200 * time.Millisecond
 	securityPolicy   = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
-		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+		"base-uri 'none'; form-action 'self'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
 
 //go:embed assets
@@ -26,10 +28,13 @@ var assets embed.FS
 
 type server struct {
 	Config
+	startedAt time.Time
+	lookups   *rate.Limiter
 
-	mutex   sync.Mutex
-	builtAt time.Time
-	encoded []byte
+	mutex        sync.Mutex
+	builtAt      time.Time
+	encoded      []byte
+	hasBeenReady bool
 }
 
 // Register adds the page at / and its resources under /live to mux.
@@ -43,12 +48,20 @@ func Register(mux *http.ServeMux, config Config) {
 			handler(writer, request)
 		})
 	}
-	for pattern, name := range map[string]string{"/{$}": "page.html", "/live/page.js": "page.js", "/live/page.css": "page.css", "/live/icon.svg": "icon.svg"} {
+	for _, name := range []string{"page.html", "page.js", "lookup.js", "text.js", "page.css", "icon.svg"} {
+		pattern := "/live/" + name
+		if name == "page.html" {
+			pattern = "/{$}"
+		}
 		handle("GET "+pattern, func(writer http.ResponseWriter, request *http.Request) {
 			http.ServeFileFS(writer, request, assets, "assets/"+name)
 		})
 	}
-	handle("GET /live/state.json", (&server{Config: config}).serveSnapshot)
+	s := &server{Config: config, startedAt: time.Now(), lookups: rate.NewLimiter(maxLookupsPerSecond, maxLookupsPerSecond)}
+	handle("GET /live/state.json", s.serveSnapshot)
+	handle("GET /live/rounds/{round}", s.serveLookup(s.describeRound))
+	handle("GET /live/rounds/{round}/proof.json", s.serveLookup(s.exportProof))
+	handle("POST /live/receipt", s.serveLookup(s.checkReceipt))
 }
 
 func (s *server) serveSnapshot(writer http.ResponseWriter, _ *http.Request) {
@@ -57,6 +70,10 @@ func (s *server) serveSnapshot(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
+	writeJSON(writer, encoded)
+}
+
+func writeJSON(writer http.ResponseWriter, encoded []byte) {
 	writer.Header().Set("Content-Type", "application/json")
 	_, _ = writer.Write(encoded) // The viewer may be gone.
 }

@@ -30,7 +30,8 @@ type testGateway struct {
 func newTestGateway(t *testing.T) *testGateway {
 	g := &testGateway{Network: networktest.New(t, networktest.Options{}), mux: http.NewServeMux()}
 	g.entries = []*network.ScheduleEntry{g.Assign(0, 3, 10, 1), g.Assign(1, 11, 12, 1), g.Assign(2, 13, 22, 3)}
-	Register(g.mux, Config{Schedule: g, Releases: g, GetStatus: func() *tuvalov1.NodeStatus {
+	isConnected, explain := func(network.Identity) bool { return true }, func() string { return "" }
+	Register(g.mux, Config{Schedule: g, Releases: g, IsConnected: isConnected, ExplainRefusals: explain, GetStatus: func() *tuvalov1.NodeStatus {
 		g.buildCount++
 		return &tuvalov1.NodeStatus{TriggeredRound: 6, ReleasedRound: 5, FirstScheduledRound: 3, LastScheduledRound: 22}
 	}})
@@ -46,6 +47,10 @@ func (g *testGateway) GetEntry(round network.Round) (*network.ScheduleEntry, err
 		}
 	}
 	return nil, registrysync.ErrBeyondSchedule
+}
+
+func (g *testGateway) FetchEntry(_ context.Context, round network.Round) (*network.ScheduleEntry, error) {
+	return g.GetEntry(round)
 }
 
 // GetReports has keyper i take part up to round 6 - i.

@@ -22,6 +22,7 @@ const (
 // Schedule is the part of registrysync.Follower that the page reads.
 type Schedule interface {
 	GetChain() *network.Chain
+	FetchEntry(context.Context, network.Round) (*network.ScheduleEntry, error)
 	GetEntry(network.Round) (*network.ScheduleEntry, error)
 }
 
@@ -33,9 +34,13 @@ type Releases interface {
 
 // Config holds the gateway's components.
 type Config struct {
-	GetStatus func() *tuvalov1.NodeStatus
-	Schedule  Schedule
-	Releases  Releases
+	GetStatus   func() *tuvalov1.NodeStatus
+	Schedule    Schedule
+	Releases    Releases
+	History     History
+	IsConnected func(network.Identity) bool
+	// ExplainRefusals says why the bid log takes no bid, or returns "".
+	ExplainRefusals func() string
 }
 
 type snapshot struct {
@@ -47,8 +52,10 @@ type snapshot struct {
 	TriggeredRound uint64              `json:"triggered_round"`
 	ReleasedRound  uint64              `json:"released_round"`
 	ScheduledRound uint64              `json:"last_scheduled_round"`
-	Threshold      int                 `json:"threshold"`
-	SpareCount     *int32              `json:"spare_keyper_count"`
+	Health         health              `json:"health"`
+	Committee      groupState          `json:"committee"`
+	Registry       groupState          `json:"registry"`
+	Gateways       groupState          `json:"gateways"`
 	WindowRounds   int                 `json:"window_rounds"`
 	Keypers        []keyperState       `json:"keypers"`
 	Rounds         []roundState        `json:"rounds,omitempty"`
@@ -68,7 +75,7 @@ type keyperState struct {
 
 type roundState struct {
 	Round network.Round `json:"round"`
-	// LatencyMillis is nil while the round is not released.
+	// LatencyMillis counts from the due time. It is nil while the round is not released.
 	LatencyMillis *float64 `json:"latency_ms"`
 	KeyperCount   int      `json:"keyper_count"`
 	// Key is set for the listed rounds only.
@@ -92,14 +99,29 @@ func (s *server) buildSnapshot() snapshot {
 	reports = slices.DeleteFunc(reports, func(report releasedriver.Report) bool {
 		return status.GetFirstScheduledRound() == 0 || uint64(report.Round) < status.GetFirstScheduledRound()
 	})
-	return snapshot{
+	state := snapshot{
 		Gateway: status.GetName(), NetworkID: chain.ID, Problems: status.GetProblems(),
 		GenesisTime: chain.Genesis.Time, PeriodMillis: chain.Genesis.PeriodMillis,
 		TriggeredRound: status.GetTriggeredRound(), ReleasedRound: status.GetReleasedRound(), ScheduledRound: status.GetLastScheduledRound(),
-		Threshold: committee.Threshold, SpareCount: status.SpareKeyperCount, WindowRounds: windowRounds,
-		Keypers: listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
+		Committee: s.describeGroup(committee.Keypers), WindowRounds: windowRounds,
+		Registry: s.describeGroup(chain.GetLatestRoster().GetMembers(network.RoleRegistry)),
+		Gateways: s.describeGroup(chain.GetLatestRoster().Gateways),
+		Keypers:  listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
 		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
 	}
+	state.Committee.NeededCount = committee.Threshold
+	if status.SpareKeyperCount != nil {
+		// A connected keyper that has no usable share does not count.
+		state.Committee.UpCount = min(state.Committee.UpCount, committee.Threshold+int(status.GetSpareKeyperCount()))
+	}
+	var lastReleaseAt time.Time
+	for _, report := range reports {
+		if report.ReleasedAt.After(lastReleaseAt) {
+			lastReleaseAt = report.ReleasedAt
+		}
+	}
+	state.Health = s.assessHealth(&state, lastReleaseAt)
+	return state
 }
 
 func listKeypers(committee *network.Roster, reports []releasedriver.Report) []keyperState {
@@ -127,7 +149,9 @@ func (s *server) listRounds(reports []releasedriver.Report) []roundState {
 		if !report.Released {
 			continue
 		}
-		rounds[position].LatencyMillis = new(float64(report.Latency.Microseconds()) / 1000)
+		// If this gateway's clock is slow, the time since the trigger's arrival is the better bound.
+		latency := max(report.Latency, report.ReleasedAt.Sub(s.Schedule.GetChain().Genesis.GetTriggerTime(report.Round)))
+		rounds[position].LatencyMillis = new(float64(latency.Microseconds()) / 1000)
 		if position >= len(reports)-listedRounds {
 			if release, err := s.Releases.WaitRelease(ended, report.Round); err == nil {
 				rounds[position].Key = release.Key

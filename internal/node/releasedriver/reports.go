@@ -28,8 +28,9 @@ const (
 
 // Report describes a recent round as this node saw it.
 type Report struct {
-	Round    network.Round
-	Released bool
+	Round      network.Round
+	Released   bool
+	ReleasedAt time.Time
 	// Latency is the time from the node's receipt of the trigger to the verified release.
 	Latency  time.Duration
 	Arrivals map[network.Identity]Arrival
@@ -63,8 +64,12 @@ func (l *reportLog) addTrigger(round network.Round, receivedAt time.Time) {
 	previous := l.trigger
 	l.trigger = max(round, previous)
 	// The first trigger after a start says nothing about when its round fell due.
-	if round > previous && (previous > 0 || round == 1) {
-		l.getReport(round).triggeredAt = receivedAt
+	if previous == 0 && round > 1 {
+		return
+	}
+	// After an outage of the registry, one trigger covers many rounds.
+	for due := max(previous, round-min(round, MaxReports)) + 1; due <= round; due++ {
+		l.getReport(due).triggeredAt = receivedAt
 	}
 }
 
@@ -84,7 +89,7 @@ func (l *reportLog) addRelease(round network.Round, now time.Time) (latency time
 	if report == nil || report.Released || report.triggeredAt.IsZero() {
 		return 0, false
 	}
-	report.Released, report.Latency = true, now.Sub(report.triggeredAt)
+	report.Released, report.ReleasedAt, report.Latency = true, now, now.Sub(report.triggeredAt)
 	return report.Latency, true
 }
 

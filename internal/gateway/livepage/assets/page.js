@@ -1,15 +1,22 @@
 // Polls the gateway and draws its snapshot. Data reaches the document only as text or as numeric styles.
+import { formatCount, formatSentence, getElement, setText } from "./text.js";
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 3000;
 const LISTED_ROUND_COUNT = 7;
-const MAX_NAMED_KEYPERS = 8;
+const HEALTH_LABELS = {
+  live: "Live",
+  starting: "Starting",
+  stopped: "Releases stopped",
+  refusing: "Not accepting bids",
+  no_spare: "No spare keyper",
+  degraded: "Degraded",
+  unreachable: "Unreachable",
+};
 /** The tiles of a committee up to this size have room for names. */
 const MAX_LABELLED_TILES = 16;
 const DKG_PHASES = { dealing: "collecting dealings", complaints: "checking shares", endorsing: "collecting endorsements" };
 
-const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => count.toLocaleString("en-US");
 const formatTime = (date) => date.toISOString().slice(11, 19);
 const formatLatency = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)}\u00a0s` : `${ms.toFixed(ms < 100 ? 1 : 0)}\u00a0ms`);
 const getTriggerTime = (state, round) => new Date(Date.parse(state.genesis_time) + (round - 1) * state.period_ms);
@@ -18,11 +25,6 @@ function formatDuration(ms) {
   const seconds = Math.max(Math.ceil(ms / 1000), 0);
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${Math.floor(seconds / 3600)} h`;
-}
-
-/** Leaves unchanged text alone, which keeps a selection and does not repeat an announcement. */
-function setText(element, text) {
-  if (element.textContent !== text) element.textContent = text;
 }
 
 function setFigure(id, value, detail, isWarning = false) {
@@ -75,15 +77,24 @@ function drawRounds(state) {
       String(round.keyper_count),
       round.latency_ms === null ? "waiting" : formatLatency(round.latency_ms),
     ];
-    drawChildren(row, "td", cells, setText);
+    drawChildren(row, "td", cells, (cell, text, index) => {
+      if (index > 0) setText(cell, text);
+      else drawChildren(cell, "a", [text], (link) => setText(Object.assign(link, { href: `?round=${round.round}` }), text));
+    });
   });
 }
 
-function drawKeypers({ keypers, rounds = [], threshold, spare_keyper_count: spareCount }) {
-  if (spareCount === null) setFigure("spare", "–", `${threshold} of ${keypers.length} needed`);
-  else setFigure("spare", String(spareCount).replace("-", "−"), `${threshold + spareCount} of ${keypers.length} up, ${threshold} needed`, spareCount <= 0);
+function drawGroups({ committee, registry, gateways }) {
+  for (const [id, group] of Object.entries({ spare: committee, "spare-registry": registry, "spare-gateways": gateways })) {
+    const spareCount = group.up_count - group.needed_count;
+    const names = group !== committee && group.down_names ? `; down: ${group.down_names.join(", ")}` : "";
+    const detail = `${group.up_count} of ${group.count} up, ${group.needed_count} needed${names}`;
+    setFigure(id, spareCount < 0 ? `${-spareCount} short` : String(spareCount), detail, spareCount <= 0);
+  }
+}
 
-  const isSilent = (keyper) => rounds.length > 1 && !keyper.active;
+function drawKeypers({ keypers, rounds = [], committee, health }) {
+  const isSilent = (keyper) => committee.down_names?.includes(keyper.name) || (rounds.length > 1 && !keyper.active);
   const isLabelled = keypers.length <= MAX_LABELLED_TILES;
   getElement("keypers").classList.toggle("labelled", isLabelled);
   drawChildren(getElement("keypers"), "li", keypers, (tile, keyper, index) => {
@@ -95,18 +106,19 @@ function drawKeypers({ keypers, rounds = [], threshold, spare_keyper_count: spar
   setText(getElement("keypers-detail"), rounds.length > 1 ? `each bar shows participation in the last ${rounds.length} rounds` : "");
 
   const silentNames = keypers.filter(isSilent).map((keyper) => keyper.name);
-  const remainder = silentNames.length > MAX_NAMED_KEYPERS ? ` and ${silentNames.length - MAX_NAMED_KEYPERS} more` : "";
-  const summary = silentNames.length > 0 ? `Silent: ${silentNames.slice(0, MAX_NAMED_KEYPERS).join(", ")}${remainder}` : "Every keyper is taking part.";
-  setText(getElement("silent-keypers"), rounds.length > 1 ? summary : "");
+  const allActive = health.state === "stopped" || rounds.length < 2 ? "Every keyper is connected." : "Every keyper is taking part.";
+  setText(getElement("silent-keypers"), silentNames.length > 0 ? `Silent: ${silentNames.join(", ")}` : allActive);
 }
 
-function drawSchedule({ epochs = [], triggered_round: triggered, last_scheduled_round: scheduled, period_ms: periodMs }) {
+function drawSchedule({ epochs = [], triggered_round: triggered, last_scheduled_round: scheduled, period_ms: periodMs, health }) {
   const formatTimeUntil = (round) => formatDuration((round - triggered) * periodMs);
-  if (epochs.length === 0) setFigure("key-change", "–", "no epoch is scheduled", true);
+  if (health.state === "stopped") setFigure("key-change", "–", "unknown while releases have stopped");
+  else if (epochs.length === 0) setFigure("key-change", "–", "no epoch is scheduled", true);
   else if (epochs.length === 1) setFigure("key-change", "–", `epoch ${epochs[0].epoch} has no successor yet`);
   else setFigure("key-change", `in ${formatTimeUntil(epochs[0].last_round + 1)}`, `from epoch ${epochs[0].epoch} to ${epochs[1].epoch}`);
 
-  setText(getElement("schedule-detail"), scheduled > triggered ? `bids can be sealed ${formatTimeUntil(scheduled)} ahead` : "no future round is scheduled");
+  const horizon = scheduled > triggered ? `bids can be sealed ${formatTimeUntil(scheduled)} ahead` : "no future round is scheduled";
+  setText(getElement("schedule-detail"), health.state === "stopped" ? "" : horizon);
   drawChildren(getElement("epochs"), "li", epochs.slice(0, 3), (segment, span, index) => {
     setText(segment, `Epoch ${span.epoch}\nto round ${formatCount(span.last_round)}`);
     segment.style.flexGrow = Math.max(span.last_round - (epochs[index - 1]?.last_round ?? triggered), 1);
@@ -124,18 +136,19 @@ function drawKeyGeneration({ dkg, epochs = [], dkg_keyper_count: keyperCount }) 
   setText(getElement("complaints"), dkg?.complaint_count ? `Complaints: ${dkg.complaint_count}` : "No complaints.");
 }
 
-function setHealth(health, label, notice) {
+function setHealth(health, notice) {
   document.body.dataset.health = health;
-  setText(getElement("health"), label);
+  setText(getElement("health"), HEALTH_LABELS[health]);
   setText(getElement("notice"), notice);
   getElement("notice").hidden = notice === "";
 }
 
 function drawState(state) {
   setText(getElement("source"), `${state.gateway} · network ${state.network_id.slice(0, 12)}`);
-  if (state.problems) setHealth("degraded", "Degraded", state.problems.map((problem) => `${problem[0].toUpperCase()}${problem.slice(1)}.`).join("\n"));
-  else setHealth("live", "Live", "");
-  for (const draw of [drawRounds, drawLatency, drawKeypers, drawSchedule, drawKeyGeneration]) draw(state);
+  setHealth(state.health.state, (state.health.messages ?? []).map(formatSentence).join("\n"));
+  // A gateway that has not connected yet would show every other node as down.
+  if (state.health.state === "starting") return;
+  for (const draw of [drawRounds, drawLatency, drawGroups, drawKeypers, drawSchedule, drawKeyGeneration]) draw(state);
 }
 
 let lastUpdate;
@@ -158,7 +171,7 @@ async function pollGateway() {
     drawState(state);
   } else {
     const age = lastUpdate ? ` The figures below are from ${formatTime(lastUpdate)} UTC.` : "";
-    setHealth("unreachable", "Unreachable", `This gateway does not answer; the network may still be running.${age} Retrying.`);
+    setHealth("unreachable", `This gateway does not answer; the network may still be running.${age} Retrying.`);
   }
 }
 

@@ -39,17 +39,18 @@ test("failed keypers are named, and an outage is reported", async () => {
   process.kill(devnet.keypers[2].pid, "SIGKILL");
   await waitForText("#spare", /^0$/);
   await waitForText("#silent-keypers", /^Silent: keyper-2$/);
+  await waitForText("#health", /No spare keyper/);
   process.kill(devnet.keypers[0].pid, "SIGKILL");
-  await waitForText("#notice", /2 keypers are reachable, threshold 3/);
+  await waitForText("#notice", /Releases have stopped: this gateway reaches 2 of 4 keypers, and 3 are needed/);
   await waitForText("#latest-round-detail", /due rounds are waiting/);
-  assert.equal(await page.textContent("#health"), "Degraded");
+  assert.equal(await page.textContent("#health"), "Releases stopped");
 });
 
 test("markup in the data stays text", async () => {
   const markup = `<img id="injected" src="x">${"y".repeat(200)}`;
   const state = await (await fetch(`${gateway.url}/live/state.json`)).json();
   const keypers = state.keypers.map((keyper) => ({ ...keyper, name: markup, active: false }));
-  await page.route("**/state.json", (route) => route.fulfill({ json: { ...state, gateway: markup, problems: [markup], keypers } }));
+  await page.route("**/state.json", (route) => route.fulfill({ json: { ...state, gateway: markup, health: { state: "degraded", messages: [markup] }, keypers } }));
   for (const selector of ["#source", "#notice", "#silent-keypers"]) await waitForText(selector, /<img id="injected"/);
   assert.equal(await page.locator("#injected").count(), 0);
   assert.equal(await measureOverflow(), 0);
@@ -59,7 +60,7 @@ test("markup in the data stays text", async () => {
 test("the page says when its gateway is unreachable, and recovers", async () => {
   process.kill(gateway.pid, "SIGSTOP");
   await waitForText("#notice", /does not answer.*from \d\d:\d\d:\d\d UTC/).finally(() => process.kill(gateway.pid, "SIGCONT"));
-  await waitForText("#health", /Degraded/);
+  await waitForText("#health", /Releases stopped/);
   process.kill(gateway.pid, "SIGKILL");
   await waitForText("#health", /Unreachable/);
   assert.deepEqual(problems, []);

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/livepage"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func (g *gateway) registerLivePage() {
+	livepage.Register(g.runtime.Public, livepage.Config{
+		GetStatus: g.runtime.GetStatus, Schedule: g.follower, Releases: g.releaser, History: publicHistory{g},
+		IsConnected: g.runtime.Mesh.IsConnected, ExplainRefusals: g.explainRefusals,
+	})
+}
+
+func (g *gateway) explainRefusals() string {
+	switch status := g.group.GetStatus(); {
+	case status.Leader == network.Identity{}:
+		return "the gateways have not agreed on a leader"
+	case status.IsLowOnSpace:
+		return "the gateways' disks are nearly full"
+	}
+	return ""
+}
+
+// publicHistory gives the live page the calls of the public API, so that it can show nothing else.
+type publicHistory struct{ *gateway }
+
+func (h publicHistory) WaitProof(ctx context.Context, round network.Round) (*proof.Proof, error) {
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(round), IncludeLaterAttestations: true}
+	response, err := proofService(h).GetProofs(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return new(new(convert.Reader).ReadProof(response.Msg.GetProofs()[0])), nil
+}
+
+func (h publicHistory) WaitRoot(ctx context.Context, round network.Round) (proof.BidRoot, error) {
+	response, err := bidService(h).GetBidRoot(ctx, connect.NewRequest(&tuvalov1.GetBidRootRequest{Round: uint64(round)}))
+	if err != nil {
+		return proof.BidRoot{}, err
+	}
+	return new(convert.Reader).ReadBidRoot(response.Msg.GetRoot()), nil
+}
+
+func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (proof.Inclusion, error) {
+	request := &tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]}
+	response, err := bidService(h).GetInclusion(ctx, connect.NewRequest(request))
+	if err != nil {
+		return proof.Inclusion{}, err
+	}
+	return new(convert.Reader).ReadInclusion(response.Msg), nil
+}
