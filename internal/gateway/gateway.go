@@ -99,10 +99,10 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
 	nodeRuntime.Go("attestation pulls", g.archive.RunPuller)
 
-	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions))
+	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, g.newIncompleteGuard()))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions)))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, g.newIncompleteGuard())))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, g.newIncompleteGuard())))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,
@@ -136,6 +136,7 @@ func (g *gateway) openLog() (err error) {
 	nodeRuntime.Go("backfill", history.Run)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
+	g.registerRecovery()
 	return nil
 }
 
