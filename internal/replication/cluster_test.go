@@ -36,6 +36,8 @@ type testNode struct {
 	// stopped is closed once Run has returned runError.
 	stopped  chan struct{}
 	runError error
+	// stopServices, if set, runs after the group has closed.
+	stopServices func() error
 }
 
 // cluster runs Groups on crashable disks, in a synctest bubble.
@@ -52,6 +54,8 @@ type cluster struct {
 	beforeRun func(index int, group *Group)
 	// newMachine returns the state machine of a starting node.
 	newMachine func() StateMachine
+	// configure, if set, edits the configuration of a starting node.
+	configure func(index int, config *Config)
 	// wrapDisk, if set, returns the file system that a starting node uses.
 	wrapDisk func(index int, disk vfs.FS) vfs.FS
 
@@ -145,10 +149,14 @@ func (c *cluster) tryStart(index int) (err error) {
 		log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", index)
 	}
 	node.mesh = c.network.newMesh(index)
-	group, err := openWithLimits(Config{
+	config := Config{
 		Name: "test", Directory: node.directory, Mesh: node.mesh, Self: self, InitialMembers: c.initial,
 		Bootstrap: c.bootstrap, Machine: c.newMachine(), Log: log, Metrics: prometheus.NewRegistry(),
-	}, testLimits)
+	}
+	if c.configure != nil {
+		c.configure(index, &config)
+	}
+	group, err := openWithLimits(config, testLimits)
 	if err != nil {
 		return errors.Join(err, node.directory.Close())
 	}
@@ -181,7 +189,11 @@ func (c *cluster) shutDown(index int) error {
 	}
 	node.cancel()
 	<-node.stopped
-	return errors.Join(node.runError, group.Close(), node.directory.Close())
+	err := errors.Join(node.runError, group.Close())
+	if node.stopServices != nil {
+		err = errors.Join(err, node.stopServices())
+	}
+	return errors.Join(err, node.directory.Close())
 }
 
 // kill cuts the power of the nodes at one instant.

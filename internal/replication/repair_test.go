@@ -18,13 +18,13 @@ import (
 
 func (c *cluster) countRejoins(indexes ...int) (count int) {
 	for _, index := range indexes {
-		count += int(getCount(c.getGroup(index).metrics.rejoins.WithLabelValues("damaged")))
+		count += getCount(c.getGroup(index).metrics.rejoins.WithLabelValues("damaged"))
 	}
 	return count
 }
 
 func (c *cluster) countRepairs(kind string, index int) int {
-	return int(getCount(c.getGroup(index).metrics.repairs.WithLabelValues(kind)))
+	return getCount(c.getGroup(index).metrics.repairs.WithLabelValues(kind))
 }
 
 func (c *cluster) listFilesWithSuffix(index int, suffix string) []string {

@@ -1,0 +1,456 @@
+package replication_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// These tests run Raft, the bid log, the segment store and the backfill together under random faults.
+// The checks search the disks for each acknowledged bid's bytes, so they trust no inventory.
+
+var historySeedCount = flag.Uint64("history-seed-count", 2, "number of seeds of TestHistoryUnderRandomFaults")
+
+type gateway struct {
+	group *replication.Group
+	store *bidstore.Store
+	log   *bidlog.Log
+}
+
+type acknowledgedBid struct {
+	*bid.Sealed
+	// maxIndex is at least the index of the bid's log entry.
+	maxIndex       uint64
+	acknowledgedAt time.Time
+	// damagedAt is the node whose copy the test has damaged, or -1.
+	damagedAt int
+	// syncedAt holds the nodes that have been seen to hold the bid since they were last wiped.
+	syncedAt map[int]bool
+}
+
+type historyTest struct {
+	*testing.T
+	replication.Cluster
+	random  *rand.Rand
+	sealing *bidlogtest.Cluster
+	// gateways holds nil for a stopped node.
+	gateways          []*gateway
+	closedThrough     network.Round
+	voters            []int
+	membershipVersion uint64
+	// incomplete holds the nodes that have not reported a complete history since they were wiped or added.
+	incomplete map[int]bool
+
+	// mutex guards the fields that snapshot receivers use too.
+	mutex      sync.Mutex
+	bids       []*acknowledgedBid
+	disks      []*faultfs.CrashFS
+	wipeCounts []int
+	// mayLackHistory holds the nodes that have received a snapshot or have been damaged.
+	mayLackHistory map[int]bool
+}
+
+func TestHistoryUnderRandomFaults(t *testing.T) {
+	for seed := range *historySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			voterCount := []int{5, 3}[seed%2]
+			replication.RunCluster(t, voterCount, seed, func(t *testing.T, c replication.Cluster) {
+				h := &historyTest{
+					T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t),
+					incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
+					gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS, voterCount+2), wipeCounts: make([]int, voterCount+2),
+				}
+				c.SetSetup(h.setUpGateway)
+				h.runSteps(100)
+				h.checkRecovery()
+			})
+		})
+	}
+}
+
+func (h *historyTest) setUpGateway(index int, config *replication.Config) replication.Services {
+	store, err := bidstore.Open(config.Directory, config.Log)
+	require.NoError(h, err)
+	machine := bidlog.NewMachine(store)
+	service := backfill.New(backfill.Config{Self: config.Self, Store: store, Mesh: config.Mesh, Log: config.Log, Metrics: config.Metrics})
+	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, bidlog.SegmentFormat
+	return func(group *replication.Group) func() error {
+		service.Connect(group)
+		h.gateways[index] = &gateway{group, store, bidlog.NewLog(machine, group)}
+		h.mutex.Lock()
+		h.disks[index] = h.GetDisk(index)
+		// Without a snapshot or damage, a gateway that starts holds all that its state names.
+		if !h.mayLackHistory[index] && !store.GetMissing().IsEmpty() {
+			h.reportViolation("applied-bids-synced", "node %d starts without %v", index, store.GetMissing())
+		}
+		h.mutex.Unlock()
+		ctx, cancel := context.WithCancel(context.Background())
+		var tasks errgroup.Group
+		tasks.Go(func() error { return store.Run(ctx) })
+		tasks.Go(func() error { return service.Run(ctx) })
+		return func() error {
+			cancel()
+			h.gateways[index] = nil
+			return errors.Join(tasks.Wait(), store.Close())
+		}
+	}
+}
+
+func (h *historyTest) reportViolation(check, format string, values ...any) {
+	if !h.Failed() {
+		h.Errorf("violates %s: %s", check, fmt.Sprintf(format, values...))
+	}
+}
+
+func getSegmentPath(id bidstore.SegmentID) string { return "/data/" + id.String() }
+
+// findBid returns the offset of a bid in its round's file, or -1.
+func findBid(disk vfs.FS, sealed *bid.Sealed) int {
+	file, err := disk.Open(getSegmentPath(bidstore.GetBidsID(sealed.Round)))
+	if err != nil {
+		return -1
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(file) // A file in memory never fails.
+	return bytes.Index(data, sealed.Bytes())
+}
+
+// readSyncedDisks returns a function that tells whether a node would hold a bid after a power loss now.
+// A copy that the test has damaged counts, because its node cannot know of that. The caller holds the mutex.
+func (h *historyTest) readSyncedDisks() (isHeld func(index int, acknowledged *acknowledgedBid) bool) {
+	images := map[int]vfs.FS{}
+	for index, disk := range h.disks {
+		if disk != nil {
+			images[index] = disk.LosePowerKeeping(0)
+		}
+	}
+	return func(index int, acknowledged *acknowledgedBid) bool {
+		return acknowledged.damagedAt == index || images[index] != nil && findBid(images[index], acknowledged.Sealed) >= 0
+	}
+}
+
+// checkedHistory checks the disks whenever a gateway is about to accept a snapshot.
+type checkedHistory struct {
+	*backfill.Service
+	test  *historyTest
+	index int
+}
+
+func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error {
+	h := c.test
+	h.mutex.Lock()
+	h.mayLackHistory[c.index] = true
+	wipeCounts := slices.Clone(h.wipeCounts)
+	h.mutex.Unlock()
+	view, err := bidlog.ReadView(state)
+	if err := errors.Join(err, c.Service.PrepareSnapshot(ctx, state, voters)); err != nil {
+		return err
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isHeld, snapshotIndex := h.readSyncedDisks(), replication.ReadAppliedIndex(state)
+	for _, acknowledged := range h.bids {
+		if acknowledged.maxIndex > snapshotIndex || isHeld(c.index, acknowledged) {
+			continue
+		}
+		holderCount := 0
+		for _, voter := range voters {
+			if index := int(voter[0]); isHeld(index, acknowledged) || h.wipeCounts[index] != wipeCounts[index] {
+				holderCount++
+			}
+		}
+		if acknowledged.Round > view.OpenedThrough {
+			h.reportViolation("unopened-rounds-fetched", "node %d lacks a bid of round %d", c.index, acknowledged.Round)
+		} else if holderCount <= len(voters)/2 {
+			h.reportViolation("omitted-rounds-held", "node %d omits round %d, which %d voters hold", c.index, acknowledged.Round, holderCount)
+		}
+	}
+	return nil
+}
+
+// checkDisks checks what the gateways have done since the last call.
+func (h *historyTest) checkDisks() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isHeld := h.readSyncedDisks()
+	for _, acknowledged := range h.bids {
+		for index := range h.disks {
+			wasHeld := acknowledged.syncedAt[index]
+			if acknowledged.syncedAt[index] = isHeld(index, acknowledged); wasHeld && !acknowledged.syncedAt[index] {
+				h.reportViolation("history-kept", "node %d has deleted a bid of round %d", index, acknowledged.Round)
+			}
+		}
+	}
+	leader := h.findLeader()
+	if leader == nil {
+		return
+	}
+	previous := h.voters
+	if voters, version := leader.group.ListVoters(); version > h.membershipVersion {
+		h.voters, h.membershipVersion = voters, version
+	}
+	isRemoved := func(index int) bool {
+		return !slices.Contains(h.voters, index) && !slices.Contains(h.ListDesired(), index)
+	}
+	for _, acknowledged := range h.bids {
+		// A more recent bid may be in the Raft logs only.
+		if !slices.ContainsFunc(previous, isRemoved) || time.Since(acknowledged.acknowledgedAt) < 15*time.Second {
+			break
+		}
+		holders := slices.DeleteFunc(slices.Clone(h.voters), func(index int) bool { return !isHeld(index, acknowledged) })
+		if len(holders) <= len(h.voters)/2 {
+			h.reportViolation("removal-waits", "of the voters %v, only %v hold a bid of round %d", h.voters, holders, acknowledged.Round)
+		}
+	}
+}
+
+// checkCompleteness checks a gateway's claim that its history is complete, and reports whether it makes it.
+func (h *historyTest) checkCompleteness(index int) bool {
+	g := h.gateways[index]
+	if g == nil {
+		return false
+	}
+	status := g.group.GetStatus()
+	if !status.CaughtUp || !status.Voting || !g.store.IsComplete() {
+		return false
+	}
+	require.NoError(h, g.store.Sync())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	isHeld := h.readSyncedDisks()
+	for _, acknowledged := range h.bids {
+		if acknowledged.maxIndex <= status.AppliedIndex && !isHeld(index, acknowledged) {
+			h.reportViolation("incomplete-history-shown", "node %d lacks a bid of round %d", index, acknowledged.Round)
+		}
+	}
+	return true
+}
+
+// checkRead requires that a gateway which has applied a bid returns it or an error.
+func (h *historyTest) checkRead(index int, acknowledged *acknowledgedBid) error {
+	g := h.gateways[index]
+	if g == nil || g.group.GetStatus().AppliedIndex < acknowledged.maxIndex {
+		return errors.New("the bid is not applied")
+	}
+	isFound := false
+	err := g.store.ScanBids(h.Context(), acknowledged.Round, 0, func(stored *bidstore.Bid) bool {
+		isFound = isFound || bytes.Equal(stored.Bytes(), acknowledged.Bytes())
+		return true
+	})
+	if err == nil && !isFound {
+		h.reportViolation("answers-complete", "node %d answers for round %d without a bid", index, acknowledged.Round)
+	}
+	return err
+}
+
+func (h *historyTest) findLeader() *gateway {
+	if index := slices.IndexFunc(h.gateways, func(g *gateway) bool { return g != nil && g.group.IsLeader() }); index >= 0 {
+		return h.gateways[index]
+	}
+	return nil
+}
+
+// runRound submits bids to the next rounds, then closes one. A fault may fail any of that.
+func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) *bid.Encapsulation) {
+	ctx, cancel := context.WithTimeout(h.Context(), time.Second)
+	defer cancel()
+	for _, submission := range h.sealing.SealMany(encapsulate(h.closedThrough+1+network.Round(h.random.IntN(3))), 2) {
+		verdicts, err := leader.log.Submit(ctx, []*bidlog.Submission{submission})
+		if err != nil || leader.log.WaitCurrent(ctx) != nil {
+			break
+		}
+		require.Equal(h, bidlog.VerdictStored, verdicts[0])
+		h.mutex.Lock()
+		h.bids = append(h.bids, &acknowledgedBid{submission.Sealed, leader.group.GetStatus().AppliedIndex, time.Now(), -1, map[int]bool{}})
+		h.mutex.Unlock()
+	}
+	h.closedThrough++
+	// The repetitions make the log compact, so that an absent gateway needs a snapshot.
+	for range 20 {
+		_ = leader.log.CloseRounds(ctx, h.closedThrough, h.closedThrough-1)
+	}
+	_, _ = bidtree.NewCache(leader.log).SettleNext(ctx)
+}
+
+func (h *historyTest) runSteps(count int) {
+	h.Start(h.ListDesired()...)
+	trader := h.sealing.DeriveKey("trader")
+	require.NoError(h, h.gateways[h.WaitHealthy()].log.EnrollTraders(h.Context(), []bidlog.Trader{{Identity: network.GetIdentity(trader)}}))
+	for ; count > 0 && !h.Failed(); count-- {
+		if leader := h.findLeader(); leader != nil {
+			h.runRound(leader, func(round network.Round) *bid.Encapsulation { return h.sealing.NewSealer(round).Encapsulate(trader) })
+		}
+		h.checkDisks()
+		h.injectFault()
+		<-time.After(time.Duration(h.random.Int64N(int64(time.Millisecond) << (6 + h.random.IntN(6)))))
+		for _, index := range slices.Concat(h.ListDesired(), h.voters) {
+			if h.gateways[index] == nil && h.random.IntN(4) == 0 {
+				h.Start(index)
+			}
+			// The check syncs the store, which would hide a missing sync if it ran every time.
+			if (h.incomplete[index] || h.random.IntN(8) == 0) && h.checkCompleteness(index) {
+				delete(h.incomplete, index)
+			}
+		}
+	}
+}
+
+// damageBid flips a bit of a bid that no other gateway has damaged.
+func (h *historyTest) damageBid(index int, acknowledged *acknowledgedBid) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	offset := findBid(h.GetDisk(index), acknowledged.Sealed)
+	if offset < 0 || acknowledged.damagedAt >= 0 {
+		return
+	}
+	acknowledged.damagedAt, h.mayLackHistory[index] = index, true
+	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(bidstore.GetBidsID(acknowledged.Round)), vfs.WriteCategoryUnspecified)
+	require.NoError(h, err)
+	_, err = file.WriteAt([]byte{acknowledged.Bytes()[0] ^ 1}, int64(offset))
+	require.NoError(h, errors.Join(err, file.Sync(), file.Close()))
+}
+
+func (h *historyTest) killGateways(indexes ...int) {
+	h.Kill(indexes...)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, index := range indexes {
+		h.disks[index] = h.GetDisk(index)
+	}
+}
+
+func (h *historyTest) wipeGateway(index int) {
+	h.Wipe(index)
+	h.incomplete[index] = true
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.wipeCounts[index]++
+	h.disks[index] = nil
+	for _, acknowledged := range h.bids {
+		delete(acknowledged.syncedAt, index)
+	}
+}
+
+// injectFault keeps within the fault model: a minority of the gateways is wiped or backfilling.
+func (h *historyTest) injectFault() {
+	members := h.ListDesired()
+	index, other := members[h.random.IntN(len(members))], members[h.random.IntN(len(members))]
+	isMembershipSettled := slices.Equal(h.voters, slices.Sorted(slices.Values(members)))
+	switch choice := h.random.IntN(14); {
+	case choice == 0:
+		h.killGateways(index)
+	case choice == 1:
+		h.killGateways(members[:1+h.random.IntN(len(members))]...)
+	case choice <= 3 && isMembershipSettled && len(h.incomplete) < len(members)/2:
+		h.wipeGateway(index)
+	case choice == 4:
+		h.HoldMessages(func(from, to int, _ transport.Kind, _ []byte) bool {
+			return (from == index || from == other) != (to == index || to == other)
+		})
+	case choice == 5 || choice == 6:
+		// The backfill of old rounds stalls, as if they were large.
+		oldThrough := h.closedThrough / 2
+		h.HoldMessages(func(_, _ int, kind transport.Kind, request []byte) bool {
+			var id bidstore.SegmentID
+			_, err := binary.Decode(request, binary.BigEndian, &id)
+			return kind == transport.KindFetchHistory && err == nil && id.Kind == bidstore.KindBids && id.Round <= oldThrough
+		})
+	case choice == 7:
+		h.HoldMessages(func(int, int, transport.Kind, []byte) bool { return false })
+	case choice == 8 && isMembershipSettled && len(h.incomplete) == 0:
+		desired := slices.Clone(members[2:])
+		for spare := range h.gateways {
+			if !slices.Contains(members, spare) {
+				h.wipeGateway(spare)
+				desired = append(desired, spare)
+			}
+		}
+		h.SetDesired(desired...)
+	case choice == 9 && len(h.bids) > 0 && len(members) == 5:
+		h.damageBid(index, h.bids[h.random.IntN(len(h.bids))])
+	case choice >= 10 && len(h.bids) > 0:
+		_ = h.checkRead(index, h.bids[len(h.bids)-1-h.random.IntN(min(20, len(h.bids)))]) // A fault may fail it.
+	}
+}
+
+// checkRecovery ends the faults and requires equal, complete gateways.
+func (h *historyTest) checkRecovery() {
+	h.HoldMessages(func(int, int, transport.Kind, []byte) bool { return false })
+	if h.Failed() {
+		return
+	}
+	for index, g := range h.gateways {
+		if g == nil {
+			h.Start(index)
+		}
+	}
+	h.WaitHealthy()
+	require.NotEmpty(h, h.bids)
+	for _, index := range h.ListDesired() {
+		if err := wait.Poll(wait.Timeout, wait.NewCheck("a complete history", func() bool { return h.checkCompleteness(index) })); err != nil {
+			h.reportViolation("backfill-ends", "node %d: %v", index, err)
+		}
+		require.NoError(h, wait.Poll(wait.Timeout, func() error { return h.gateways[index].log.WaitCurrent(h.Context()) }))
+		for _, acknowledged := range h.bids {
+			if err := h.checkRead(index, acknowledged); err != nil {
+				h.reportViolation("reads-fetch-first", "node %d: %v", index, err)
+			}
+		}
+	}
+	wait.Until(h, func() error {
+		hashes := map[network.Hash]bool{}
+		for _, index := range h.ListDesired() {
+			_, hash, err := h.gateways[index].group.ComputeStateHash()
+			require.NoError(h, err)
+			hashes[hash] = true
+		}
+		return wait.NewCheck("equal states", func() bool { return len(hashes) == 1 })()
+	})
+}
+
+func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "..") }
+
+func TestPlantedBugsAreFound(t *testing.T) {
+	planttest.Run(t, "..", []string{"test", "-c", "-vet=off"}, func(t *testing.T, binary, check string) {
+		const seedCount = 200
+		for seed := range seedCount {
+			pattern := fmt.Sprintf("-test.run=^TestHistoryUnderRandomFaults$/^%d$", seed)
+			// A violation makes the process fail.
+			output, _ := exec.CommandContext(t.Context(), binary, pattern, fmt.Sprint("-history-seed-count=", seedCount)).Output()
+			if bytes.Contains(output, []byte("violates "+check+":")) {
+				t.Logf("seed %d violates %s", seed, check)
+				return
+			}
+		}
+		t.Errorf("no seed violates %s", check)
+	})
+}
