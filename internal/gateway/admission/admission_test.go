@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,24 +21,31 @@ import (
 
 const stored = bidlog.VerdictStored
 
-// fakeSchedule knows rounds up to localLast, and up to 200 after SyncSchedule.
+// fakeSchedule knows rounds up to 100, and up to 200 after SyncSchedule.
 type fakeSchedule struct {
-	cluster   *bidlogtest.Cluster
-	localLast network.Round
-	probe     func(context.Context) (network.Round, error)
+	cluster  *bidlogtest.Cluster
+	isSynced atomic.Bool
+	probe    func(context.Context) (network.Round, error)
 }
 
 func (s *fakeSchedule) FetchEntry(_ context.Context, round network.Round) (*network.ScheduleEntry, error) {
 	return s.cluster.GetEntry(round), nil
 }
-func (s *fakeSchedule) GetScheduledRange() (first, last network.Round)   { return 1, s.localLast }
-func (s *fakeSchedule) SyncSchedule(context.Context) error               { s.localLast = 200; return nil }
+
+func (s *fakeSchedule) GetScheduledRange() (first, last network.Round) {
+	if s.isSynced.Load() {
+		return 1, 200
+	}
+	return 1, 100
+}
+
+func (s *fakeSchedule) SyncSchedule(context.Context) error               { s.isSynced.Store(true); return nil }
 func (s *fakeSchedule) Probe(ctx context.Context) (network.Round, error) { return s.probe(ctx) }
 
 // newAdmitter returns a gateway whose replica has applied nothing and whose probe finds round 4 due.
 func newAdmitter(t testing.TB, cluster *bidlogtest.Cluster) (*Admitter, *bidlogtest.Replica, *fakeSchedule) {
 	replica := cluster.AddReplica()
-	schedule := &fakeSchedule{cluster, 100, func(context.Context) (network.Round, error) { return 4, nil }}
+	schedule := &fakeSchedule{cluster: cluster, probe: func(context.Context) (network.Round, error) { return 4, nil }}
 	admitter := New(Config{
 		Chain: cluster.Chain, Log: replica.Log, Schedule: schedule, GetSpace: func() Space { return Space{} },
 		DefaultBidsPerSecond: 1000, CoreCount: 8,
