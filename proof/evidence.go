@@ -147,6 +147,9 @@ func (s *savedInclusion) verify(chain *network.Chain) (finding Finding, err erro
 		}
 		inclusion = s.Nested
 	}
+	if inclusion.Schedule == nil {
+		inclusion.Anchor = nil // The HTTP API gives no epoch record, without which an anchor shows nothing.
+	}
 	root := &inclusion.Root
 	finding = Finding{
 		Kind: FindingInclusion, Round: root.Round, Anchored: inclusion.Anchor != nil,

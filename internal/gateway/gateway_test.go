@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // testNetwork runs 4 keypers, 1 registry node, 3 gateways and 1 non-voting gateway in this process.
@@ -169,6 +170,7 @@ func TestEveryGatewayAgreesAfterOneLosesItsDisk(t *testing.T) {
 		for _, candidate := range []*bid.Sealed{sealed, late} {
 			hash := candidate.ComputeHash()
 			inclusion := reader.ReadInclusion(requireValue(callUntilAvailable(n, bids.GetInclusion, &tuvalov1.GetInclusionRequest{Round: uint64(sealed.Round), BidHash: hash[:]}))(t))
+			inclusion.Schedule = proof.NewScheduleRecords(chain, requireValue(n.client.GetScheduleEntry(t.Context(), sealed.Round))(t))
 			if included, err := inclusion.Verify(chain, sealed.Round, hash); err != nil || included != (candidate == sealed) || inclusion.Root.Root != opened.Root.Root {
 				t.Errorf("%s: bid %s: included is %t, %v, with root %s", member.Name, candidate.ID, included, err, inclusion.Root.Root)
 			}

@@ -1,0 +1,116 @@
+package evidencetest
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// startLyingGateway replaces the process of gateway. The result offers any bid set to the devnet's registry nodes.
+func startLyingGateway(t *testing.T, gateway *devnet.Node) func(proof.BidSet) {
+	gateway.Stop()
+	ctx, cancel := context.WithCancel(t.Context())
+	ready, exited := make(chan *node.Runtime, 1), make(chan error, 1)
+	go func() {
+		defer close(ready)
+		exited <- node.Run(ctx, network.RoleGateway, gateway.Config, node.NewEnvironment(), func(runtime *node.Runtime) error {
+			_, err := registrysync.New(registrysync.NewConfig(runtime))
+			ready <- runtime
+			return err
+		})
+	}()
+	t.Cleanup(func() { cancel(); require.NoError(t, <-exited) })
+	runtime := <-ready
+	require.NotNil(t, runtime)
+	return func(set proof.BidSet) {
+		offer := anchor.EncodeMessage(proof.SignBidSet(set, runtime.Keys.Identity, runtime.Chain.ID, 0))
+		for _, member := range runtime.Chain.Genesis.Roster.Registries {
+			runtime.Mesh.Send(member.Identity, transport.KindBidSet, offer)
+		}
+	}
+}
+
+func TestLyingGatewayGetsOneSetAnchoredAndNoneAfterTheKey(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{GatewayCount: 1})
+	connection, _ := connectAfterFirstProof(t, cluster)
+	offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
+	// anchorNextSet offers two sets for a coming round. Its result also shows that all earlier offers were handled.
+	anchorNextSet := func() (first proof.BidSet) {
+		wait.Until(t, func() error {
+			first = proof.BidSet{Round: cluster.Genesis.GetDueRound(time.Now().Add(time.Second)), BidCount: 1}
+			offerBidSet(first)
+			offerBidSet(proof.BidSet{Round: first.Round, BidCount: 2})
+			fetched, err := connection.FetchAnchor(ctx, first.Round)
+			if fetched == nil {
+				return errors.Join(err, errors.New("the round is unanchored"))
+			}
+			require.Equal(t, first, fetched.BidSet)
+			return nil
+		})
+		return first
+	}
+	requireNoAnchor := func(set proof.BidSet) {
+		anchorNextSet()
+		fetched, err := connection.FetchAnchor(ctx, set.Round)
+		require.NoError(t, err)
+		require.Nil(t, fetched)
+	}
+
+	// The restarted nodes have forgotten the first set, and get offers of a second one until its key is out.
+	second := anchorNextSet()
+	second.BidCount++
+	for _, registry := range cluster.GetNodes(network.RoleRegistry) {
+		registry.Kill()
+		require.NoError(t, registry.Start())
+	}
+	unoffered := proof.BidSet{Round: second.Round + 10}
+	wait.Until(t, wait.NewCheck("the trigger times", func() bool {
+		offerBidSet(second)
+		return cluster.Genesis.GetDueRound(time.Now()) >= unoffered.Round
+	}))
+	_, err := connection.GetRelease(ctx, unoffered.Round)
+	require.NoError(t, err)
+	offerBidSet(unoffered)
+	requireNoAnchor(second)
+	requireNoAnchor(unoffered)
+}
+
+// An anchor needs all three registry nodes of the round's epoch, one of which is removed.
+func TestRemovedRegistryNodeCountersignsItsEpochs(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{GatewayCount: 1})
+	connection, _ := connectAfterFirstProof(t, cluster)
+	successor, err := cluster.AddNode(network.RoleRegistry, "registry-new", false)
+	require.NoError(t, err)
+	require.NoError(t, successor.Start())
+	removed := []string{cluster.GetNodes(network.RoleRegistry)[0].Name}
+	next, err := descriptor.DeriveRoster(connection.GetChain(), removed, []descriptor.Descriptor{successor.Descriptor}, 0)
+	require.NoError(t, err)
+	for _, keyper := range cluster.GetNodes(network.RoleKeyper)[:cluster.Genesis.Roster.Threshold] {
+		keys, err := keystore.Load(keyper.Config.KeyDirectory)
+		require.NoError(t, err)
+		_, err = connection.ApproveRoster(ctx, keys.Identity, next)
+		require.NoError(t, err)
+	}
+	// The removed node's clock samples from before the change expire meanwhile.
+	waitForDueRounds(t, cluster, 20)
+	opened := openAnchoredRound(t, cluster)
+	require.EqualValues(t, 1, opened.BidSet.RosterVersion)
+	require.Len(t, opened.Anchor.Signatures, 3)
+}
