@@ -27,7 +27,11 @@ func newPacer() *pacer {
 }
 
 // paceResponse queues buildResponse, and returns its result once the budget covers it.
-func (p *pacer) paceResponse(ctx context.Context, keyper network.Identity, buildResponse func() ([]byte, error)) (response []byte, err error) {
+func (p *pacer) paceResponse(
+	ctx context.Context,
+	keyper network.Identity,
+	buildResponse func() ([]byte, error),
+) (response []byte, err error) {
 	err = p.queue.runQueued(ctx, keyper, func() (err error) {
 		response, err = buildResponse()
 		// This wait is under 0.2 s. If ctx could end it, cancelled requests would run up a debt.

@@ -41,7 +41,12 @@ var acceptingPhases = map[Kind][]Phase{
 }
 
 // nextPhases is its second half: the phase that each leader entry starts.
-var nextPhases = map[Kind]Phase{KindCloseDealing: PhaseComplaints, KindCloseComplaints: PhaseEndorsing, KindActivate: PhaseActive, KindAbort: PhaseAborted}
+var nextPhases = map[Kind]Phase{
+	KindCloseDealing:    PhaseComplaints,
+	KindCloseComplaints: PhaseEndorsing,
+	KindActivate:        PhaseActive,
+	KindAbort:           PhaseAborted,
+}
 
 // Refusals that honest retries and races cause. Any other refusal marks a faulty author.
 var (
@@ -272,7 +277,10 @@ func (b *Board) Apply(entry *Entry) error {
 		b.computeRecord()
 	case KindEndorsement:
 		if len(b.outcome.Endorsements) < b.session.roster.Threshold {
-			b.outcome.Endorsements = append(b.outcome.Endorsements, network.Vote{Index: uint16(entry.Author), Signature: entry.endorsement})
+			b.outcome.Endorsements = append(
+				b.outcome.Endorsements,
+				network.Vote{Index: uint16(entry.Author), Signature: entry.endorsement},
+			)
 		}
 	case KindLateComplaint:
 		for i := range entry.complaints {
@@ -296,7 +304,12 @@ func (b *Board) computeRecord() {
 		polynomials = append(polynomials, b.dealers[dealer].dealing.commitments)
 	}
 	sum, session := sumCommitments(polynomials), b.session
-	record := network.EpochRecord{Epoch: session.epoch, RosterVersion: session.roster.Version, RosterHash: session.rosterHash, PublicKey: sum[0].Bytes()}
+	record := network.EpochRecord{
+		Epoch:         session.epoch,
+		RosterVersion: session.roster.Version,
+		RosterHash:    session.rosterHash,
+		PublicKey:     sum[0].Bytes(),
+	}
 	for index := range b.dealers {
 		value := sum.evaluate(network.KeyperIndex(index))
 		record.VerificationKeys = append(record.VerificationKeys, new(bls12381.G1Affine).FromJacobian(&value).Bytes())

@@ -24,11 +24,23 @@ type complaint struct {
 }
 
 func (s *Session) newComplaint(author, dealer network.KeyperIndex, d *dealing, decryptionKey *fr.Element) *complaint {
-	c := &complaint{dealer: dealer, ephemeralKey: d.ephemeralKey, sharedPoint: curve.MultiplySecretG1(&d.ephemeralKey, decryptionKey)}
+	c := &complaint{
+		dealer:       dealer,
+		ephemeralKey: d.ephemeralKey,
+		sharedPoint:  curve.MultiplySecretG1(&d.ephemeralKey, decryptionKey),
+	}
 	// The nonce is derived from the key and the whole statement, so that a repeated
 	// random stream cannot reveal the long-term key.
-	nonce := hashToScalar(s.startDigest("tuvalo/dkg-complaint-nonce/v1", author).AddUint64(uint64(dealer)).AddFixed(decryptionKey.Marshal()), c.ephemeralKey)
-	c.challenge = s.computeComplaintChallenge(author, c, curve.MultiplySecretGenerator(&nonce), curve.MultiplySecretG1(&c.ephemeralKey, &nonce))
+	nonce := hashToScalar(
+		s.startDigest("tuvalo/dkg-complaint-nonce/v1", author).AddUint64(uint64(dealer)).AddFixed(decryptionKey.Marshal()),
+		c.ephemeralKey,
+	)
+	c.challenge = s.computeComplaintChallenge(
+		author,
+		c,
+		curve.MultiplySecretGenerator(&nonce),
+		curve.MultiplySecretG1(&c.ephemeralKey, &nonce),
+	)
 	c.response = computeResponse(&nonce, &c.challenge, decryptionKey)
 	return c
 }
@@ -46,14 +58,23 @@ func (s *Session) verifyComplaint(author network.KeyperIndex, c *complaint) erro
 	var responsePoint bls12381.G1Affine
 	responsePoint.ScalarMultiplication(&c.ephemeralKey, curve.ToInteger(&c.response))
 	generatorPoint := recoverNoncePoint(curve.MultiplyGenerator(&c.response), &c.challenge, &encryptionKey)
-	if s.computeComplaintChallenge(author, c, generatorPoint, recoverNoncePoint(responsePoint, &c.challenge, &c.sharedPoint)) != c.challenge {
+	if s.computeComplaintChallenge(
+		author,
+		c,
+		generatorPoint,
+		recoverNoncePoint(responsePoint, &c.challenge, &c.sharedPoint),
+	) != c.challenge {
 		return errors.New("invalid proof of the shared point")
 	}
 	return nil
 }
 
 // computeComplaintChallenge covers the author's encryption key through the session ID.
-func (s *Session) computeComplaintChallenge(author network.KeyperIndex, c *complaint, generatorPoint, ephemeralPoint bls12381.G1Affine) fr.Element {
+func (s *Session) computeComplaintChallenge(
+	author network.KeyperIndex,
+	c *complaint,
+	generatorPoint, ephemeralPoint bls12381.G1Affine,
+) fr.Element {
 	builder := s.startDigest("tuvalo/dkg-complaint-proof/v1", author).AddUint64(uint64(c.dealer))
 	return hashToScalar(builder, c.ephemeralKey, c.sharedPoint, generatorPoint, ephemeralPoint)
 }
@@ -63,5 +84,11 @@ func (c *complaint) encode() []byte {
 }
 
 func parseComplaint(dealer network.KeyperIndex, input *decoder) complaint {
-	return complaint{dealer: dealer, ephemeralKey: input.readPoint(), sharedPoint: input.readPoint(), challenge: input.readScalar(), response: input.readScalar()}
+	return complaint{
+		dealer:       dealer,
+		ephemeralKey: input.readPoint(),
+		sharedPoint:  input.readPoint(),
+		challenge:    input.readScalar(),
+		response:     input.readScalar(),
+	}
 }

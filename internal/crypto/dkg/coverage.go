@@ -83,7 +83,9 @@ func (c *coverageStatement) computeWeights(ephemeralKeys []bls12381.G1Affine, pr
 	}
 	sum, weights := builder.Sum(), make(fr.Vector, len(c.recipients))
 	for i := range weights {
-		weights[i] = hashToScalar(digest.New("tuvalo/dkg-coverage-weight/v1").AddFixed(sum[:]).AddUint64(uint64(c.recipients[i].index)))
+		weights[i] = hashToScalar(
+			digest.New("tuvalo/dkg-coverage-weight/v1").AddFixed(sum[:]).AddUint64(uint64(c.recipients[i].index)),
+		)
 	}
 	return weights
 }

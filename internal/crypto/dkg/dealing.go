@@ -39,7 +39,12 @@ func (s *Session) readDealerSecrets(random io.Reader) (*dealerSecrets, error) {
 			return nil, err
 		}
 	}
-	return &dealerSecrets{ephemeral: scalars[0], constantNonce: scalars[1], ephemeralNonce: scalars[2], coefficients: scalars[3:]}, nil
+	return &dealerSecrets{
+		ephemeral:      scalars[0],
+		constantNonce:  scalars[1],
+		ephemeralNonce: scalars[2],
+		coefficients:   scalars[3:],
+	}, nil
 }
 
 func (d *dealerSecrets) computeShares(recipients []recipient) (shares []fr.Element) {
@@ -51,7 +56,10 @@ func (d *dealerSecrets) computeShares(recipients []recipient) (shares []fr.Eleme
 
 // newDealing returns a dealing that still lacks its proof.
 func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets) *dealing {
-	d := &dealing{ephemeralKey: curve.MultiplyGenerator(&secrets.ephemeral), ciphertexts: make([]fr.Element, len(s.roster.Keypers))}
+	d := &dealing{
+		ephemeralKey: curve.MultiplyGenerator(&secrets.ephemeral),
+		ciphertexts:  make([]fr.Element, len(s.roster.Keypers)),
+	}
 	for i := range secrets.coefficients {
 		d.commitments = append(d.commitments, curve.MultiplyGenerator(&secrets.coefficients[i]))
 	}
@@ -69,7 +77,12 @@ func (s *Session) newDealing(dealer network.KeyperIndex, secrets *dealerSecrets)
 }
 
 func (s *Session) proveDealing(dealer network.KeyperIndex, d *dealing, secrets *dealerSecrets) {
-	d.challenge = s.computeDealingChallenge(dealer, d, curve.MultiplyGenerator(&secrets.constantNonce), curve.MultiplyGenerator(&secrets.ephemeralNonce))
+	d.challenge = s.computeDealingChallenge(
+		dealer,
+		d,
+		curve.MultiplyGenerator(&secrets.constantNonce),
+		curve.MultiplyGenerator(&secrets.ephemeralNonce),
+	)
 	d.constantResponse = computeResponse(&secrets.constantNonce, &d.challenge, &secrets.coefficients[0])
 	d.ephemeralResponse = computeResponse(&secrets.ephemeralNonce, &d.challenge, &secrets.ephemeral)
 }
@@ -86,8 +99,16 @@ func (s *Session) verifyDealing(dealer network.KeyperIndex, d *dealing) error {
 	return nil
 }
 
-func (s *Session) computeDealingChallenge(dealer network.KeyperIndex, d *dealing, constantPoint, ephemeralPoint bls12381.G1Affine) fr.Element {
-	return hashToScalar(s.startDigest("tuvalo/dkg-dealing-proof/v1", dealer).AddVariable(d.encodeStatement()), constantPoint, ephemeralPoint)
+func (s *Session) computeDealingChallenge(
+	dealer network.KeyperIndex,
+	d *dealing,
+	constantPoint, ephemeralPoint bls12381.G1Affine,
+) fr.Element {
+	return hashToScalar(
+		s.startDigest("tuvalo/dkg-dealing-proof/v1", dealer).AddVariable(d.encodeStatement()),
+		constantPoint,
+		ephemeralPoint,
+	)
 }
 
 func (s *Session) computePad(dealer, recipient network.KeyperIndex, d *dealing, sharedPoint bls12381.G1Affine) fr.Element {
@@ -95,7 +116,11 @@ func (s *Session) computePad(dealer, recipient network.KeyperIndex, d *dealing, 
 }
 
 // decryptShare returns the recipient's share and whether it matches the commitments.
-func (s *Session) decryptShare(dealer, recipient network.KeyperIndex, d *dealing, sharedPoint bls12381.G1Affine) (share fr.Element, valid bool) {
+func (s *Session) decryptShare(
+	dealer, recipient network.KeyperIndex,
+	d *dealing,
+	sharedPoint bls12381.G1Affine,
+) (share fr.Element, valid bool) {
 	pad := s.computePad(dealer, recipient, d, sharedPoint)
 	share.Sub(&d.ciphertexts[recipient], &pad)
 	return share, d.commitments.verifyShare(recipient, &share)

@@ -34,7 +34,17 @@ const (
 	KindAbort
 )
 
-var kindNames = [...]string{"dealing", "review", "endorsement", "late_complaint", "repair", "close_dealing", "close_complaints", "activate", "abort"}
+var kindNames = [...]string{
+	"dealing",
+	"review",
+	"endorsement",
+	"late_complaint",
+	"repair",
+	"close_dealing",
+	"close_complaints",
+	"activate",
+	"abort",
+}
 
 func (k Kind) String() string {
 	if k < KindDealing || k > KindAbort {
@@ -169,7 +179,10 @@ func (s *Session) Verify(data []byte) (*Entry, error) {
 func (s *Session) verifySigned(entry *Entry) error {
 	identity := s.roster.Keypers[entry.Author].Identity
 	offset := len(entry.data) - ed25519.SignatureSize
-	if !identity.VerifyCofactorless(s.computeEntryDigest(entry.Author, entry.data[:offset]), network.Signature(entry.data[offset:])) {
+	if !identity.VerifyCofactorless(
+		s.computeEntryDigest(entry.Author, entry.data[:offset]),
+		network.Signature(entry.data[offset:]),
+	) {
 		return errors.New("invalid signature")
 	}
 	switch entry.Kind {

@@ -53,14 +53,25 @@ type Participant struct {
 
 // NewParticipant returns the participant for the committee member that has
 // identity. Its dealing is drawn from random.
-func NewParticipant(board *Board, identity ed25519.PrivateKey, decryptionSeed [32]byte, random io.Reader) (*Participant, error) {
+func NewParticipant(
+	board *Board,
+	identity ed25519.PrivateKey,
+	decryptionSeed [32]byte,
+	random io.Reader,
+) (*Participant, error) {
 	session := board.session
 	index, found := session.roster.FindMember(network.RoleKeyper, network.GetIdentity(identity))
 	if !found {
 		return nil, fmt.Errorf("epoch %d: identity %s is not in the committee", session.epoch, network.GetIdentity(identity))
 	}
 	if member, key := session.roster.Keypers[index], DeriveEncryptionKey(decryptionSeed); member.EncryptionKey != key {
-		return nil, fmt.Errorf("epoch %d: the roster lists encryption key %s for %s, but its decryption key belongs to %s", session.epoch, member.EncryptionKey, member.Name, key)
+		return nil, fmt.Errorf(
+			"epoch %d: the roster lists encryption key %s for %s, but its decryption key belongs to %s",
+			session.epoch,
+			member.EncryptionKey,
+			member.Name,
+			key,
+		)
 	}
 	return &Participant{
 		board: board, index: network.KeyperIndex(index), identity: identity, decryptionKey: deriveDecryptionKey(decryptionSeed),

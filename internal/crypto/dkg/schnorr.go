@@ -18,7 +18,11 @@ func computeResponse(nonce, challenge, secret *fr.Element) (response fr.Element)
 
 // recoverNoncePoint returns responsePoint − challenge·public, which is nonce·base
 // in a valid proof when responsePoint is response·base.
-func recoverNoncePoint(responsePoint bls12381.G1Affine, challenge *fr.Element, public *bls12381.G1Affine) (point bls12381.G1Affine) {
+func recoverNoncePoint(
+	responsePoint bls12381.G1Affine,
+	challenge *fr.Element,
+	public *bls12381.G1Affine,
+) (point bls12381.G1Affine) {
 	var sum bls12381.G1Jac
 	sum.FromAffine(public).ScalarMultiplication(&sum, curve.ToInteger(challenge)).Neg(&sum).AddMixed(&responsePoint)
 	point.FromJacobian(&sum)

@@ -81,7 +81,12 @@ func NewCoverageSession(
 	keys := make([]network.G1, len(covered))
 	for i, index := range covered {
 		if int(index) >= len(roster.Keypers) || (i > 0 && index <= covered[i-1]) {
-			return nil, fmt.Errorf("epoch %d: covered keyper %d: expected ascending indexes below %d", epoch, index, len(roster.Keypers))
+			return nil, fmt.Errorf(
+				"epoch %d: covered keyper %d: expected ascending indexes below %d",
+				epoch,
+				index,
+				len(roster.Keypers),
+			)
 		}
 		keys[i] = roster.Keypers[index].EncryptionKey
 	}

@@ -55,11 +55,24 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 	entry, err := m.config.Schedule.GetEntry(max(first, m.config.Schedule.GetErasure().LastRound+1))
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
-		if entry, err = m.config.Schedule.GetEntry(lastRound + 1); err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
+		if entry, err = m.config.Schedule.GetEntry(
+			lastRound + 1,
+		); err != nil ||
+			!changesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
-		if err = m.config.Releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > lastRound+network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod()) {
-			m.config.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations", "last_round", lastRound, "error", err)
+		if err = m.config.Releases.CheckArchived(
+			ctx,
+			lastRound,
+		); err != nil &&
+			durableThrough > lastRound+network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod()) {
+			m.config.Log.Warn(
+				"voting for an erasure although no gateway has confirmed the old committee's attestations",
+				"last_round",
+				lastRound,
+				"error",
+				err,
+			)
 			err = nil
 		}
 	}
@@ -72,8 +85,9 @@ func changesCommittee(previous, next *network.Roster) bool {
 	if previous.Version == next.Version {
 		return false
 	}
-	return len(previous.Keypers) != len(next.Keypers) || previous.Threshold != next.Threshold || slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
-		_, found := next.FindMember(network.RoleKeyper, member.Identity)
-		return !found
-	})
+	return len(previous.Keypers) != len(next.Keypers) || previous.Threshold != next.Threshold ||
+		slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
+			_, found := next.FindMember(network.RoleKeyper, member.Identity)
+			return !found
+		})
 }

@@ -41,14 +41,25 @@ type Ledger struct {
 
 // NewLedger returns the empty ledger of the keyper with the identity key.
 func NewLedger(networkID network.Hash, key ed25519.PrivateKey) *Ledger {
-	return &Ledger{networkID: networkID, key: key, shares: map[network.Epoch]storedShare{}, scheduled: map[network.Epoch]*scheduledEpoch{}}
+	return &Ledger{
+		networkID: networkID,
+		key:       key,
+		shares:    map[network.Epoch]storedShare{},
+		scheduled: map[network.Epoch]*scheduledEpoch{},
+	}
 }
 
 // AddEntry records a verified schedule entry, in any order, and reports whether its epoch is new.
 func (l *Ledger) AddEntry(entry *network.ScheduleEntry) (isNew bool) {
 	assignment := &entry.Assignment
 	if known := l.scheduled[assignment.Epoch]; known != nil {
-		known.firstRound, known.lastRound = min(known.firstRound, assignment.FirstRound), max(known.lastRound, assignment.LastRound)
+		known.firstRound, known.lastRound = min(
+			known.firstRound,
+			assignment.FirstRound,
+		), max(
+			known.lastRound,
+			assignment.LastRound,
+		)
 		return false
 	}
 	if assignment.Epoch <= l.erased {
@@ -104,7 +115,10 @@ func (l *Ledger) SignErasure(durableThrough network.Round) *peerpb.RegistryErasu
 		// Only an adjacent successor proves that lastRound is final.
 		if successor.isMember && successor.firstRound == finished.lastRound+1 && finished.lastRound <= durableThrough {
 			signature := network.Sign(l.key, schedule.ComputeErasureDigest(l.networkID, finished.epoch.Hash, finished.lastRound))
-			return &peerpb.RegistryErasureVote{Epoch: uint64(epochs[index]), Vote: convert.EncodeVote(network.Vote{Index: uint16(successor.index), Signature: signature})}
+			return &peerpb.RegistryErasureVote{
+				Epoch: uint64(epochs[index]),
+				Vote:  convert.EncodeVote(network.Vote{Index: uint16(successor.index), Signature: signature}),
+			}
 		}
 	}
 	return nil
@@ -153,7 +167,12 @@ func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current
 	for _, summary := range head.GetBoards() {
 		roster, err := chain.GetRoster(summary.GetRosterVersion())
 		task := Task{
-			Epoch: network.Epoch(summary.GetEpoch()), Roster: roster, Coverage: summary.GetCoverage(), RelevantCount: summary.GetRelevantCount(),
+			Epoch: network.Epoch(
+				summary.GetEpoch(),
+			),
+			Roster:        roster,
+			Coverage:      summary.GetCoverage(),
+			RelevantCount: summary.GetRelevantCount(),
 		}
 		if err != nil || task.Epoch <= l.erased {
 			continue

@@ -71,19 +71,30 @@ func New(config Config) (*Manager, error) {
 		return nil, err
 	}
 	m := &Manager{
-		config: config, store: store, registry: newRegistryClient(config), ledger: NewLedger(config.Chain.ID, config.Keys.Identity),
-		scheduleChanged: make(chan struct{}, 1), copies: map[network.Epoch]*BoardCopy{},
+		config:          config,
+		store:           store,
+		registry:        newRegistryClient(config),
+		ledger:          NewLedger(config.Chain.ID, config.Keys.Identity),
+		scheduleChanged: make(chan struct{}, 1),
+		copies:          map[network.Epoch]*BoardCopy{},
 	}
 	if err := m.loadShares(); err != nil {
 		return nil, err
 	}
 	factory := promauto.With(config.Metrics)
-	m.savedCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."})
+	m.savedCount = factory.NewCounter(
+		prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."},
+	)
 	m.recoveredCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_dkg_shares_recovered_total", Help: "Bad shares from dealers that were replaced from coverage proofs.",
 	})
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_secret_shares_missing", Help: "Scheduled epochs of this keyper's committees for which it has no secret share."},
-		func() float64 { return float64(len(m.listMissing())) })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{
+			Name: "tuvalo_secret_shares_missing",
+			Help: "Scheduled epochs of this keyper's committees for which it has no secret share.",
+		},
+		func() float64 { return float64(len(m.listMissing())) },
+	)
 	config.OnStatus(func(status *tuvalov1.NodeStatus) {
 		for _, epoch := range m.listMissing() {
 			if m.isCurrent(epoch) {

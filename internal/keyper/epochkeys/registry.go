@@ -30,7 +30,11 @@ type registryClient struct {
 }
 
 func newRegistryClient(config Config) *registryClient {
-	client := &registryClient{config: config, headChanged: make(chan struct{}, 1), heads: map[network.Identity]*peerpb.BoardHead{}}
+	client := &registryClient{
+		config:      config,
+		headChanged: make(chan struct{}, 1),
+		heads:       map[network.Identity]*peerpb.BoardHead{},
+	}
 	config.Mesh.Handle(transport.KindBoardHead, func(from network.Identity, payload []byte) {
 		head := &peerpb.BoardHead{}
 		if protolimit.Unmarshal(payload, head) != nil || len(head.GetBoards()) > schedule.MaxBoardCount {
@@ -106,7 +110,10 @@ func (c *registryClient) fetchBoard(ctx context.Context, request *peerpb.BoardRe
 // post returns nil once the command is committed or redundant.
 func (c *registryClient) post(ctx context.Context, request *command) error {
 	nodes, _ := c.rankNodes()
-	hedgeDelay := GetHedgeDelay(c.config.Schedule.GetChain().GetLatestRoster(), len(request.GetCoveredDealing().GetCoverageProof()))
+	hedgeDelay := GetHedgeDelay(
+		c.config.Schedule.GetChain().GetLatestRoster(),
+		len(request.GetCoveredDealing().GetCoverageProof()),
+	)
 	acceptAny := func(network.Identity, []byte) error { return nil }
 	return registrysync.CallAny(ctx, c.config.Mesh, nodes, transport.KindBoardPost, request, hedgeDelay, acceptAny)
 }

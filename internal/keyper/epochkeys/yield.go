@@ -35,7 +35,8 @@ func (m *Manager) yieldToRelease(ctx context.Context) {
 	// A large or distant committee takes longer than the fixed delay. Half of each
 	// period remains for the DKG, also in an outage.
 	due, receivedAt := m.config.Schedule.GetTrigger()
-	if period := m.config.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod && m.config.Releases.GetReleasedThrough() < due.GetRound() {
+	if period := m.config.Chain.Genesis.GetPeriod(); period >= schedule.MinQuietPeriod &&
+		m.config.Releases.GetReleasedThrough() < due.GetRound() {
 		ctx, cancel := context.WithDeadline(ctx, receivedAt.Add(min(period/2, maxReleaseWait)))
 		defer cancel()
 		_, _ = m.config.Releases.WaitRelease(ctx, due.GetRound()) // The DKG goes on either way.

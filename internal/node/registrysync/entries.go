@@ -50,9 +50,15 @@ func (f *Follower) FetchEntry(ctx context.Context, round network.Round) (*networ
 
 // lookUpThrottled limits the disk lookups that clients and peers cause to one core.
 // GetEntry does not queue behind them, because the release machine calls it.
-func (f *Follower) lookUpThrottled(ctx context.Context, round network.Round, lookUp func(network.Round) (*network.ScheduleEntry, error)) (*network.ScheduleEntry, error) {
+func (f *Follower) lookUpThrottled(
+	ctx context.Context,
+	round network.Round,
+	lookUp func(network.Round) (*network.ScheduleEntry, error),
+) (*network.ScheduleEntry, error) {
 	current := f.view.Load()
-	if first, last := current.getRange(); round >= first && round <= last && entrycache.FindEntry(current.recent, round) == nil && f.store.cache.FindEntry(round) == nil {
+	if first, last := current.getRange(); round >= first && round <= last &&
+		entrycache.FindEntry(current.recent, round) == nil &&
+		f.store.cache.FindEntry(round) == nil {
 		if err := f.lookupSemaphore.Acquire(ctx, 1); err != nil {
 			return nil, fmt.Errorf("round %d: %w: %w", round, ErrEntryUnavailable, err)
 		}

@@ -32,8 +32,15 @@ const (
 // CallAny sends request to the peers in order until accept returns nil for a
 // response. It moves on at once after a failure, and after hedgeDelay without
 // cancelling the call to a silent peer. accept runs on the caller's goroutine.
-func CallAny(ctx context.Context, mesh *transport.Mesh, peers []network.Identity, kind transport.Kind, request proto.Message, hedgeDelay time.Duration,
-	accept func(peer network.Identity, response []byte) error) error {
+func CallAny(
+	ctx context.Context,
+	mesh *transport.Mesh,
+	peers []network.Identity,
+	kind transport.Kind,
+	request proto.Message,
+	hedgeDelay time.Duration,
+	accept func(peer network.Identity, response []byte) error,
+) error {
 	encoded, err := proto.Marshal(request)
 	if err != nil {
 		return err
@@ -92,18 +99,31 @@ func (f *Follower) selectCandidates(peers []network.Identity) []network.Identity
 }
 
 // fetchUpdate imports the responses of candidates until isDone accepts one's entries.
-func (f *Follower) fetchUpdate(ctx context.Context, candidates []network.Identity, request *peerpb.ScheduleRequest, isDone func([]*network.ScheduleEntry) bool) bool {
-	err := CallAny(ctx, f.config.Mesh, candidates, transport.KindScheduleFetch, request, HedgeDelay, func(_ network.Identity, response []byte) error {
-		var update peerpb.ScheduleUpdate
-		if err := protolimit.Unmarshal(response, &update); err != nil {
-			return err
-		}
-		entries, err := f.importUpdate(&update)
-		if isDone(entries) {
-			return nil
-		}
-		return errors.Join(errors.New("the response lacks the requested data"), err)
-	})
+func (f *Follower) fetchUpdate(
+	ctx context.Context,
+	candidates []network.Identity,
+	request *peerpb.ScheduleRequest,
+	isDone func([]*network.ScheduleEntry) bool,
+) bool {
+	err := CallAny(
+		ctx,
+		f.config.Mesh,
+		candidates,
+		transport.KindScheduleFetch,
+		request,
+		HedgeDelay,
+		func(_ network.Identity, response []byte) error {
+			var update peerpb.ScheduleUpdate
+			if err := protolimit.Unmarshal(response, &update); err != nil {
+				return err
+			}
+			entries, err := f.importUpdate(&update)
+			if isDone(entries) {
+				return nil
+			}
+			return errors.Join(errors.New("the response lacks the requested data"), err)
+		},
+	)
 	if err != nil {
 		f.config.Log.Debug("fetch the schedule", "error", err)
 	}
@@ -124,7 +144,12 @@ func (f *Follower) runFetch(ctx context.Context) error {
 			}
 		}
 		candidates := f.selectCandidates(ahead)
-		if !f.fetchUpdate(ctx, candidates, &peerpb.ScheduleRequest{Head: own}, func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) }) {
+		if !f.fetchUpdate(
+			ctx,
+			candidates,
+			&peerpb.ScheduleRequest{Head: own},
+			func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) },
+		) {
 			// The claim of a keyper or gateway triggers one attempt, so that liars cause no endless retries.
 			f.heads.forgetClaims(candidates)
 			if !wakeup.Sleep(ctx, retryDelay) {
@@ -142,8 +167,11 @@ func (f *Follower) runDemands(ctx context.Context) error {
 			return nil
 		case round := <-f.demands:
 			request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_Round{Round: uint64(round)}}
-			if _, err := f.lookUpEntry(round); err != nil && !f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request,
-				func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }) {
+			if _, err := f.lookUpEntry(
+				round,
+			); err != nil &&
+				!f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request,
+					func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }) {
 				wakeup.Sleep(ctx, retryDelay)
 			}
 			// The entry may have come from the backfill, which signals nobody.

@@ -159,17 +159,29 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 	current := f.view.Load()
 	first, last := current.getRange()
 	latest, receivedAt := f.GetTrigger()
-	status.TriggeredRound, status.FirstScheduledRound, status.LastScheduledRound = uint64(latest.GetRound()), uint64(first), uint64(last)
+	status.TriggeredRound, status.FirstScheduledRound, status.LastScheduledRound = uint64(
+		latest.GetRound(),
+	), uint64(
+		first,
+	), uint64(
+		last,
+	)
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()
 	if entry, err := f.GetEntry(latest.GetRound()); err == nil {
 		status.Epoch = uint64(entry.Assignment.Epoch)
 	}
 	if f.isRetired() {
-		status.Problems = append(status.Problems, "the node is retired: it was removed from the roster and its last epoch is erased; stop it")
+		status.Problems = append(
+			status.Problems,
+			"the node is retired: it was removed from the roster and its last epoch is erased; stop it",
+		)
 	} else if last == 0 {
 		status.Problems = append(status.Problems, "no epoch is scheduled yet")
 	} else if latest.GetRound() > last {
-		status.Problems = append(status.Problems, fmt.Sprintf("round %d is due, but the schedule ends at round %d", latest.GetRound(), last))
+		status.Problems = append(
+			status.Problems,
+			fmt.Sprintf("round %d is due, but the schedule ends at round %d", latest.GetRound(), last),
+		)
 	}
 	if latest.GetRound() == 0 {
 		status.Problems = append(status.Problems, "no trigger has been received yet")
@@ -192,12 +204,20 @@ func (f *Follower) registerMetrics() {
 	addGauge("tuvalo_epoch_duration_seconds", "Duration of a newly scheduled epoch.", func() float64 {
 		return float64(f.config.Chain.Genesis.EpochRounds) * f.config.Chain.Genesis.GetPeriod().Seconds()
 	})
-	addGauge("tuvalo_roster_version", "Latest known roster version.", func() float64 { return float64(f.GetChain().GetLatestRoster().Version) })
+	addGauge(
+		"tuvalo_roster_version",
+		"Latest known roster version.",
+		func() float64 { return float64(f.GetChain().GetLatestRoster().Version) },
+	)
 	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster and its last epoch is erased.", func() float64 {
 		if f.isRetired() {
 			return 1
 		}
 		return 0
 	})
-	addGauge("tuvalo_erased_epoch", "Highest epoch whose secret shares may be erased.", func() float64 { return float64(f.GetErasure().Epoch) })
+	addGauge(
+		"tuvalo_erased_epoch",
+		"Highest epoch whose secret shares may be erased.",
+		func() float64 { return float64(f.GetErasure().Epoch) },
+	)
 }

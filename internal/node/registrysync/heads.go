@@ -59,7 +59,8 @@ func (f *Follower) GetHead() *peerpb.ScheduleHead {
 }
 
 func isAhead(head, other *peerpb.ScheduleHead) bool {
-	return head.GetRosterVersion() > other.GetRosterVersion() || head.GetEntryCount() > other.GetEntryCount() || head.GetErasedRound() > other.GetErasedRound()
+	return head.GetRosterVersion() > other.GetRosterVersion() || head.GetEntryCount() > other.GetEntryCount() ||
+		head.GetErasedRound() > other.GetErasedRound()
 }
 
 func (h *heads) sendHead(needsRelay bool, peers ...network.Identity) {

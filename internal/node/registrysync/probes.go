@@ -50,7 +50,9 @@ type probes struct {
 func newProbes(f *Follower) *probes {
 	p := &probes{follower: f, wake: make(chan struct{}, 1), prober: trigger.NewProber(rand.Uint64())}
 	p.latency = promauto.With(f.config.Metrics).NewHistogram(prometheus.HistogramOpts{
-		Name: "tuvalo_probe_latency_seconds", Help: "Time from sending a probe to the answers of a registry majority.", Buckets: LatencyBuckets,
+		Name:    "tuvalo_probe_latency_seconds",
+		Help:    "Time from sending a probe to the answers of a registry majority.",
+		Buckets: LatencyBuckets,
 	})
 	f.config.Mesh.Handle(transport.KindProbeAnswer, p.handleAnswer)
 	f.config.Go("probes", p.runSender)

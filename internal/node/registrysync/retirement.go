@@ -76,7 +76,12 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 		members := slices.Concat(roster.Gateways, roster.Registries, roster.Keypers)
 		member := members[attemptCount%len(members)]
 		attemptCount++
-		service := peerpbconnect.NewRetirementServiceClient(client, member.URL, protolimit.ClientOption, connect.WithReadMaxBytes(maxRetirementUpdateSize))
+		service := peerpbconnect.NewRetirementServiceClient(
+			client,
+			member.URL,
+			protolimit.ClientOption,
+			connect.WithReadMaxBytes(maxRetirementUpdateSize),
+		)
 		response, err := service.GetErasure(ctx, connect.NewRequest(f.GetHead()))
 		if err == nil {
 			err = f.Import(response.Msg)

@@ -62,9 +62,14 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
 	current := f.view.Load()
 	for index := first; index < current.getEntryCount() && len(entries) < BatchEntryCount; index++ {
-		if position := slices.IndexFunc(current.recent, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }); position >= 0 {
+		if position := slices.IndexFunc(
+			current.recent,
+			func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index },
+		); position >= 0 {
 			entries = append(entries, encodeEntry(current.recent[position]))
-		} else if message, err := f.store.readEntry(index); err == nil {
+		} else if message, err := f.store.readEntry(
+			index,
+		); err == nil {
 			entries = append(entries, message)
 		} else {
 			break
@@ -75,11 +80,19 @@ func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
 
 type scheduleService struct{ follower *Follower }
 
-func (s scheduleService) GetRosterChanges(_ context.Context, request *connect.Request[tuvalov1.GetRosterChangesRequest]) (*connect.Response[tuvalov1.GetRosterChangesResponse], error) {
-	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), request.Msg.GetAfterVersion())}), nil
+func (s scheduleService) GetRosterChanges(
+	_ context.Context,
+	request *connect.Request[tuvalov1.GetRosterChangesRequest],
+) (*connect.Response[tuvalov1.GetRosterChangesResponse], error) {
+	return connect.NewResponse(
+		&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), request.Msg.GetAfterVersion())},
+	), nil
 }
 
-func (s scheduleService) GetAssignment(ctx context.Context, request *connect.Request[tuvalov1.GetAssignmentRequest]) (*connect.Response[tuvalov1.GetAssignmentResponse], error) {
+func (s scheduleService) GetAssignment(
+	ctx context.Context,
+	request *connect.Request[tuvalov1.GetAssignmentRequest],
+) (*connect.Response[tuvalov1.GetAssignmentResponse], error) {
 	round := network.Round(request.Msg.GetRound())
 	if err := s.follower.config.Chain.Genesis.CheckRound(round); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -96,5 +109,7 @@ func (s scheduleService) GetAssignment(ctx context.Context, request *connect.Req
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
 	message := encodeEntry(entry)
-	return connect.NewResponse(&tuvalov1.GetAssignmentResponse{Assignment: message.GetAssignment(), Epoch: message.GetEpoch()}), nil
+	return connect.NewResponse(
+		&tuvalov1.GetAssignmentResponse{Assignment: message.GetAssignment(), Epoch: message.GetEpoch()},
+	), nil
 }

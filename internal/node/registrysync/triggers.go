@@ -40,10 +40,17 @@ func newTriggers(f *Follower) *triggers {
 
 	factory := promauto.With(f.config.Metrics)
 	t.lateness = factory.NewHistogram(prometheus.HistogramOpts{
-		Name: "tuvalo_trigger_lateness_seconds", Help: "Time from a round's trigger time to its trigger, by this node's wall clock.", Buckets: LatencyBuckets,
+		Name:    "tuvalo_trigger_lateness_seconds",
+		Help:    "Time from a round's trigger time to its trigger, by this node's wall clock.",
+		Buckets: LatencyBuckets,
 	})
-	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_ticks_dropped_total", Help: "Replayed or surplus ticks dropped without a signature check."},
-		func() float64 { return float64(t.getCounts().Dropped) })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{
+			Name: "tuvalo_ticks_dropped_total",
+			Help: "Replayed or surplus ticks dropped without a signature check.",
+		},
+		func() float64 { return float64(t.getCounts().Dropped) },
+	)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_ticks_verified_total", Help: "Signature checks of ticks."},
 		func() float64 { return float64(t.getCounts().Verified) })
 	return t

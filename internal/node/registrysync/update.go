@@ -24,7 +24,10 @@ const (
 )
 
 func encodeEntry(entry *network.ScheduleEntry) *peerpb.ScheduleEntry {
-	return &peerpb.ScheduleEntry{Assignment: convert.EncodeAssignment(entry.Assignment), Epoch: convert.EncodeEpoch(entry.Epoch.EndorsedEpoch)}
+	return &peerpb.ScheduleEntry{
+		Assignment: convert.EncodeAssignment(entry.Assignment),
+		Epoch:      convert.EncodeEpoch(entry.Epoch.EndorsedEpoch),
+	}
 }
 
 // extendChain skips the changes that chain has. After an error it returns the
@@ -50,9 +53,13 @@ func extendChain(chain *network.Chain, changes []*tuvalov1.RosterChange) (*netwo
 
 // addEntry verifies an entry and adds it to the unpublished view next.
 func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network.ScheduleEntry, error) {
-	position, found := slices.BinarySearchFunc(next.recent, message.GetAssignment().GetIndex(), func(entry *network.ScheduleEntry, index uint64) int {
-		return cmp.Compare(entry.Assignment.Index, index)
-	})
+	position, found := slices.BinarySearchFunc(
+		next.recent,
+		message.GetAssignment().GetIndex(),
+		func(entry *network.ScheduleEntry, index uint64) int {
+			return cmp.Compare(entry.Assignment.Index, index)
+		},
+	)
 	if found {
 		return next.recent[position], nil
 	}
@@ -138,7 +145,8 @@ func (f *Follower) publish(next view) {
 		f.triggers.setChain(next.chain)
 		f.probes.completeBatches()
 	}
-	if next.chain != previous.chain || next.getEntryCount() != previous.getEntryCount() || next.erasure.Epoch != previous.erasure.Epoch {
+	if next.chain != previous.chain || next.getEntryCount() != previous.getEntryCount() ||
+		next.erasure.Epoch != previous.erasure.Epoch {
 		wakeup.Signal(f.heads.changed)
 	}
 	f.subscribers.Notify()

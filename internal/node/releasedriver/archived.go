@@ -20,13 +20,16 @@ const (
 
 // HandleArchiveChecks makes a gateway answer CheckArchived with check. It may be called only during setup.
 func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round) error) {
-	r.config.Mesh.HandleCall(transport.KindCheckArchived, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
-		round, err := r.admitArchiveCheck(from, payload)
-		if err != nil {
-			return nil, err
-		}
-		return nil, check(ctx, round)
-	})
+	r.config.Mesh.HandleCall(
+		transport.KindCheckArchived,
+		func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+			round, err := r.admitArchiveCheck(from, payload)
+			if err != nil {
+				return nil, err
+			}
+			return nil, check(ctx, round)
+		},
+	)
 }
 
 func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (network.Round, error) {
@@ -43,6 +46,13 @@ func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error
 	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
 	defer cancel()
 	request := &peerpb.RoundRangeRequest{FirstRound: uint64(round), Count: 1}
-	return registrysync.CallAny(ctx, r.config.Mesh, r.follower.ListPeers(network.RoleGateway), transport.KindCheckArchived, request, registrysync.HedgeDelay,
-		func(network.Identity, []byte) error { return nil })
+	return registrysync.CallAny(
+		ctx,
+		r.config.Mesh,
+		r.follower.ListPeers(network.RoleGateway),
+		transport.KindCheckArchived,
+		request,
+		registrysync.HedgeDelay,
+		func(network.Identity, []byte) error { return nil },
+	)
 }

@@ -45,13 +45,16 @@ func (r *Releaser) registerAttestations() {
 	}
 	r.attestations.wake = make(chan struct{}, 1)
 	r.config.Go("attestation pusher", r.runPusher)
-	r.config.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
-		first, count, err := r.admitRangeRequest(from, payload, MaxAttestationBatch)
-		if err != nil {
-			return nil, err
-		}
-		return r.encodeAttestations(first, count)
-	})
+	r.config.Mesh.HandleCall(
+		transport.KindFetchAttestations,
+		func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+			first, count, err := r.admitRangeRequest(from, payload, MaxAttestationBatch)
+			if err != nil {
+				return nil, err
+			}
+			return r.encodeAttestations(first, count)
+		},
+	)
 }
 
 // HandleAttestations sets the receiver of the attestations that keypers push once
@@ -61,12 +64,24 @@ func (r *Releaser) HandleAttestations(handler AttestationHandler) { r.attestatio
 
 // FetchAttestations asks keyper for its attestations of count rounds from first.
 // The result is unverified and lacks the rounds that the keyper has not attested.
-func (r *Releaser) FetchAttestations(ctx context.Context, keyper network.Identity, first network.Round, count int) (map[network.Round]network.Attestation, error) {
+func (r *Releaser) FetchAttestations(
+	ctx context.Context,
+	keyper network.Identity,
+	first network.Round,
+	count int,
+) (map[network.Round]network.Attestation, error) {
 	result := map[network.Round]network.Attestation{}
 	for offset := 0; offset < count; offset += MaxAttestationBatch {
 		var response peerpb.AttestationBatch
 		var reader convert.Reader
-		err := r.callRange(ctx, keyper, transport.KindFetchAttestations, first+network.Round(offset), min(count-offset, MaxAttestationBatch), &response)
+		err := r.callRange(
+			ctx,
+			keyper,
+			transport.KindFetchAttestations,
+			first+network.Round(offset),
+			min(count-offset, MaxAttestationBatch),
+			&response,
+		)
 		for _, item := range response.Attestations {
 			if round := network.Round(item.Round); round >= first && round-first < network.Round(count) {
 				result[round] = reader.ReadAttestation(item.Attestation)
@@ -141,7 +156,10 @@ func (r *Releaser) encodeAttestations(first network.Round, count int) ([]byte, e
 			}
 			attestation = network.Attest(r.config.AttestationKey, index, r.config.Chain.ID, &record.Release, heldAtMillis)
 		}
-		batch.Attestations = append(batch.Attestations, &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)})
+		batch.Attestations = append(
+			batch.Attestations,
+			&peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)},
+		)
 	}
 	return proto.Marshal(&batch)
 }

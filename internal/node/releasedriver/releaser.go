@@ -60,7 +60,10 @@ type Releaser struct {
 func New(config Config) (*Releaser, error) {
 	source := config.Follower
 	r := &Releaser{
-		config: config, follower: source, backend: release.NewCurveBackend(config.Chain, config.Secrets), timer: time.NewTimer(time.Hour),
+		config:   config,
+		follower: source,
+		backend:  release.NewCurveBackend(config.Chain, config.Secrets),
+		timer:    time.NewTimer(time.Hour),
 	}
 	loggedShares, err := r.openStore()
 	if err != nil {
@@ -80,7 +83,14 @@ func New(config Config) (*Releaser, error) {
 	for _, share := range loggedShares {
 		r.machine.HandleLoggedShare(share)
 	}
-	r.view.Store(&view{held: r.machine.GetHeld(), releasedThrough: r.machine.GetReleasedThrough(), replaced: make(chan struct{}), releasesChanged: make(chan struct{})})
+	r.view.Store(
+		&view{
+			held:            r.machine.GetHeld(),
+			releasedThrough: r.machine.GetReleasedThrough(),
+			replaced:        make(chan struct{}),
+			releasesChanged: make(chan struct{}),
+		},
+	)
 
 	config.Mesh.Handle(transport.KindRelease, r.receiveMessage)
 	config.Mesh.HandleConnect(r.updateConnection)

@@ -37,7 +37,10 @@ type controllerKey struct{}
 func (r *Releaser) registerService() {
 	path, handler := tuvalov1connect.NewRoundServiceHandler(&roundService{releaser: r}, node.HandlerOptions)
 	r.config.Public.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
+		handler.ServeHTTP(
+			writer,
+			request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))),
+		)
 	})
 }
 
@@ -66,11 +69,18 @@ func (s *roundService) waitReleases(ctx context.Context, first network.Round, ma
 		first = s.releaser.GetReleasedThrough()
 	}
 	if scheduledFirst, _ := s.releaser.follower.GetScheduledRange(); first < scheduledFirst {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("round %d does not exist: the first round is %d", first, scheduledFirst))
+		return nil, connect.NewError(
+			connect.CodeNotFound,
+			fmt.Errorf("round %d does not exist: the first round is %d", first, scheduledFirst),
+		)
 	}
 	releases, err := s.releaser.waitReleases(ctx, first, maxCount)
 	if err != nil && ctx.Err() != nil {
-		err = fmt.Errorf("this node does not hold round %d yet; its trigger time is %s", first, s.releaser.config.Chain.Genesis.GetTriggerTime(first).Format(time.RFC3339Nano))
+		err = fmt.Errorf(
+			"this node does not hold round %d yet; its trigger time is %s",
+			first,
+			s.releaser.config.Chain.Genesis.GetTriggerTime(first).Format(time.RFC3339Nano),
+		)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
@@ -78,7 +88,10 @@ func (s *roundService) waitReleases(ctx context.Context, first network.Round, ma
 	return releases, nil
 }
 
-func (s *roundService) GetRound(ctx context.Context, request *connect.Request[tuvalov1.GetRoundRequest]) (*connect.Response[tuvalov1.GetRoundResponse], error) {
+func (s *roundService) GetRound(
+	ctx context.Context,
+	request *connect.Request[tuvalov1.GetRoundRequest],
+) (*connect.Response[tuvalov1.GetRoundResponse], error) {
 	round := network.Round(request.Msg.GetRound())
 	if err := s.releaser.config.Chain.Genesis.CheckRound(round); err != nil && !request.Msg.GetLatest() {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -97,7 +110,11 @@ func (s *roundService) GetRound(ctx context.Context, request *connect.Request[tu
 	return connect.NewResponse(&tuvalov1.GetRoundResponse{Release: convert.EncodeRelease(releases[0])}), nil
 }
 
-func (s *roundService) WatchRounds(ctx context.Context, request *connect.Request[tuvalov1.WatchRoundsRequest], stream *connect.ServerStream[tuvalov1.WatchRoundsResponse]) error {
+func (s *roundService) WatchRounds(
+	ctx context.Context,
+	request *connect.Request[tuvalov1.WatchRoundsRequest],
+	stream *connect.ServerStream[tuvalov1.WatchRoundsResponse],
+) error {
 	next := network.Round(request.Msg.FirstRound)
 	if err := s.releaser.config.Chain.Genesis.CheckRound(next); err != nil && next != 0 {
 		return connect.NewError(connect.CodeInvalidArgument, err)

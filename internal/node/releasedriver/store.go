@@ -75,7 +75,11 @@ func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
 	r.config.LogDamage("the share log is damaged; peers will send the shares again", r.store.shares.GetDamage()...)
 	for _, entry := range entries {
 		if len(entry.Share) == len(release.Share{}) {
-			share := release.RoundShare{Round: entry.Round, Stage: release.Stage(entry.Kind), Share: new(release.Share(entry.Share))}
+			share := release.RoundShare{
+				Round: entry.Round,
+				Stage: release.Stage(entry.Kind),
+				Share: new(release.Share(entry.Share)),
+			}
 			loggedShares = append(loggedShares, release.LoggedShare{RoundShare: share, Epoch: entry.Epoch, Keyper: entry.Keyper})
 		}
 	}
@@ -143,7 +147,13 @@ func (r *Releaser) reportDamage() {
 		unsaved := slices.Collect(maps.Keys(r.store.unsaved))
 		r.store.mutex.RUnlock()
 		if lost := r.machine.GetHeld().Subtract(roundset.CollectRounds(unsaved)).Subtract(r.store.getDurable()); len(lost) > 0 {
-			r.config.Log.Warn("round log is damaged; fetching the rounds from peers", "first_round", lost[0].First, "round_count", lost.Count())
+			r.config.Log.Warn(
+				"round log is damaged; fetching the rounds from peers",
+				"first_round",
+				lost[0].First,
+				"round_count",
+				lost.Count(),
+			)
 			r.machine.HandleDamage(lost)
 		}
 	})
@@ -201,13 +211,25 @@ func (r *Releaser) saveRecords(waitsForTimestamp bool) error {
 		case record.HeldAtMillis == 0:
 			unattested = append(unattested, record.Release.Round)
 		default:
-			record.Attestation = network.Attest(r.config.AttestationKey, keyper, r.config.Chain.ID, &record.Release, record.HeldAtMillis).Signature
+			record.Attestation = network.Attest(
+				r.config.AttestationKey,
+				keyper,
+				r.config.Chain.ID,
+				&record.Release,
+				record.HeldAtMillis,
+			).Signature
 			attested = append(attested, record.Release.Round)
 		}
 		records = append(records, record)
 	}
 	if entryError != nil && !r.store.isDeferring {
-		r.config.Log.Warn("releases stay unsaved until their schedule entries are fetched", "release_count", len(pending)-len(records), "error", entryError)
+		r.config.Log.Warn(
+			"releases stay unsaved until their schedule entries are fetched",
+			"release_count",
+			len(pending)-len(records),
+			"error",
+			entryError,
+		)
 	}
 	r.store.isDeferring = entryError != nil
 	if err := r.store.rounds.Put(records...); err != nil {
@@ -239,7 +261,13 @@ func (s *store) saveShares(finishedThrough network.Round) error {
 	s.mutex.Unlock()
 	entries := make([]sharelog.Entry, len(shares))
 	for index, share := range shares {
-		entries[index] = sharelog.Entry{Round: share.Round, Epoch: share.Epoch, Keyper: share.Keyper, Kind: sharelog.Kind(share.Stage), Share: share.Share[:]}
+		entries[index] = sharelog.Entry{
+			Round:  share.Round,
+			Epoch:  share.Epoch,
+			Keyper: share.Keyper,
+			Kind:   sharelog.Kind(share.Stage),
+			Share:  share.Share[:],
+		}
 	}
 	// A full log is harmless: the authors send their shares again on request.
 	if err := s.shares.Append(entries...); err != nil && !errors.Is(err, sharelog.ErrFull) {

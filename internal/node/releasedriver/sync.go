@@ -37,23 +37,30 @@ type syncServer struct {
 }
 
 func (r *Releaser) registerSync() {
-	r.config.Mesh.HandleCall(transport.KindFetchReleases, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
-		first, count, err := r.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
-		if err != nil {
-			return nil, err
-		}
-		releases, err := r.readReleases(first, count)
-		if err != nil {
-			return nil, err
-		}
-		response, err := proto.Marshal(&peerpb.ReleaseBatch{Releases: convert.Map(releases, convert.EncodeRelease)})
-		r.metrics.syncBytes.WithLabelValues("sent").Add(float64(len(response)))
-		return response, err
-	})
+	r.config.Mesh.HandleCall(
+		transport.KindFetchReleases,
+		func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+			first, count, err := r.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
+			if err != nil {
+				return nil, err
+			}
+			releases, err := r.readReleases(first, count)
+			if err != nil {
+				return nil, err
+			}
+			response, err := proto.Marshal(&peerpb.ReleaseBatch{Releases: convert.Map(releases, convert.EncodeRelease)})
+			r.metrics.syncBytes.WithLabelValues("sent").Add(float64(len(response)))
+			return response, err
+		},
+	)
 }
 
 // admitRangeRequest parses a RoundRangeRequest and charges it to the peer's budget.
-func (r *Releaser) admitRangeRequest(from network.Identity, payload []byte, maxCount uint32) (first network.Round, count int, err error) {
+func (r *Releaser) admitRangeRequest(
+	from network.Identity,
+	payload []byte,
+	maxCount uint32,
+) (first network.Round, count int, err error) {
 	if first, count, err = r.parseRangeRequest(payload, maxCount); err == nil {
 		err = r.chargeBudget(from, count)
 	}
@@ -87,7 +94,14 @@ func (r *Releaser) chargeBudget(from network.Identity, count int) error {
 }
 
 // callRange sends a RoundRangeRequest and decodes the answer into response.
-func (r *Releaser) callRange(ctx context.Context, peer network.Identity, kind transport.Kind, first network.Round, count int, response proto.Message) error {
+func (r *Releaser) callRange(
+	ctx context.Context,
+	peer network.Identity,
+	kind transport.Kind,
+	first network.Round,
+	count int,
+	response proto.Message,
+) error {
 	request, err := proto.Marshal(&peerpb.RoundRangeRequest{FirstRound: uint64(first), Count: uint32(count)})
 	if err != nil {
 		return err
@@ -130,7 +144,14 @@ func (r *Releaser) fetchReleases(ctx context.Context, request rangesync.Request)
 	}
 	r.metrics.syncRequests.WithLabelValues("sent").Inc()
 	var response peerpb.ReleaseBatch
-	if err := r.callRange(ctx, request.Peer, transport.KindFetchReleases, request.First, int(request.Count()), &response); err != nil {
+	if err := r.callRange(
+		ctx,
+		request.Peer,
+		transport.KindFetchReleases,
+		request.First,
+		int(request.Count()),
+		&response,
+	); err != nil {
 		return nil, err
 	}
 	var reader convert.Reader

@@ -30,7 +30,13 @@ func (r *Releaser) publish(keys []release.RoundKey) {
 	if !releasesChanged && len(keys) == 0 {
 		return
 	}
-	next := &view{held: held, releasedThrough: releasedThrough, keys: map[network.Round]network.G2{}, replaced: make(chan struct{}), releasesChanged: previous.releasesChanged}
+	next := &view{
+		held:            held,
+		releasedThrough: releasedThrough,
+		keys:            map[network.Round]network.G2{},
+		replaced:        make(chan struct{}),
+		releasesChanged: previous.releasesChanged,
+	}
 	maps.Copy(next.keys, previous.keys)
 	for _, key := range keys {
 		next.keys[key.Round] = key.Key

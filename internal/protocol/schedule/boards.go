@@ -64,7 +64,10 @@ func (s *State) prepareStart(epoch uint64, coverage *peerpb.BoardCoverage) (muta
 			s.header.BoardVersion = dkg.VersionCoverage
 		}
 		s.header.LastEpoch = epoch
-		s.header.Epochs = append(s.header.Epochs, &peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage})
+		s.header.Epochs = append(
+			s.header.Epochs,
+			&peerpb.RegistryEpoch{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage},
+		)
 	}, nil
 }
 
@@ -141,7 +144,10 @@ func (s *State) GetBoardHead() *peerpb.BoardHead {
 			continue
 		}
 		summary := &peerpb.BoardSummary{
-			Epoch: open.GetEpoch(), RosterVersion: open.GetRosterVersion(), Phase: uint32(board.GetPhase()), Coverage: open.GetCoverage(),
+			Epoch:         open.GetEpoch(),
+			RosterVersion: open.GetRosterVersion(),
+			Phase:         uint32(board.GetPhase()),
+			Coverage:      open.GetCoverage(),
 		}
 		for index, entry := range board.GetEntries() {
 			summary.HasLateComplaint = summary.HasLateComplaint || entry.Kind == dkg.KindLateComplaint

@@ -14,13 +14,23 @@ import (
 // large as the dealings with 21 of 64 keypers covered, and only a cheated keyper ever reads one.
 
 // NewSession returns the session of a board. A nil coverage selects dkg.VersionRepair.
-func NewSession(networkID network.Hash, epoch network.Epoch, roster *network.Roster, coverage *peerpb.BoardCoverage) (*dkg.Session, error) {
+func NewSession(
+	networkID network.Hash,
+	epoch network.Epoch,
+	roster *network.Roster,
+	coverage *peerpb.BoardCoverage,
+) (*dkg.Session, error) {
 	if coverage == nil {
 		return dkg.NewSession(networkID, epoch, roster), nil
 	}
-	return dkg.NewCoverageSession(networkID, epoch, roster, convert.Map(coverage.GetKeyperIndexes(), func(index uint32) network.KeyperIndex {
-		return network.KeyperIndex(min(index, network.MaxKeypers))
-	}))
+	return dkg.NewCoverageSession(
+		networkID,
+		epoch,
+		roster,
+		convert.Map(coverage.GetKeyperIndexes(), func(index uint32) network.KeyperIndex {
+			return network.KeyperIndex(min(index, network.MaxKeypers))
+		}),
+	)
 }
 
 // NewEntryCommand returns the command that posts a DKG entry. coverageProof is nil except for a dealing.
@@ -83,7 +93,11 @@ func (s *State) prepareCoveredStart(start *peerpb.RegistryCoveredStart) (mutatio
 func ReadCoverageProof(reader Reader, request *peerpb.BoardRequest) (*peerpb.BoardResponse, error) {
 	proof, err := reader.Get(formatCoverageKey(request.GetEpoch(), uint64(request.GetCoverageDealer())))
 	if err == nil && proof == nil {
-		err = fmt.Errorf("the board of epoch %d has no coverage proof of dealer %d", request.GetEpoch(), request.GetCoverageDealer())
+		err = fmt.Errorf(
+			"the board of epoch %d has no coverage proof of dealer %d",
+			request.GetEpoch(),
+			request.GetCoverageDealer(),
+		)
 	}
 	return &peerpb.BoardResponse{CoverageProof: proof}, err
 }

@@ -130,7 +130,11 @@ func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
 	default:
 		return nil
 	}
-	return &peerpb.RegistryAssign{Epoch: uint64(epoch), FirstRound: uint64(first), LastRound: uint64(min(last, genesis.GetMaxRound()))}
+	return &peerpb.RegistryAssign{
+		Epoch:      uint64(epoch),
+		FirstRound: uint64(first),
+		LastRound:  uint64(min(last, genesis.GetMaxRound())),
+	}
 }
 
 func scaleByFailures(s *State, duration time.Duration) time.Duration {
@@ -161,7 +165,8 @@ func (p *Planner) planPhaseEnd(s *State, board *dkg.Board, observation Observati
 		if isReviewing && !session.IsCovered(index) {
 			memberTimeout = max(stragglerTimeout, timeout)
 		}
-		if !board.HasAnswered(index) && observation.Uptime-p.closableAt < memberTimeout && observation.IsConnected(member.Identity) {
+		if !board.HasAnswered(index) && observation.Uptime-p.closableAt < memberTimeout &&
+			observation.IsConnected(member.Identity) {
 			return nil
 		}
 	}

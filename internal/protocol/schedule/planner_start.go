@@ -80,7 +80,8 @@ func (p *Planner) planStart(s *State, observation Observation) *peerpb.RegistryC
 	// and a new network never has one. An old keyper can still do everything but make a coverage proof.
 	epoch := uint64(s.GetNextEpoch())
 	canCover := upgradedCount >= roster.Threshold
-	isCoverageRequired := s.GetBoardVersion() == dkg.VersionCoverage || (observation.IsRegistryUpgraded && (canCover || epoch == 1))
+	isCoverageRequired := s.GetBoardVersion() == dkg.VersionCoverage ||
+		(observation.IsRegistryUpgraded && (canCover || epoch == 1))
 	switch {
 	case connectedCount < roster.Threshold:
 		return nil

@@ -30,9 +30,14 @@ func CheckEntryOrder(known, entry *network.ScheduleEntry) error {
 		earlier, later = later, earlier
 	}
 	isAdjacent := later.Index == earlier.Index+1
-	if *earlier != *later && (earlier.Index == later.Index || earlier.LastRound >= later.FirstRound || earlier.Epoch > later.Epoch ||
-		earlier.RosterVersion > later.RosterVersion || isAdjacent != (later.FirstRound == earlier.LastRound+1)) {
-		return fmt.Errorf("assignment %+v contradicts the known assignment %+v", entry.Assignment.Assignment, known.Assignment.Assignment)
+	if *earlier != *later &&
+		(earlier.Index == later.Index || earlier.LastRound >= later.FirstRound || earlier.Epoch > later.Epoch ||
+			earlier.RosterVersion > later.RosterVersion || isAdjacent != (later.FirstRound == earlier.LastRound+1)) {
+		return fmt.Errorf(
+			"assignment %+v contradicts the known assignment %+v",
+			entry.Assignment.Assignment,
+			known.Assignment.Assignment,
+		)
 	}
 	return nil
 }
