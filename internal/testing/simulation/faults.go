@@ -45,7 +45,7 @@ func (s *simulation) selectFaultyNodes() {
 		s.checker.wasByzantine[n] = true
 	}
 	for _, n := range s.shuffleNodes(s.registries)[:s.plan.RegistryCount/2] {
-		n.mayHaveWrongClock = true
+		n.mayHaveWrongClock, n.countersignsAnything = true, true
 	}
 	for _, n := range s.keypers {
 		n.dkgStepDelay = sampleElement(s.random, 0, 0, 0, 0, 30*time.Millisecond, 300*time.Millisecond)

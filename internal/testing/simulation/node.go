@@ -32,6 +32,8 @@ type node struct {
 	// mayHaveWrongClock is set for a minority of the registry nodes. No other role's protocol code takes a wall time.
 	mayHaveWrongClock bool
 	clockOffset       time.Duration
+	// countersignsAnything is set for the same minority, and outlasts the healing.
+	countersignsAnything bool
 
 	disk, backup disk
 	fsyncDelay   time.Duration
@@ -146,6 +148,7 @@ func (n *node) start() {
 		n.keys = startEpochKeys(n)
 	case network.RoleGateway:
 		n.startProbes()
+		n.startOffers()
 	}
 	var backend release.Backend = &n.releaser.Model
 	if n.plan.Cryptography == RealSignatures {

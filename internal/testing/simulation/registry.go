@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -25,7 +26,8 @@ const (
 // registryNode is the memory of a running registry node.
 type registryNode struct {
 	*node
-	ticker *trigger.Ticker
+	ticker        *trigger.Ticker
+	countersigner *anchor.Countersigner
 	// lastTick is the encoded tick for the round ticked.
 	ticked   network.Round
 	lastTick []byte
@@ -41,6 +43,7 @@ func startRegistryNode(n *node) *registryNode {
 	state, err := schedule.Load(n.log.genesisView.chain, n.disk.replica)
 	n.checker.requireNoError("load the registry state", err)
 	r := &registryNode{node: n, ticker: trigger.NewTicker(n.view.chain, n.Member.Identity), state: state, head: state.GetBoardHead()}
+	r.countersigner = anchor.NewCountersigner(n.Key, r.ticker)
 	r.ticker.SetSettledVersion(n.disk.settledVersion)
 	r.runEvery(trigger.SampleInterval, r.sampleClocks)
 	r.runAfter(0, r.runTicker)

@@ -21,7 +21,7 @@ var (
 
 // requiredEvents must each occur in any 100 consecutive seeds. Otherwise a fault or a lie has stopped having an effect.
 var requiredEvents = []string{
-	"power loss", "wipe", "stale restore", "partition", "clock step", "unsynced release lost", "flood", "range request", "probe answered", "attestation delayed",
+	"power loss", "wipe", "stale restore", "partition", "clock step", "unsynced release lost", "flood", "range request", "probe answered", "attestation delayed", "round anchored",
 	"keypers replaced", "registry node replaced", "DKG abort", "DKG complaint", "DKG late_complaint", "false complaint",
 	"secret share repaired", "secret share derived again", "epoch extended", "erasure",
 	"DKG coverage proof", "false coverage proof", "share recovered from a coverage proof",
