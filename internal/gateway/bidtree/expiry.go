@@ -2,7 +2,6 @@ package bidtree
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,7 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// While bids are in the state database, one command deletes or copies few, so that it hardly delays
+// While bids are in the state database, one command deletes few, so that it hardly delays
 // acknowledgements. With one in flight, the commit latency would limit the deletion rate to less than the bid
 // rate, and the disk would fill. The commands are therefore pipelined.
 const (
@@ -18,12 +17,10 @@ const (
 	// interval. That spaces the deletions between the bids, and allows 64,000 a second.
 	expiryCommandInterval = 4 * time.Millisecond
 	maxExpiryCommands     = 64
-	expiryCommandTimeout  = 10 * time.Second
+	commandTimeout        = 10 * time.Second
 	// A command that overtakes that of an earlier round expires nothing, nor do the
 	// rest of its pass. The next pass starts from the stored state.
 	maxPassRounds = 256
-	// A pass of the migration takes about a second, after which the copied rounds are settled.
-	maxPassCommands = 256
 )
 
 // ExpireNext runs one pass of replacing the bids of rounds that opened more than
@@ -55,40 +52,9 @@ func (c *Cache) ExpireNext(ctx context.Context, retentionRounds uint64) (bool, e
 	return err == nil && len(steps) > 0, err
 }
 
-// MigrateNext runs one pass of the migration from bidlog.LegacyFormat, and reports whether it had work.
-// Without mayCopy it only frees space.
-func (c *Cache) MigrateNext(ctx context.Context, mayCopy bool) (bool, error) {
-	commands, ctx := errgroup.WithContext(ctx)
-	commands.SetLimit(maxExpiryCommands)
-	count := 0
-	for ; count < maxPassCommands && ctx.Err() == nil && c.log.GetProgress().CanMigrate(mayCopy); count++ {
-		startCommand(ctx, commands, func(ctx context.Context) error { return c.log.Migrate(ctx, mayCopy) })
-	}
-	err := commands.Wait()
-	return err == nil && count > 0, err
-}
-
-// SettleNext commits the bid sets of the next closed rounds, and reports whether more may be waiting.
-func (c *Cache) SettleNext(ctx context.Context) (bool, error) {
-	rounds, err := c.log.PlanSettlement(maxPassRounds)
-	var sets []proof.BidSet
-	for i := 0; i < len(rounds) && err == nil; i++ {
-		var set proof.BidSet
-		if set, err = c.WaitBidSet(ctx, rounds[i]); err == nil {
-			sets = append(sets, set)
-		}
-	}
-	if len(sets) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, expiryCommandTimeout)
-		defer cancel()
-		err = errors.Join(err, c.log.SettleRounds(ctx, sets))
-	}
-	return err == nil && len(sets) == maxPassRounds, err
-}
-
 // startCommand returns when the next command may start.
 func startCommand(ctx context.Context, commands *errgroup.Group, propose func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(ctx, expiryCommandTimeout)
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	commands.Go(func() error {
 		defer cancel()
 		return propose(ctx)
