@@ -52,7 +52,7 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	return sealer.Encapsulate(trader), nil
 }
 
-// Seal encrypts payload to round with a fresh encapsulation and a random bid ID.
+// Seal encrypts payload to round with a fresh encapsulation and a new bid ID.
 func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round network.Round, payload []byte) (*bid.Sealed, error) {
 	if len(payload) > bid.MaxPayloadSize {
 		return nil, &RefusalError{Reason: ErrOversized, Message: fmt.Sprintf("payload has %d bytes, expected at most %d", len(payload), bid.MaxPayloadSize)}

@@ -98,7 +98,7 @@ export class Client {
     return { round, seal: async (payload, id) => sealPlaintext(padPayload(payload), id) };
   }
 
-  /** Encrypts `payload` to a round, with a fresh encapsulation and a random bid ID. */
+  /** Encrypts `payload` to a round, with a fresh encapsulation and a new bid ID. */
   async seal(trader: TraderKey, target: RoundOrTime, payload: Payload, options?: CallOptions): Promise<SealedBid> {
     const plaintext = padPayload(payload);
     return (await this.#encapsulate(trader, this.#resolveRound(target), options))(plaintext);
