@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -36,8 +35,6 @@ const (
 	// A pass starts again from the newest segment this often, so that new damage does not wait for old rounds.
 	maxPassDuration = 5 * time.Second
 	retryInterval   = time.Second
-	// readFetchTimeout bounds a fetch for readers, which outlives the first of them.
-	readFetchTimeout = time.Minute
 )
 
 // Group is the part of replication.Group that a Service uses.
@@ -62,7 +59,8 @@ type Service struct {
 	store   *bidstore.Store
 	group   Group
 	sources sourceTable
-	reads   singleflight.Group
+	// repairs maps each segment that is being repaired to a channel that is closed afterwards.
+	repairs sync.Map
 	removal removalCheck
 
 	fetchedBytes prometheus.Counter
@@ -86,7 +84,7 @@ func (s *Service) Connect(group Group) {
 	s.group = group
 	s.handleCall(transport.KindFetchInventory, s.serveInventory)
 	s.handleCall(transport.KindFetchHistory, s.serveChunk)
-	s.store.SetFetcher(s.fetchForRead)
+	s.store.SetFetcher(s.repairSegment)
 }
 
 // Sync implements replication.History.
@@ -158,7 +156,7 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 			continue
 		}
 		workers.Go(func() error {
-			if err := s.store.Repair(ctx, id, s.newFetch(id)); err != nil {
+			if err := s.repairSegment(ctx, id); err != nil {
 				failed.add(id, err)
 			}
 			return nil
@@ -170,20 +168,26 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 	return true
 }
 
-// fetchForRead repairs a segment outside the budget. Concurrent readers share one repair.
-func (s *Service) fetchForRead(ctx context.Context, id bidstore.SegmentID) error {
-	if ctx.Value(id) != nil {
-		return s.store.Repair(ctx, id, s.newFetch(id)) // The reader is that shared repair.
+// repairSegment waits for any repair of the segment that is in progress, so that no range is fetched twice.
+// A reader calls it directly, outside the budget.
+func (s *Service) repairSegment(ctx context.Context, id bidstore.SegmentID) error {
+	// A repair reads the store, and may so become a reader of its own segment.
+	for ctx.Value(id) == nil {
+		finished := make(chan struct{})
+		other, isInProgress := s.repairs.LoadOrStore(id, finished)
+		if !isInProgress {
+			defer close(finished)
+			defer s.repairs.Delete(id)
+			break
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	result := s.reads.DoChan(id.String(), func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithValue(context.WithoutCancel(ctx), id, true), readFetchTimeout)
-		defer cancel()
-		return nil, s.store.Repair(ctx, id, s.newFetch(id))
-	})
-	select {
-	case outcome := <-result:
-		return outcome.Err
-	case <-ctx.Done():
-		return ctx.Err()
+	if !s.store.GetMissing().Contains(id) {
+		return nil
 	}
+	return s.store.Repair(context.WithValue(ctx, id, true), id, s.newFetch(id))
 }

@@ -30,14 +30,20 @@ type auction struct {
 	ctx        context.Context
 	cluster    *devnet.Cluster
 	connection *client.Client
-	exchange   *client.Exchange
+	openBids   func(network.Round) []client.OpenedBid
 	opened     map[network.Round][]client.OpenedBid
 }
 
 func startAuction(t *testing.T, options devnet.Options) *auction {
 	a := &auction{T: t, ctx: devnettest.NewContext(t), opened: map[network.Round][]client.OpenedBid{}}
 	a.cluster = devnettest.Start(t, options)
-	a.connection, a.exchange = devnettest.Connect(t, a.cluster)
+	var exchange *client.Exchange
+	a.connection, exchange = devnettest.Connect(t, a.cluster)
+	a.openBids = func(round network.Round) []client.OpenedBid {
+		opened, err := exchange.OpenRound(a.ctx, round)
+		require.NoError(t, err)
+		return opened.Bids
+	}
 	return a
 }
 
@@ -59,18 +65,15 @@ func (a *auction) settleBids(count int) {
 	require.NoError(a, traders.Wait())
 	slices.Sort(rounds)
 	for _, round := range slices.Compact(rounds) {
-		opened, err := a.exchange.OpenRound(a.ctx, round)
-		require.NoError(a, err)
-		a.opened[round], count = opened.Bids, count-len(opened.Bids)
+		a.opened[round] = a.openBids(round)
+		count -= len(a.opened[round])
 	}
 	require.Zero(a, count, "acknowledged bids that did not open")
 }
 
 func (a *auction) requireSameBids() {
 	for round, expected := range a.opened {
-		opened, err := a.exchange.OpenRound(a.ctx, round)
-		require.NoError(a, err)
-		require.Equal(a, expected, opened.Bids)
+		require.Equal(a, expected, a.openBids(round))
 	}
 }
 

@@ -1,0 +1,136 @@
+package damagetest_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+var previousBinary = flag.String("previous-binary", "", "path of the previous release's tuvalo, for TestSnapshotsDuringARollingUpgrade")
+
+// readMetric returns 0 if the node or the metric is absent.
+func readMetric(node *devnet.Node, name string) float64 {
+	response, err := http.Get(node.AdminURL + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	page, _ := io.ReadAll(response.Body)
+	match := regexp.MustCompile(`(?m)^tuvalo_` + name + `(?:\{.*\})? (\S+)$`).FindSubmatch(page)
+	if match == nil {
+		return 0
+	}
+	value, _ := strconv.ParseFloat(string(match[1]), 64)
+	return value
+}
+
+func (a *auction) waitForMetric(name string, nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		wait.Until(a, wait.NewCheck(fmt.Sprintf("%s at %s", name, node.Name), func() bool { return readMetric(node, name) > 0 }))
+	}
+}
+
+func (a *auction) wipeNodes(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(a, os.RemoveAll(node.Config.DataDirectory))
+	}
+	a.startNodes(nodes...)
+	a.waitForMetric("replication_voting", nodes...)
+}
+
+func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
+	a := startAuction(t, devnet.Options{GatewayCount: 5, RegistryCount: 1})
+	gateways := a.cluster.GetNodes(network.RoleGateway)
+	a.settleBids(150)
+	var largest network.Round
+	for round, bids := range a.opened {
+		if len(bids) > len(a.opened[largest]) {
+			largest = round
+		}
+	}
+	for _, node := range gateways {
+		node.Stop()
+	}
+	for index, node := range gateways {
+		a.flipBits(node, fmt.Sprintf("history/bids/%012d", largest), (float64(index)+0.5)/5)
+	}
+	a.startNodes(gateways...)
+	a.requireSameBids()
+	a.waitForMetric("gateway_history_fetched_bytes_total", gateways...)
+	for _, node := range gateways {
+		require.LessOrEqual(t, readMetric(node, "gateway_history_fetched_bytes_total"), float64(64<<10), node.Name)
+		require.Zero(t, readMetric(node, "replication_rejoins_total"), node.Name)
+	}
+	for pair := range slices.Chunk(gateways, 2) {
+		a.waitForMetric("gateway_history_complete", gateways...)
+		a.wipeNodes(pair...)
+		a.settleBids(1)
+	}
+	a.requireSameBids()
+}
+
+// A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
+func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("pass -previous-binary")
+	}
+	current, err := os.Executable()
+	require.NoError(t, err)
+	a := startAuction(t, devnet.Options{Command: []string{*previousBinary}, Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {
+		config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
+	}})
+	// The exchange keeps the previous release throughout. A line of its output stands for a bid.
+	a.openBids = func(round network.Round) (bids []client.OpenedBid) {
+		output, err := exec.CommandContext(a.ctx, *previousBinary, "round", "open", fmt.Sprint(round), "--json",
+			"--network", a.cluster.Join(devnet.NetworkFileName), "--key", a.cluster.Join(devnet.ExchangeKeyFileName)).Output()
+		require.NoError(t, err)
+		for line := range bytes.Lines(output) {
+			if bytes.Contains(line, []byte(`"bid_id"`)) {
+				bids = append(bids, client.OpenedBid{Payload: line})
+			}
+		}
+		return bids
+	}
+	// This much needs several chunks, which the previous release sends concurrently.
+	for range 30 {
+		a.settleBids(150)
+	}
+	for _, role := range []network.Role{network.RoleKeyper, network.RoleRegistry, network.RoleGateway} {
+		nodes := a.cluster.GetNodes(role)
+		for index, node := range nodes {
+			if role != network.RoleKeyper && index == len(nodes)-1 {
+				a.wipeNodes(node)
+			}
+			node.Stop()
+			node.Command[0] = current
+			a.startNodes(node)
+			if role != network.RoleKeyper && index == 0 {
+				a.wipeNodes(node)
+			}
+			a.settleBids(5)
+		}
+	}
+	a.requireSameBids()
+	for _, node := range a.cluster.GetNodes(network.RoleGateway) {
+		a.wipeNodes(node)
+		a.waitForMetric("gateway_history_complete", node)
+	}
+	a.requireSameBids()
+}
