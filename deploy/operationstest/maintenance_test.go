@@ -49,7 +49,7 @@ func TestMaintenance(t *testing.T) {
 		node.Stop()
 		d.checkEveryFileIsVerified(node)
 	}
-	// The counter of rejoins exists only after one.
+	// The counter of repairs exists only after one.
 	segments, err := filepath.Glob(registry.join("data/replication/current/log/*.segment"))
 	require.NoError(d, err)
 	d.flipBit(segments[0])

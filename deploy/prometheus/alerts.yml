@@ -135,6 +135,12 @@ groups:
           tuvalo_replication_rejoins_total > 0 unless tuvalo_replication_rejoins_total == tuvalo_replication_rejoins_total offset 1h
         labels: {severity: warning}
         annotations: {summary: "The node found its Raft data damaged or stale in the last hour."}
+      - alert: TuvaloReplicaDamaged
+        expr: >-
+          (tuvalo_replication_repairs_total > 0 unless tuvalo_replication_repairs_total == tuvalo_replication_repairs_total offset 1h)
+          or (tuvalo_gateway_history_damage_total > 0 unless tuvalo_gateway_history_damage_total == tuvalo_gateway_history_damage_total offset 1h)
+        labels: {severity: warning}
+        annotations: {summary: "The node found damage in its Raft data or its history in the last hour."}
       - alert: TuvaloHistoryIncomplete
         expr: tuvalo_gateway_history_complete == 0
         for: 10m

@@ -271,6 +271,20 @@ tests:
             exp_annotations: {summary: "The node found its Raft data damaged or stale in the last hour."}
   - interval: 1m
     input_series:
+      - {series: 'tuvalo_replication_repairs_total{instance="healthy"}', values: '1x90'}
+      - {series: 'tuvalo_gateway_history_damage_total{instance="healthy"}', values: '0x90'}
+      - {series: 'tuvalo_replication_repairs_total{instance="state"}', values: '_x50 1x39'}
+      - {series: 'tuvalo_gateway_history_damage_total{instance="history"}', values: '0x50 1x39'}
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloReplicaDamaged
+        exp_alerts:
+          - exp_labels: {instance: state, severity: warning}
+            exp_annotations: {summary: "The node found damage in its Raft data or its history in the last hour."}
+          - exp_labels: {instance: history, severity: warning}
+            exp_annotations: {summary: "The node found damage in its Raft data or its history in the last hour."}
+  - interval: 1m
+    input_series:
       - {series: 'tuvalo_gateway_acknowledge_seconds_bucket{instance="healthy", le="0.256"}', values: '0+100x90'}
       - {series: 'tuvalo_gateway_acknowledge_seconds_bucket{instance="failing", le="0.256"}', values: '0+90x90'}
       - {series: 'tuvalo_gateway_acknowledge_seconds_bucket{instance="healthy", le="1.024"}', values: '0+100x90'}

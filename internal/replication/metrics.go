@@ -48,7 +48,7 @@ func newMetrics(g *Group) *metrics {
 	addGauge("applied_index", "Index of the last applied entry.", func() float64 { return float64(g.GetStatus().AppliedIndex) })
 	addGauge("pending_requests", "Proposals and reads that the leader has not answered.", func() float64 { return float64(g.requestCount.Load()) })
 	addGauge("pending_bytes", "Bytes of the proposals that the leader has not answered.", func() float64 { return float64(g.proposalBytes.Load()) })
-	return &metrics{
+	m := &metrics{
 		proposalSeconds: newHistogram("proposal_seconds", "Latency of successful proposals made at this node."),
 		appendSeconds:   newHistogram("append_seconds", "Latency of one write and fsync of the Raft log."),
 		proposalErrors:  factory.NewCounterVec(prometheus.CounterOpts(describe("proposal_errors_total", "Failed proposals.")), []string{"reason"}),
@@ -63,6 +63,8 @@ func newMetrics(g *Group) *metrics {
 		logBytes:        factory.NewGauge(prometheus.GaugeOpts(describe("log_bytes", "Size of the Raft log on disk."))),
 		voters:          factory.NewGauge(prometheus.GaugeOpts(describe("voters", "Voters in the applied membership."))),
 	}
+	m.rejoins.WithLabelValues("damaged") // Exports the series that an alert uses.
+	return m
 }
 
 func (m *metrics) observeProposal(start time.Time, err error) {

@@ -73,6 +73,9 @@ func New(config Config) *Service {
 	s.fetchedBytes = factory.NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_gateway_history_fetched_bytes_total", Help: "Bytes of history that were fetched from other gateways.",
 	})
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "tuvalo_gateway_history_damage_total", Help: "Segments that a read or the scrub has found damaged.",
+	}, func() float64 { return float64(s.store.GetDamageCount()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_history_missing_rounds", Help: "Retained rounds whose bids this gateway has yet to fetch or repair.",
 	}, func() float64 { return float64(s.store.GetMissing().Bids.Count()) })

@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -59,6 +60,8 @@ type Store struct {
 	// The files of the rounds up to removedThrough are gone, and no write can follow up to removableThrough.
 	removedThrough, removableThrough network.Round
 	fetcher                          func(context.Context, SegmentID) error
+
+	damageCount atomic.Uint64
 
 	syncMutex       sync.Mutex
 	storedInventory []byte
@@ -178,6 +181,9 @@ func (s *Store) SetFetcher(fetcher func(context.Context, SegmentID) error) {
 	s.fetcher = fetcher
 }
 
+// GetDamageCount returns how often a segment that was complete has been found damaged.
+func (s *Store) GetDamageCount() uint64 { return s.damageCount.Load() }
+
 // markDamaged takes a segment out of the inventory. It fails with ErrExpired if expiry has removed the file.
 func (s *Store) markDamaged(id SegmentID, cause error) error {
 	s.mutex.Lock()
@@ -189,6 +195,7 @@ func (s *Store) markDamaged(id SegmentID, cause error) error {
 	}
 	s.mutex.Unlock()
 	if err == nil && !isKnown {
+		s.damageCount.Add(1)
 		s.log.Error("a segment is damaged; fetching the damaged range from the other gateways", "error", cause)
 		s.missingChanged.Notify()
 	}
