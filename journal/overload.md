@@ -1,0 +1,44 @@
+# Shedding load, and limits on bytes
+
+## Problem
+
+At three times its capacity a small network acknowledged 62,000 of 540,000 bids, left 267,000 outcomes unknown and opened no
+round for 20 s. The only bound was memory, every bid got its expensive checks, and a failed call told the client nothing.
+
+## The queue
+
+Bids wait, unchecked, in one flow per (trader, client address), and flows take turns. The address is in the key because the
+signature is not checked yet; identities that are not enrolled share one flow. Once the queue has not been empty for a second,
+a bid that has waited 200 ms is refused. A fixed timeout alone would also refuse a burst that the gateway can finish.
+
+The refusal is a kind of `RATE_LIMITED`. A new reason would have reached released SDKs as "unspecified", which no program retries.
+
+## What tells a gateway that it is at capacity
+
+Pairings run at a low priority, so admission alone would take the cores and rounds would stop opening. Measured on separate
+machines: three 2-core gateways, 4 keypers, 20 s of open-loop load, one run each.
+
+| Throttle | Offered, bids/s | Acknowledged, bids/s | Unknown outcomes | Slowest open |
+|---|---|---|---|---|
+| Checks get a fixed 20% of the cores' time | 7,000 | 4,200 | 4,079 | 112 ms |
+| | 36,000 | 4,800 | 18,047 | 134 ms |
+| That limit applies only while the cores are under 15% idle | 7,000 | 6,950 | 0 | 227 ms |
+| | 13,000 | 10,800 | 0 | 337 ms |
+| | 36,000 | 12,300 | 294 | 345 ms |
+
+The fixed share was a wrong guess: it refused bids while half of the cores were idle, because a check's wall time was about
+three times its CPU time there. The second series also has the segment store, so the two are not a clean comparison.
+
+The unknown outcomes came from the SDK: a hedge after 150 ms, then an overload refusal that says nothing about the other copy.
+It now stops hedging while gateways shed, and resubmits in that one case until the verdict is definite.
+
+Considered and not built: throttling by the age of the pairing backlog. One legal round of a million bids, or the backlog of
+an outage, would then refuse all bids.
+
+## Bytes
+
+One trader at the default rate stored 850 GB a day. A byte rate of 1 KiB per bid leaves 88 GB a day with five gateways, which
+still fills a small disk. So below 32 GiB free the rate follows the free space, and a trader approaches the full disk
+exponentially instead of reaching it. Applying that formula always would hold a trader on a half-full laptop to 20 bids a second.
+
+A trader's share of a round is counted at each gateway, not in the log, which would need a write per trader and entry.
