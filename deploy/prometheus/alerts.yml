@@ -160,3 +160,14 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "The voters' values of bid_retention or epochs_ahead differ."}
+      - alert: TuvaloRoundsUnanchored
+        expr: >-
+          increase(tuvalo_gateway_anchors_total[10m]) + 1 < 0.95 * delta(tuvalo_gateway_closed_round[10m])
+          and tuvalo_gateway_cutoff_margin_seconds > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "More than 5% of the rounds get no anchor."}
+      - alert: TuvaloAnchorConflict
+        expr: increase(tuvalo_gateway_conflicting_anchors_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A gateway has had a false bid set anchored."}

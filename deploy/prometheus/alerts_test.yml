@@ -327,3 +327,23 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: warning}
             exp_annotations: {summary: "The gateway lacks some bids or proofs, which therefore have fewer copies."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_gateway_closed_round{instance="healthy"}', values: '0+60x90'}
+      - {series: 'tuvalo_gateway_closed_round{instance="failing"}', values: '0+60x90'}
+      - {series: 'tuvalo_gateway_anchors_total{instance="healthy"}', values: '0+59x90'}
+      - {series: 'tuvalo_gateway_anchors_total{instance="failing"}', values: '0+50x90'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="healthy"}', values: '0.2x90'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="failing"}', values: '0.2x90'}
+      - {series: 'tuvalo_gateway_conflicting_anchors_total{instance="failing"}', values: '0x40 1x49'}
+    alert_rule_test:
+      - eval_time: 61m
+        alertname: TuvaloRoundsUnanchored
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: warning}
+            exp_annotations: {summary: "More than 5% of the rounds get no anchor."}
+      - eval_time: 61m
+        alertname: TuvaloAnchorConflict
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: critical}
+            exp_annotations: {summary: "A gateway has had a false bid set anchored."}
