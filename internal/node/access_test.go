@@ -53,6 +53,7 @@ var serviceRules = map[string]routeRule{
 	"OpenerService":        {exchangeOnly, nil}, // No node serves it.
 	"RegistryAdminService": {operatorOnly, []network.Role{network.RoleRegistry}},
 	"ReplicaAdminService":  {operatorOnly, []network.Role{network.RoleRegistry, network.RoleGateway}},
+	"RecoveryService":      {operatorOnly, []network.Role{network.RoleRegistry, network.RoleGateway}},
 }
 
 type route struct {

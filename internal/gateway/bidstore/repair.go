@@ -112,7 +112,11 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 		case !datadir.IsLost(err), verified.Size < fetchedEnd: // In the latter case the disk does not keep what is written.
 			return err
 		}
-		if fetchedEnd, err = s.fetchRange(ctx, id, verified.Size, extent.Size, fetch); err != nil {
+		fetchedEnd, err = s.fetchRange(ctx, id, verified.Size, extent.Size, fetch)
+		if err != nil && verified.Size > 0 && id.Kind == KindArchive && s.GetInventory().ForkID != 0 {
+			// Intact records from before a rebuild may end at an offset at which no record of the group starts.
+			return s.replaceSegment(ctx, id, extent, fetch)
+		} else if err != nil {
 			return err
 		}
 	}
