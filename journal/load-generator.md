@@ -19,3 +19,14 @@ a second share for a round is invalid, and every node counts invalid shares. The
 
 **Outages are recorded as no longer than they were**: from after the kill until before the restart. The 3 s of promise 3 therefore
 include the start of the 43rd keyper's process.
+
+## Several processes
+
+At 20,000 bids/s from two 8-core machines each generator used 6.1 to 6.7 cores, so one machine sends about 10,000 fresh bids a second; I had guessed 15,000.
+Running the whole scenario twice, as before, opened every round twice and gave two reports. Now one process opens and checks, and
+the others only seal and send. Each computes the same plan from the seed and keeps every n-th bid. Splitting by trader is used only
+with a connection per trader, because the busiest trader alone sends 15%. Records are sent after the last round, so their transfer delays none.
+
+10,000 SDK clients in one process would each poll rosters and connect to every gateway, so `own_connections` uses the API directly.
+On the released code and five 8-core gateways that shape cost 2,300 µs of gateway CPU per bid without the pairing, with an
+acknowledgement p99 of 43 ms (one run of 40 s).
