@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/eddsa"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -127,11 +128,24 @@ func (s *Sealed) ComputeHash() network.Hash { return sha256.Sum256(s.data) }
 
 // VerifySignature checks that Trader signed the whole bid for the network networkID.
 func (s *Sealed) VerifySignature(networkID network.Hash) error {
-	offset := len(s.data) - signatureSize
-	if !s.Trader.Verify(computeSignedDigest(networkID, s.data[:offset]), network.Signature(s.data[offset:])) {
-		return fmt.Errorf("bid %s has no valid signature of trader %s for network %s", s.ID, s.Trader, networkID)
+	return VerifySignatures([]*Sealed{s}, networkID)[0]
+}
+
+// VerifySignatures returns the result of VerifySignature for each of bids, in about half of the time.
+func VerifySignatures(bids []*Sealed, networkID network.Hash) []error {
+	claims, errs := make([]eddsa.Claim, len(bids)), make([]error, len(bids))
+	for i, s := range bids {
+		offset := len(s.data) - signatureSize
+		claims[i] = eddsa.Claim{
+			PublicKey: s.Trader, Digest: computeSignedDigest(networkID, s.data[:offset]), Signature: network.Signature(s.data[offset:]),
+		}
 	}
-	return nil
+	for i, isValid := range eddsa.VerifyBatch(claims) {
+		if !isValid {
+			errs[i] = fmt.Errorf("bid %s has no valid signature of trader %s for network %s", bids[i].ID, bids[i].Trader, networkID)
+		}
+	}
+	return errs
 }
 
 func computeSignedDigest(networkID network.Hash, unsigned []byte) network.Hash {

@@ -19,7 +19,7 @@ const (
 	// batchTimeout bounds a batch's waits for the registry and the other gateways.
 	batchTimeout = 5 * time.Second
 	// chunkSize bids are checked on one core.
-	chunkSize = 2 * bid.BatchSize
+	chunkSize = 4 * bid.BatchSize
 )
 
 // ForEachChunk calls process on consecutive chunks of items, in parallel if there are several.
@@ -84,10 +84,11 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 	for i, outcome := range outcomes {
 		bids[i] = outcome.Sealed
 	}
+	signatureErrors := bid.VerifySignatures(bids, a.Chain.ID)
 	points, hasValidPoint := bid.DecodePoints(bids)
 	for i, outcome := range outcomes {
 		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]
-		if err := outcome.Sealed.VerifySignature(a.Chain.ID); err != nil {
+		if err := signatureErrors[i]; err != nil {
 			outcome.decide(bidlog.VerdictBadSignature, err.Error())
 		} else if !hasValidPoint[i] {
 			outcome.decide(bidlog.VerdictMalformed, "U is not the canonical encoding of a non-identity point of G1")
