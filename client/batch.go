@@ -17,6 +17,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // A bid is sent at once unless a request left less than batchSpacing ago or
@@ -58,7 +59,9 @@ type submission struct {
 type batchOutcome struct {
 	gateway *endpoint
 	verdict *tuvalov1.Verdict
-	err     error
+	// verifier is shared by the verdicts of one response.
+	verifier *proof.ReceiptVerifier
+	err      error
 	// copyCount is the number of requests with the bid that may have reached a gateway.
 	copyCount int
 }
@@ -186,7 +189,7 @@ type batchSender struct {
 
 // sendBids gives each of items, which belong to b, its outcome.
 func (s *batchSender) sendBids(b *batch, items []*submission) {
-	request, byteCount := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(items))}, 0
+	request, byteCount := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(items)), AcceptReceiptPaths: true}, 0
 	for index, item := range items {
 		request.Bids[index], byteCount = item.data, byteCount+len(item.data)
 	}
@@ -226,8 +229,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		s.sendBids(b, items[len(items)/2:])
 		return
 	}
+	verifier := new(proof.ReceiptVerifier)
 	for index, item := range items {
-		outcome := batchOutcome{gateway: result.gateway, err: err, copyCount: int(item.copyCount.Load())}
+		outcome := batchOutcome{gateway: result.gateway, verifier: verifier, err: err, copyCount: int(item.copyCount.Load())}
 		if err == nil {
 			outcome.verdict = result.verdicts[index]
 		}

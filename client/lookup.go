@@ -38,7 +38,7 @@ func (c *Client) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id bi
 		}
 		lookup := Lookup{ClosedRound: network.Round(response.Msg.GetClosedRound()), ExpiredRound: network.Round(response.Msg.GetExpiredRound())}
 		if message := response.Msg.GetReceipt(); message != nil {
-			lookup.Receipt, err = c.verifyReceipt(ctx, gateway, message, identity, id)
+			lookup.Receipt, err = c.verifyReceipt(ctx, gateway, new(proof.ReceiptVerifier), message, identity, id)
 		}
 		return lookup, err
 	})

@@ -57,7 +57,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 			// The cause is flattened to text, so that errors.As finds no RefusalError.
 			return nil, &UnknownOutcomeError{Bid: sealed, Cause: errors.New("one gateway did not answer and another refused: " + refusal.Error())}
 		}
-		receipt, err := c.verifyReceipt(ctx, outcome.gateway, outcome.verdict.GetReceipt(), sealed.Trader, sealed.ID)
+		receipt, err := c.verifyReceipt(ctx, outcome.gateway, outcome.verifier, outcome.verdict.GetReceipt(), sealed.Trader, sealed.ID)
 		if err == nil && (receipt.BidHash != sealed.ComputeHash() || receipt.Round != sealed.Round || receipt.Epoch != sealed.Epoch) {
 			err = markInvalid(errors.New("receipt is for other content"))
 		}
@@ -70,7 +70,10 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 	}
 }
 
-func (c *Client) verifyReceipt(ctx context.Context, gateway *endpoint, message *tuvalov1.Receipt, trader network.Identity, id bid.ID) (*proof.Receipt, error) {
+func (c *Client) verifyReceipt(
+	ctx context.Context, gateway *endpoint, verifier *proof.ReceiptVerifier,
+	message *tuvalov1.Receipt, trader network.Identity, id bid.ID,
+) (*proof.Receipt, error) {
 	receipt, err := decodeAnswer((*convert.Reader).ReadReceipt, message)
 	if err != nil {
 		return nil, err
@@ -78,5 +81,6 @@ func (c *Client) verifyReceipt(ctx context.Context, gateway *endpoint, message *
 	if receipt.Trader != trader || receipt.BidID != id {
 		return nil, markInvalid(errors.New("receipt is for another trader or bid ID"))
 	}
-	return &receipt, c.verifyGatewayAnswer(ctx, gateway, receipt.Gateway, receipt.Verify)
+	verify := func(chain *network.Chain) error { return verifier.VerifyReceipt(chain, &receipt) }
+	return &receipt, c.verifyGatewayAnswer(ctx, gateway, receipt.Gateway, verify)
 }

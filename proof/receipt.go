@@ -27,6 +27,13 @@ func (g *GatewaySignature) signStatement(key ed25519.PrivateKey, rosterVersion u
 }
 
 func (g *GatewaySignature) verifyStatement(chain *network.Chain, statement *digest.Builder) error {
+	return g.verifyStatementWith(chain, statement, network.Identity.Verify)
+}
+
+// signatureCheck has the result of network.Identity.Verify.
+type signatureCheck func(network.Identity, network.Hash, network.Signature) bool
+
+func (g *GatewaySignature) verifyStatementWith(chain *network.Chain, statement *digest.Builder, isSigned signatureCheck) error {
 	roster, err := chain.GetRoster(g.RosterVersion)
 	if err != nil {
 		return err
@@ -35,7 +42,7 @@ func (g *GatewaySignature) verifyStatement(chain *network.Chain, statement *dige
 	if !found {
 		return fmt.Errorf("signer %s is not a gateway of roster version %d", g.Gateway, g.RosterVersion)
 	}
-	if !g.Gateway.Verify(g.computeDigest(statement), g.Signature) {
+	if !isSigned(g.Gateway, g.computeDigest(statement), g.Signature) {
 		return fmt.Errorf("invalid signature of %s", roster.Gateways[index].Name)
 	}
 	return nil
@@ -49,6 +56,7 @@ type Receipt struct {
 	BidID   bid.ID           `json:"bid_id"`
 	BidHash network.Hash     `json:"bid_hash"`
 	GatewaySignature
+	Path ReceiptPath `json:"path,omitempty"`
 }
 
 // NewReceipt returns the unsigned receipt for sealed.
@@ -63,12 +71,21 @@ func (r *Receipt) buildStatement(networkID network.Hash) *digest.Builder {
 
 // Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
 func (r *Receipt) Sign(key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
+	r.Path = ""
 	r.signStatement(key, rosterVersion, r.buildStatement(networkID))
 }
 
 // Verify checks that a gateway of chain signed the receipt.
 func (r *Receipt) Verify(chain *network.Chain) error {
-	if err := r.verifyStatement(chain, r.buildStatement(chain.ID)); err != nil {
+	return r.verifyWith(chain, network.Identity.Verify)
+}
+
+func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) error {
+	statement, err := r.buildSignedStatement(chain.ID)
+	if err == nil {
+		err = r.verifyStatementWith(chain, statement, isSigned)
+	}
+	if err != nil {
 		return fmt.Errorf("receipt for bid %s: %w", r.BidID, err)
 	}
 	return nil
@@ -77,7 +94,7 @@ func (r *Receipt) Verify(chain *network.Chain) error {
 // VerifyBid is Verify, and also checks that the receipt is for exactly sealed.
 func (r *Receipt) VerifyBid(chain *network.Chain, sealed *bid.Sealed) error {
 	expected := NewReceipt(sealed)
-	expected.GatewaySignature = r.GatewaySignature
+	expected.GatewaySignature, expected.Path = r.GatewaySignature, r.Path
 	if *r != expected {
 		return fmt.Errorf("receipt for bid %s of round %d with hash %s does not describe bid %s of round %d with hash %s",
 			r.BidID, r.Round, r.BidHash, sealed.ID, sealed.Round, expected.BidHash)

@@ -88,11 +88,15 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 		}
 	}
 	key, networkID := s.runtime.Keys.Identity, s.runtime.Chain.ID
-	admission.ForEachChunk(receipts, func(chunk []proof.Receipt) {
-		for i := range chunk {
-			chunk[i].Sign(key, networkID, rosterVersion)
-		}
-	})
+	if request.GetAcceptReceiptPaths() {
+		proof.SignReceipts(receipts, key, networkID, rosterVersion)
+	} else {
+		admission.ForEachChunk(receipts, func(chunk []proof.Receipt) {
+			for i := range chunk {
+				chunk[i].Sign(key, networkID, rosterVersion)
+			}
+		})
+	}
 	verdicts, elapsed := make([]*tuvalov1.Verdict, len(outcomes)), time.Since(start).Seconds()
 	for i := range outcomes {
 		if !outcomes[i].Verdict.IsStored() {

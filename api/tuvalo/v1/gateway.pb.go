@@ -159,9 +159,11 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 type SubmitBidsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 1,024 sealed bids and 4 MiB.
-	Bids          [][]byte `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Bids [][]byte `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
+	// Lets the gateway sign the receipts of this request together, which is cheaper for both sides.
+	AcceptReceiptPaths bool `protobuf:"varint,2,opt,name=accept_receipt_paths,json=acceptReceiptPaths,proto3" json:"accept_receipt_paths,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitBidsRequest) Reset() {
@@ -199,6 +201,13 @@ func (x *SubmitBidsRequest) GetBids() [][]byte {
 		return x.Bids
 	}
 	return nil
+}
+
+func (x *SubmitBidsRequest) GetAcceptReceiptPaths() bool {
+	if x != nil {
+		return x.AcceptReceiptPaths
+	}
+	return false
 }
 
 type SubmitBidsResponse struct {
@@ -340,6 +349,8 @@ type Receipt struct {
 	// A roster version that lists `gateway`.
 	RosterVersion uint64 `protobuf:"varint,7,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	Signature     []byte `protobuf:"bytes,8,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The 32-byte sibling hashes from this receipt to the root that `signature` covers. Empty if it covers the receipt alone.
+	Path          []byte `protobuf:"bytes,9,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +437,13 @@ func (x *Receipt) GetRosterVersion() uint64 {
 func (x *Receipt) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *Receipt) GetPath() []byte {
+	if x != nil {
+		return x.Path
 	}
 	return nil
 }
@@ -2238,15 +2256,16 @@ var File_tuvalo_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"'\n" +
+	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"Y\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
-	"\x04bids\x18\x01 \x03(\fR\x04bids\"D\n" +
+	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
+	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\"D\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
 	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\"t\n" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +
-	"\aoutcome\"\xde\x01\n" +
+	"\aoutcome\"\xf2\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -2255,7 +2274,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\bbid_hash\x18\x05 \x01(\fR\abidHash\x12\x18\n" +
 	"\agateway\x18\x06 \x01(\fR\agateway\x12%\n" +
 	"\x0eroster_version\x18\a \x01(\x04R\rrosterVersion\x12\x1c\n" +
-	"\tsignature\x18\b \x01(\fR\tsignature\"\xaf\x01\n" +
+	"\tsignature\x18\b \x01(\fR\tsignature\x12\x12\n" +
+	"\x04path\x18\t \x01(\fR\x04path\"\xaf\x01\n" +
 	"\aRefusal\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.tuvalo.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +

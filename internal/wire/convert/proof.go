@@ -45,7 +45,7 @@ func (r *Reader) readGatewaySignature(message gatewaySignedMessage) proof.Gatewa
 func EncodeReceipt(receipt proof.Receipt) *tuvalov1.Receipt {
 	return &tuvalov1.Receipt{
 		Round: uint64(receipt.Round), Epoch: uint64(receipt.Epoch), Trader: receipt.Trader[:], BidId: receipt.BidID[:], BidHash: receipt.BidHash[:],
-		Gateway: receipt.Gateway[:], RosterVersion: receipt.RosterVersion, Signature: receipt.Signature[:],
+		Gateway: receipt.Gateway[:], RosterVersion: receipt.RosterVersion, Signature: receipt.Signature[:], Path: []byte(receipt.Path),
 	}
 }
 
@@ -57,6 +57,7 @@ func (r *Reader) ReadReceipt(message *tuvalov1.Receipt) proof.Receipt {
 		Trader:           ReadFixed[network.Identity](r, "receipt trader", message.GetTrader()),
 		BidID:            ReadFixed[bid.ID](r, "receipt bid_id", message.GetBidId()),
 		BidHash:          ReadFixed[network.Hash](r, "receipt bid_hash", message.GetBidHash()),
+		Path:             proof.ReceiptPath(message.GetPath()),
 		GatewaySignature: r.readGatewaySignature(message),
 	}
 }

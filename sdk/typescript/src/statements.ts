@@ -1,7 +1,7 @@
 // Verification of what nodes state about a round: releases, receipts and inclusion proofs. Bytes become hexadecimal here.
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { concatBytes } from "@noble/hashes/utils.js";
+import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 import type { Anchor } from "./anchor.js";
 import { BID_ID_SIZE } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
@@ -35,6 +35,8 @@ export interface Receipt extends GatewaySignature {
   trader: string;
   bidId: string;
   bidHash: string;
+  /** Set if the gateway signed several receipts together: the sibling hashes up to the signed root. */
+  path?: string;
 }
 
 /** A verified proof that a bid is, or is not, in a closed round. `tuvalo verify` checks its JSON offline. */
@@ -96,6 +98,7 @@ export function decodeReceipt(message: wire.Receipt): Receipt {
     bidId: encodeHex(message.bidId),
     bidHash: encodeHex(message.bidHash),
     ...decodeGatewaySignature(message),
+    ...(message.path.length > 0 && { path: encodeHex(message.path) }),
   };
 }
 
@@ -103,7 +106,12 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<voi
   const statement = chain.startDigest("tuvalo/receipt/v1").addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);
   statement.addFixed(decodeHex("trader", receipt.trader, IDENTITY_SIZE)).addFixed(decodeHex("bidId", receipt.bidId, BID_ID_SIZE), BID_ID_SIZE);
   statement.addFixed(decodeHex("bidHash", receipt.bidHash, HASH_SIZE));
-  await verifyGatewaySignature(chain, `receipt for bid ${receipt.bidId}`, statement, receipt);
+  const [subject, path] = [`receipt for bid ${receipt.bidId}`, receipt.path?.trim().toLowerCase() ?? ""];
+  if (!/^([0-9a-f]{64}){0,6}$/.test(path)) throw new VerificationError(`${subject}: path is not up to 6 hashes in hexadecimal`);
+  if (path === "") return verifyGatewaySignature(chain, subject, statement, receipt);
+  let node = statement.sum();
+  for (const [sibling] of path.matchAll(/.{64}/g)) node = sha256(hexToBytes(`01${[encodeHex(node), sibling].toSorted().join("")}`));
+  await verifyGatewaySignature(chain, subject, chain.startDigest("tuvalo/receipt-root/v1").addFixed(node), receipt);
 }
 
 /** Returns the root of the subtree of `size` leaves that holds leaf `index`, or undefined if `path` has another length. */

@@ -125,3 +125,9 @@ test("a key that is not Ed25519 in PKCS #8 is refused", async () => {
   await assert.rejects(TraderKey.fromPem("-----BEGIN PRIVATE KEY-----\nAAAA\n-----END PRIVATE KEY-----"), /import the trader key/);
   await assert.rejects(TraderKey.fromSeed(new Uint8Array(64)), /64 bytes, expected 32/);
 });
+
+test("receipts that share a signature verify alone, and no changed copy does", async () => {
+  const { genesis, receipts } = readVectors("receipt_paths");
+  const verify = (message) => verifyReceipt(new Chain(new Genesis(genesis)), decodeReceipt(message));
+  for (const receipt of receipts) await checkMutations(convertMessage(ReceiptSchema, receipt), verify, Error);
+});

@@ -1,0 +1,126 @@
+package proof
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxPathLength hashes let 64 receipts share a signature, which then costs less than their paths.
+const maxPathLength = 6
+
+// ReceiptPath holds the sibling hashes from a receipt up to the root that the gateway has signed. It is empty if
+// the gateway signed the receipt alone. The bytes are kept as a string, so that receipts can be compared with ==.
+type ReceiptPath string
+
+// MarshalText returns hexadecimal text.
+func (p ReceiptPath) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, []byte(p)), nil }
+
+// UnmarshalText parses hexadecimal text.
+func (p *ReceiptPath) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil {
+		return fmt.Errorf("receipt path: %w", err)
+	}
+	*p = ReceiptPath(decoded)
+	return nil
+}
+
+// hashSiblings sorts the two hashes, so a path needs no positions. The input of a statement's digest
+// starts with a zero byte, so an inner node cannot pass for a receipt.
+func hashSiblings(a, b network.Hash) network.Hash {
+	if compareHashes(a, b) > 0 {
+		a, b = b, a
+	}
+	input := [1 + 2*sha256.Size]byte{1}
+	copy(input[1:], a[:])
+	copy(input[1+sha256.Size:], b[:])
+	return sha256.Sum256(input[:])
+}
+
+func buildRootStatement(networkID, root network.Hash) *digest.Builder {
+	return digest.New("tuvalo/receipt-root/v1").AddFixed(networkID[:]).AddFixed(root[:])
+}
+
+// buildSignedStatement returns what the gateway's signature covers: the receipt, or the root that its path leads to.
+func (r *Receipt) buildSignedStatement(networkID network.Hash) (*digest.Builder, error) {
+	statement := r.buildStatement(networkID)
+	if r.Path == "" {
+		return statement, nil
+	}
+	if len(r.Path)%sha256.Size != 0 || len(r.Path) > maxPathLength*sha256.Size {
+		return nil, fmt.Errorf("path has %d bytes, expected up to %d hashes of %d", len(r.Path), maxPathLength, sha256.Size)
+	}
+	node := statement.Sum()
+	for sibling := range slices.Chunk([]byte(r.Path), sha256.Size) {
+		node = hashSiblings(node, network.Hash(sibling))
+	}
+	return buildRootStatement(networkID, node), nil
+}
+
+// SignReceipts is Sign for each of receipts, with one signature for up to 64 of them.
+// A path shows how many receipts were signed together, so they should all go to one client.
+func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
+	for group := range slices.Chunk(receipts, 1<<maxPathLength) {
+		if len(group) == 1 {
+			group[0].Sign(key, networkID, rosterVersion)
+			continue
+		}
+		paths := make([][]byte, len(group))
+		var signature GatewaySignature
+		signature.signStatement(key, rosterVersion, buildRootStatement(networkID, buildPaths(group, paths, networkID)))
+		for i := range group {
+			group[i].GatewaySignature, group[i].Path = signature, ReceiptPath(paths[i])
+		}
+	}
+}
+
+// buildPaths returns the root of receipts, and sets paths to each one's path to it.
+func buildPaths(receipts []Receipt, paths [][]byte, networkID network.Hash) network.Hash {
+	if len(receipts) == 1 {
+		paths[0] = make([]byte, 0, maxPathLength*sha256.Size)
+		return receipts[0].buildStatement(networkID).Sum()
+	}
+	half := len(receipts) / 2
+	left, right := buildPaths(receipts[:half], paths[:half], networkID), buildPaths(receipts[half:], paths[half:], networkID)
+	for i := range paths {
+		if i < half {
+			paths[i] = append(paths[i], right[:]...)
+		} else {
+			paths[i] = append(paths[i], left[:]...)
+		}
+	}
+	return hashSiblings(left, right)
+}
+
+// ReceiptVerifier verifies the receipts of one response, and checks a signature that they share only once.
+// The zero value is ready and safe for concurrent use.
+type ReceiptVerifier struct {
+	// checks maps a signedDigest to its func() bool.
+	checks sync.Map
+}
+
+type signedDigest struct {
+	signer    network.Identity
+	digest    network.Hash
+	signature network.Signature
+}
+
+// VerifyReceipt has the result of receipt.Verify(chain).
+func (v *ReceiptVerifier) VerifyReceipt(chain *network.Chain, receipt *Receipt) error {
+	return receipt.verifyWith(chain, func(signer network.Identity, digest network.Hash, signature network.Signature) bool {
+		key := signedDigest{signer, digest, signature}
+		check, found := v.checks.Load(key)
+		if !found {
+			check, _ = v.checks.LoadOrStore(key, sync.OnceValue(func() bool { return signer.Verify(digest, signature) }))
+		}
+		return check.(func() bool)()
+	})
+}
