@@ -10,26 +10,33 @@ import (
 // Its running time depends on message, which must be public. It takes half the time
 // of gnark-crypto's constant-time function, whose square root is a power in Fp2.
 func HashToG2(message []byte, tag string) (point bls12381.G2Affine, err error) {
-	elements, err := fp.Hash(message, []byte(tag), 4)
+	pair, err := hashToField(message, tag)
 	if err != nil {
 		return point, err
 	}
 	var sum bls12381.G2Jac
-	for index := 0; index < len(elements); index += 2 {
-		mapped := mapToIsogenousCurve(&bls12381.E2{A0: elements[index], A1: elements[index+1]})
-		hash_to_curve.G2Isogeny(&mapped.X, &mapped.Y)
-		sum.AddMixed(&mapped)
+	for _, u := range pair {
+		x, ySquared := mapToAbscissa(&u)
+		sum.AddMixed(finishMapping(&u, x, *new(bls12381.E2).Sqrt(&ySquared)))
 	}
 	point.FromJacobian(sum.ClearCofactor(&sum))
 	return point, nil
 }
 
-// mapToIsogenousCurve is the simplified SWU map of RFC 9380, section 6.6.2, onto y² = x³ + a·x + b.
-func mapToIsogenousCurve(u *bls12381.E2) (point bls12381.G2Affine) {
+func hashToField(message []byte, tag string) (pair [2]bls12381.E2, err error) {
+	elements, err := fp.Hash(message, []byte(tag), 4)
+	if err != nil {
+		return pair, err
+	}
+	return [2]bls12381.E2{{A0: elements[0], A1: elements[1]}, {A0: elements[2], A1: elements[3]}}, nil
+}
+
+// mapToAbscissa is the simplified SWU map of RFC 9380, section 6.6.2, onto y² = x³ + a·x + b, up to its square root.
+func mapToAbscissa(u *bls12381.E2) (abscissa, ySquared bls12381.E2) {
 	a, b := hash_to_curve.G2SSWUIsogenyCurveCoefficients()
 	z := hash_to_curve.G2SSWUIsogenyZ()
-	x := &point.X
-	var ratio, t, numerator, denominator, ySquared bls12381.E2
+	x := &abscissa
+	var ratio, t, numerator, denominator bls12381.E2
 	evaluateCurve := func() *bls12381.E2 { return ySquared.Square(x).Add(&ySquared, &a).Mul(&ySquared, x).Add(&ySquared, &b) }
 
 	// With ratio = z·u² and t = ratio² + ratio, the first candidate is b·(t + 1) / (−a·t), or b / (a·z) for t = 0.
@@ -44,8 +51,14 @@ func mapToIsogenousCurve(u *bls12381.E2) (point bls12381.G2Affine) {
 		x.Mul(x, &ratio)
 		evaluateCurve()
 	}
-	if point.Y.Sqrt(&ySquared); hash_to_curve.G2Sgn0(&point.Y) != hash_to_curve.G2Sgn0(u) {
-		point.Y.Neg(&point.Y)
+	return abscissa, ySquared
+}
+
+// finishMapping gives y the sign of u, and moves the point from the isogenous curve to that of G2.
+func finishMapping(u *bls12381.E2, x, y bls12381.E2) *bls12381.G2Affine {
+	if hash_to_curve.G2Sgn0(&y) != hash_to_curve.G2Sgn0(u) {
+		y.Neg(&y)
 	}
-	return point
+	hash_to_curve.G2Isogeny(&x, &y)
+	return &bls12381.G2Affine{X: x, Y: y}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/hash_to_curve"
 )
 
 func FuzzHashToG2(f *testing.F) {
@@ -31,7 +32,10 @@ func TestMapMatchesTheReferenceOnSmallElements(t *testing.T) {
 			var u bls12381.E2
 			u.A0.SetInt64(realPart)
 			u.A1.SetInt64(imaginaryPart)
-			if actual, expected := mapToIsogenousCurve(&u), bls12381.MapToCurve2(&u); actual != expected {
+			x, ySquared := mapToAbscissa(&u)
+			actual, expected := *finishMapping(&u, x, *new(bls12381.E2).Sqrt(&ySquared)), bls12381.MapToCurve2(&u)
+			hash_to_curve.G2Isogeny(&expected.X, &expected.Y)
+			if actual != expected {
 				t.Errorf("u = %v: got %v, expected %v", &u, &actual, &expected)
 			}
 		}

@@ -36,21 +36,36 @@ const (
 // Message is a value hashed to G2. It is immutable.
 type Message struct{ point bls12381.G2Affine }
 
-// HashRound returns the message whose signature is the key of round.
-func HashRound(round network.Round) *Message {
+// Preimage is a message before it is hashed.
+type Preimage = curve.HashInput
+
+// NewRoundPreimage returns the message whose signature is the key of round.
+func NewRoundPreimage(round network.Round) Preimage {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, uint64(round)))
-	return hashMessage(hash[:], roundTag)
+	return Preimage{Message: hash[:], Tag: roundTag}
 }
 
-// HashRelease returns the message for a digest of network.Chain.ComputeReleaseDigest.
-func HashRelease(digest network.Hash) *Message { return hashMessage(digest[:], releaseTag) }
+// NewReleasePreimage returns the message for a digest of network.Chain.ComputeReleaseDigest.
+func NewReleasePreimage(digest network.Hash) Preimage {
+	return Preimage{Message: digest[:], Tag: releaseTag}
+}
 
-func hashMessage(input []byte, tag string) *Message {
-	point, err := curve.HashToG2(input, tag)
+// HashRound hashes NewRoundPreimage(round).
+func HashRound(round network.Round) *Message { return HashAll(NewRoundPreimage(round))[0] }
+
+// HashRelease hashes NewReleasePreimage(digest).
+func HashRelease(digest network.Hash) *Message { return HashAll(NewReleasePreimage(digest))[0] }
+
+// HashAll hashes each preimage. A batch is faster than single calls.
+func HashAll(preimages ...Preimage) (messages []*Message) {
+	points, err := curve.HashAllToG2(preimages)
 	if err != nil {
-		panic(err) // HashToG2 fails only for a tag of more than 255 bytes.
+		panic(err) // Hashing fails only for a tag of more than 255 bytes.
 	}
-	return &Message{point: point}
+	for _, point := range points {
+		messages = append(messages, &Message{point: point})
+	}
+	return messages
 }
 
 // GetPoint returns the hashed point.
@@ -115,6 +130,22 @@ func ParseSignature(encoded network.G2) (Signature, error) {
 		return Signature{}, fmt.Errorf("parse G2 point: %w", err)
 	}
 	return Signature{point: point}, nil
+}
+
+// ParseSignatures is ParseSignature for each encoding. A batch is faster than single calls.
+func ParseSignatures(encodings []network.G2) (signatures []Signature, err error) {
+	arrays := make([][96]byte, len(encodings))
+	for i := range encodings {
+		arrays[i] = encodings[i]
+	}
+	points, err := curve.ParseAllG2(arrays)
+	if err != nil {
+		return nil, fmt.Errorf("parse G2 point: %w", err)
+	}
+	for _, point := range points {
+		signatures = append(signatures, Signature{point: point})
+	}
+	return signatures, nil
 }
 
 // Bytes returns the compressed encoding.

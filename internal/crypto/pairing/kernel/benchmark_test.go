@@ -37,7 +37,7 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		{"squareCompressed", func() { p.squareCompressed(x) }},
 		{"Pair", func() { p.pair(lines, points[:e.laneCount], results[:]) }},
 		{"DecodePoints", func() { d.decodePoints(encoded[:e.laneCount], points[:], valid[:]) }},
-		{"findSquareRoot", func() { d.findSquareRoot(&d.point[1]) }},
+		{"raiseToPower", func() { d.raiseToPower(&d.point[1], squareRootExponent) }},
 		{"doublePoint", func() { d.doublePoint(&d.point, &d.temporary) }},
 	} {
 		b.Run(operation.name, func(b *testing.B) {

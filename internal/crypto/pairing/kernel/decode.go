@@ -43,6 +43,10 @@ type decoderState[E any] struct {
 	oddPowers   [1 << (windowBits - 1)]E
 	point, base [3]E // Jacobian coordinates
 	temporary   E
+
+	// The same over Fp2.
+	point2, base2 [3][2]E
+	temporary2    [2]E
 }
 
 type decoder[E any] struct {
@@ -70,7 +74,7 @@ func (d *decoder[E]) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1A
 		d.setLane(&d.point[0], lane, &xs[lane])
 		d.setLane(&d.oddPowers[0], lane, &ySquares[lane])
 	}
-	d.findSquareRoot(&d.point[1])
+	d.raiseToPower(&d.point[1], squareRootExponent)
 	ys := d.getLanes(&d.point[1])
 	d.broadcast(&d.point[2], &d.oneLimbs)
 	d.multiplyBySeed()
@@ -94,27 +98,27 @@ func (d *decoder[E]) decodeLanes(encoded [][fp.Bytes]byte, points []bls12381.G1A
 	}
 }
 
-// findSquareRoot sets z to d.oddPowers[0] raised to squareRootExponent, with a sliding window.
-func (d *decoder[E]) findSquareRoot(z *E) {
+// raiseToPower sets z to d.oddPowers[0] raised to exponent, with a sliding window.
+func (d *decoder[E]) raiseToPower(z *E, exponent *big.Int) {
 	d.square(z, &d.oddPowers[0])
 	for i := 1; i < len(d.oddPowers); i++ {
 		d.multiply(&d.oddPowers[i], &d.oddPowers[i-1], z)
 	}
 	d.broadcast(z, &d.oneLimbs)
-	for high := squareRootExponent.BitLen() - 1; high >= 0; {
-		if squareRootExponent.Bit(high) == 0 {
+	for high := exponent.BitLen() - 1; high >= 0; {
+		if exponent.Bit(high) == 0 {
 			d.square(z, z)
 			high--
 			continue
 		}
 		low := max(high-windowBits+1, 0)
-		for squareRootExponent.Bit(low) == 0 {
+		for exponent.Bit(low) == 0 {
 			low++
 		}
 		var window uint
 		for ; high >= low; high-- {
 			d.square(z, z)
-			window = window<<1 | squareRootExponent.Bit(high)
+			window = window<<1 | exponent.Bit(high)
 		}
 		d.multiply(z, z, &d.oddPowers[window/2])
 	}

@@ -57,6 +57,16 @@ func (e *engine[E]) register() {
 			defer decoders.Put(d)
 			d.decodePoints(encoded, points, valid)
 		},
+		RaiseToQuarterOrder: func(values []fp.Element) []fp.Element {
+			d := decoders.Get().(*decoder[E])
+			defer decoders.Put(d)
+			return d.raiseToQuarterOrder(values)
+		},
+		MultiplyG2BySeed: func(points []bls12381.G2Jac) []bls12381.G2Jac {
+			d := decoders.Get().(*decoder[E])
+			defer decoders.Put(d)
+			return d.multiplyG2BySeed(points)
+		},
 		PrepareLines: func(table *LineTable) PairFunc {
 			lines := e.convertLines(table)
 			return func(points []bls12381.G1Affine, results []bls12381.GT) []int {

@@ -36,6 +36,8 @@ type arithmetic[E any] interface {
 	finishDecompression(z *fp12[E], inverse, one *E)
 	doublePoint(point *[3]E, temporary *E)
 	addPoint(point, other *[3]E)
+	doublePoint2(point *[3][2]E, temporary *[2]E)
+	addPoint2(point, other *[3][2]E)
 }
 
 // field adds the operations that need no generated code.

@@ -1,4 +1,4 @@
-// Package kernel computes BLS12-381 pairings and G1 decompression on the 64-bit lanes of AVX-512 or
+// Package kernel computes BLS12-381 pairings, G1 decompression and parts of G2 hashing on the 64-bit lanes of AVX-512 or
 // AVX2, one point per lane. It needs GOEXPERIMENT=simd, amd64 and Go 1.26 or 1.27, and has no kernels otherwise.
 //
 // The algorithms are written once, on generated field arithmetic that differs by instruction set. With
@@ -35,6 +35,13 @@ type Kernel struct {
 	// DecodePoints parses compressed G1 points. valid[i] is false, and points[i] is the identity, if
 	// encoded[i] is the identity, off the curve, outside the subgroup or not canonical.
 	DecodePoints func(encoded [][fp.Bytes]byte, points []bls12381.G1Affine, valid []bool)
+
+	// RaiseToQuarterOrder returns each value to the power (p−3)/4, from which square roots follow.
+	RaiseToQuarterOrder func(values []fp.Element) []fp.Element
+
+	// MultiplyG2BySeed returns each point of the twist times the absolute value of the curve's seed. The result
+	// has Z = 0 if an addition was exceptional, which only the identity and points of small order cause.
+	MultiplyG2BySeed func(points []bls12381.G2Jac) []bls12381.G2Jac
 
 	// PrepareLines returns the pairing with the G2 point of table.
 	PrepareLines func(table *LineTable) PairFunc

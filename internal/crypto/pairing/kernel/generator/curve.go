@@ -2,32 +2,52 @@ package main
 
 // Points of y² = x³ + b are in Jacobian coordinates (X, Y, Z), with x = X/Z² and y = Y/Z³.
 
-func defineDoublePoint(f *formula) {
-	point := f.getParameter("point", 3)
-	x, y, z := point[0:1], point[1:2], point[2:3]
-	first := f.reduce(join(scale(3, f.square(x)), scale(2, f.square(y))))
-	slope, ySquared := first[:1], first[1:] // 3X² and 2Y²
-	scaledX, slopeSquared := scale(2, f.multiply(x, ySquared)), f.square(slope)
-	second := f.reduceInto(join(x, z, f.getParameter("temporary")), join(
-		subtract(slopeSquared, scale(2, scaledX)), scale(2, f.multiply(y, z)), subtract(scale(3, scaledX), slopeSquared)))
-	f.reduceInto(y, subtract(f.multiply(slope, second[2:]), scale(2, f.square(ySquared))))
+// coordinateField is Fp for the points of G1, and Fp2 for those of G2.
+type coordinateField struct {
+	dimensions []int
+	square     func(f *formula, x vector) vector
+	multiply   func(f *formula, x, y vector) vector
 }
 
-func defineAddPoint(f *formula) {
-	point, other := f.getParameter("point", 3), f.getParameter("other", 3)
-	multiply := func(x, y vector) vector { return f.reduce(f.multiply(x, y)) }
+var (
+	baseField      = coordinateField{nil, (*formula).square, (*formula).multiply}
+	quadraticField = coordinateField{[]int{2}, (*formula).square2, (*formula).multiply2}
+)
+
+type jacobianPoint struct{ x, y, z vector }
+
+func (c coordinateField) getPoint(f *formula, name string) jacobianPoint {
+	point := f.getParameter(name, append([]int{3}, c.dimensions...)...)
+	degree := len(point) / 3
+	return jacobianPoint{point[:degree], point[degree : 2*degree], point[2*degree:]}
+}
+
+func (c coordinateField) defineDoublePoint(f *formula) {
+	p := c.getPoint(f, "point")
+	degree := len(p.x)
+	first := f.reduce(join(scale(3, c.square(f, p.x)), scale(2, c.square(f, p.y))))
+	slope, ySquared := first[:degree], first[degree:] // 3X² and 2Y²
+	scaledX, slopeSquared := scale(2, c.multiply(f, p.x, ySquared)), c.square(f, slope)
+	second := f.reduceInto(join(p.x, p.z, f.getParameter("temporary", c.dimensions...)), join(
+		subtract(slopeSquared, scale(2, scaledX)), scale(2, c.multiply(f, p.y, p.z)), subtract(scale(3, scaledX), slopeSquared)))
+	f.reduceInto(p.y, subtract(c.multiply(f, slope, second[2*degree:]), scale(2, c.square(f, ySquared))))
+}
+
+func (c coordinateField) defineAddPoint(f *formula) {
+	point, other := c.getPoint(f, "point"), c.getPoint(f, "other")
+	multiply := func(x, y vector) vector { return f.reduce(c.multiply(f, x, y)) }
 	// rescale returns X·Z² and Y·Z³ for the X and Y of p and the Z of q.
-	rescale := func(p, q vector) (x, y vector) {
-		zSquared := f.reduce(f.square(q[2:]))
-		return multiply(p[0:1], zSquared), multiply(p[1:2], multiply(zSquared, q[2:]))
+	rescale := func(p, q jacobianPoint) (x, y vector) {
+		zSquared := f.reduce(c.square(f, q.z))
+		return multiply(p.x, zSquared), multiply(p.y, multiply(zSquared, q.z))
 	}
 	x1, y1 := rescale(point, other)
 	x2, y2 := rescale(other, point)
 	run, rise := f.normalize(subtract(x2, x1)), f.normalize(subtract(y2, y1))
-	runSquared := f.reduce(f.square(run))
+	runSquared := f.reduce(c.square(f, run))
 	runCubed, scaledX := multiply(runSquared, run), multiply(runSquared, x1)
-	x3 := f.reduceInto(point[0:1], subtract(f.square(rise), add(runCubed, scale(2, scaledX))))
-	f.reduceInto(point[1:], join(
-		subtract(f.multiply(rise, subtract(scaledX, x3)), f.multiply(y1, runCubed)),
-		f.multiply(multiply(point[2:], other[2:]), run)))
+	x3 := f.reduceInto(point.x, subtract(c.square(f, rise), add(runCubed, scale(2, scaledX))))
+	f.reduceInto(join(point.y, point.z), join(
+		subtract(c.multiply(f, rise, subtract(scaledX, x3)), c.multiply(f, y1, runCubed)),
+		c.multiply(f, multiply(point.z, other.z), run)))
 }

@@ -39,8 +39,10 @@ var definitions = []definition{
 	{"squareRemainder", "z *[6][2]element", "updates coefficients 0 and 3 of the cyclotomic z to those of its square", defineSquareRemainder},
 	{"startDecompression", "z *[6][2]element, denominator *element", "recovers coefficient 3 of the cyclotomic z as z[3]/denominator", defineStartDecompression},
 	{"finishDecompression", "z *[6][2]element, inverse, one *element", "recovers coefficients 0 and 3, given the inverse of that denominator", defineFinishDecompression},
-	{"doublePoint", "point *[3]element, temporary *element", "doubles point", defineDoublePoint},
-	{"addPoint", "point, other *[3]element", "adds other to point. Z becomes zero if the two are equal or opposite", defineAddPoint},
+	{"doublePoint", "point *[3]element, temporary *element", "doubles point", baseField.defineDoublePoint},
+	{"addPoint", "point, other *[3]element", "adds other to point. Z becomes zero if the two are equal or opposite", baseField.defineAddPoint},
+	{"doublePoint2", "point *[3][2]element, temporary *[2]element", "is doublePoint over Fp2", quadraticField.defineDoublePoint},
+	{"addPoint2", "point, other *[3][2]element", "is addPoint over Fp2", quadraticField.defineAddPoint},
 }
 
 // program collects the parts of the generated file.
