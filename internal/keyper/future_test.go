@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -18,13 +19,12 @@ func TestSyncReturnsNothingOfAFutureRound(t *testing.T) {
 	target, peer := c.keypers[0], c.keypers[1]
 	// Without the registry no further round falls due, but the target keeps its saved key shares.
 	c.waitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
-	c.stop(c.registry)
-	var due network.Round
-	c.waitUntil("attestation of the last round", func() (found bool) {
-		due = c.getTrigger()
+	due := c.getTrigger() + 1
+	c.waitUntil("an attestation, which needs the registry's clock", func() (found bool) {
 		_, found = c.getAttestation(target, due)
 		return found
 	})
+	c.stop(c.registry)
 
 	request, err := proto.Marshal(&peerpb.RoundRangeRequest{FirstRound: uint64(due), Count: rangesync.MaxRequestRounds})
 	c.require(err)
@@ -34,9 +34,13 @@ func TestSyncReturnsNothingOfAFutureRound(t *testing.T) {
 	c.require(proto.Unmarshal(encoded, &response))
 	attestations, err := c.observer.FetchAttestations(c.ctx, target.Identity, due, rangesync.MaxRequestRounds)
 	c.require(err)
-	// The target may have had one more trigger than the observer, from a tick that was in flight.
-	dueCount := int(c.readMetric(target, "tuvalo_triggered_round", "")) - int(due) + 1
-	if releaseCount := len(response.GetReleases()); releaseCount == 0 || len(attestations) == 0 || max(releaseCount, len(attestations)) > dueCount {
-		t.Fatalf("%d releases and %d attestations from round %d on, expected 1 to %d of each", releaseCount, len(attestations), due, dueCount)
+	triggered := network.Round(c.readMetric(target, "tuvalo_triggered_round", ""))
+	require.NotEmpty(t, response.GetReleases())
+	for _, release := range response.GetReleases() {
+		require.LessOrEqual(t, network.Round(release.GetRound()), triggered)
+	}
+	require.NotEmpty(t, attestations)
+	for round := range attestations {
+		require.LessOrEqual(t, round, triggered)
 	}
 }

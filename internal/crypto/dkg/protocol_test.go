@@ -197,3 +197,21 @@ func TestOneShareOfADKGBelowTheThresholdFails(t *testing.T) {
 		}
 	}
 }
+
+func TestScheduledShareIsDerivedFromUnverifiedEntriesOnlyIfItIsRight(t *testing.T) {
+	h := newHarness(t, 7, 5)
+	h.postBadDealing(0, 1, 1)
+	h.postBadDealing(2, 1, 6)
+	h.runUntil(PhaseActive, listRange(0, 5)...)
+	record, _, _ := h.board.GetRecord()
+	var entries [][]byte
+	for _, entry := range h.board.GetEntries() {
+		entries = append(entries, entry.Bytes())
+	}
+	expected := h.computeStep(1).SecretShare
+	require.NotNil(t, expected)
+	require.Equal(t, expected, h.participants[1].DeriveScheduledShare(&record, entries))
+	require.Nil(t, h.participants[1].DeriveScheduledShare(&record, entries[2:]), "a dealing is missing")
+	h.computeStep(6)
+	require.Nil(t, h.participants[6].DeriveScheduledShare(&record, entries), "dealer 2 has cheated keyper 6")
+}

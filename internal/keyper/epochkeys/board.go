@@ -77,8 +77,17 @@ func (c *BoardCopy) MatchesTask(task Task) bool {
 // PlanOperation returns the next operation for task, or nil if there is none. It calls yield
 // between the parts of its curve arithmetic, which takes about 100 ms per DKG of 64 keypers.
 func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
+	if !task.needsWork() {
+		return nil, nil
+	}
 	if count := uint64(len(c.entries)); count < task.RelevantCount {
 		return FetchEntries{&peerpb.BoardRequest{Epoch: uint64(task.Epoch), FirstIndex: count}}, nil
+	}
+	c.participant.Yield = yield
+	if task.Scheduled != nil && !task.hasShare() && len(c.board.GetEntries()) == 0 {
+		if share := c.participant.DeriveScheduledShare(&task.Scheduled.Record, c.entries); share != nil {
+			return SaveShare{EpochHash: task.Scheduled.Hash, Share: share}, nil
+		}
 	}
 	if err := c.verifyEntries(task, yield); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBoardDiverged, err)
@@ -86,7 +95,6 @@ func (c *BoardCopy) PlanOperation(task Task, yield func()) (Operation, error) {
 	if c.hasPosted {
 		return nil, nil
 	}
-	c.participant.Yield = yield
 	step, err := c.participant.ComputeStep()
 	_, hash, _ := c.board.GetRecord()
 	switch {

@@ -135,6 +135,8 @@ type Task struct {
 	Coverage *peerpb.BoardCoverage
 	// RelevantCount is the number of entries to apply before the next step.
 	RelevantCount uint64
+	// AcceptsEntries is set while the DKG runs, or a repair may be needed.
+	AcceptsEntries bool
 	// Scheduled is the epoch as the schedule names it, or nil.
 	Scheduled *network.VerifiedEpoch
 	// SavedHash is the hash of the record whose share is on disk, or zero.
@@ -149,6 +151,8 @@ func (t *Task) hasShare() bool {
 	}
 	return t.SavedHash != network.Hash{}
 }
+
+func (t *Task) needsWork() bool { return !t.hasShare() || t.AcceptsEntries }
 
 // RefreshTask returns task with what the ledger now knows of its epoch.
 func (l *Ledger) RefreshTask(task Task, current network.Epoch) Task {
@@ -177,9 +181,10 @@ func (l *Ledger) ListTasks(head *peerpb.BoardHead, chain *network.Chain, current
 		if err != nil || task.Epoch <= l.erased {
 			continue
 		}
+		task.AcceptsEntries = summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()
 		task = l.RefreshTask(task, current)
 		_, isMember := task.Roster.FindMember(network.RoleKeyper, network.GetIdentity(l.key))
-		if isMember && (!task.hasShare() || summary.GetPhase() < uint32(dkg.PhaseActive) || summary.GetHasLateComplaint()) {
+		if isMember && task.needsWork() {
 			tasks = append(tasks, task)
 		}
 	}

@@ -1,0 +1,51 @@
+package dkg
+
+import (
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// DeriveScheduledShare returns the participant's secret share of a verified record from the unverified entries of
+// its board, at a fifth of the cost of verifying them. It returns nil if they do not add up to that share.
+//
+// The verification key proves the result, so no signature or proof needs a check. Nothing that depends on the
+// entries is published, so a forged ephemeral key is no decryption oracle.
+func (p *Participant) DeriveScheduledShare(record *network.EpochRecord, entries [][]byte) *threshold.SecretShare {
+	session := p.board.session
+	if record.RosterHash != session.rosterHash {
+		return nil
+	}
+	dealings := make([]*dealing, len(session.roster.Keypers))
+	for _, data := range entries {
+		entry, err := session.Parse(data)
+		if err != nil {
+			return nil
+		}
+		if entry.Kind == KindDealing {
+			dealings[entry.Author] = entry.dealing
+		}
+		for i := 0; entry.Kind == KindReview && i < len(entry.complaints); i++ {
+			dealings[entry.complaints[i].dealer] = nil
+		}
+	}
+	var sum fr.Element
+	for dealer, d := range dealings {
+		if d == nil {
+			continue
+		}
+		if p.Yield(); !d.ephemeralKey.IsInSubGroup() {
+			return nil
+		}
+		sharedPoint := curve.MultiplySecretG1(&d.ephemeralKey, &p.decryptionKey)
+		pad := session.computePad(network.KeyperIndex(dealer), p.index, d, sharedPoint)
+		sum.Add(&sum, &d.ciphertexts[p.index]).Sub(&sum, &pad)
+	}
+	share, err := threshold.ParseSecretShare(sum.Marshal())
+	if err != nil || share.ComputeVerificationKey() != record.VerificationKeys[p.index] {
+		return nil
+	}
+	return share
+}
