@@ -174,7 +174,22 @@ func (r *Releaser) queueAttestations(rounds roundset.Set) {
 	wakeup.Signal(r.attestations.wake)
 }
 
-// runPusher sends each saved attestation to each gateway once, newest first.
+// planPushes returns the spans of unsent to send now. The oldest rounds go first, because the exchange opens a backlog
+// in order. The newest round follows at once, so that a keyper that is fetching a long history holds up no live proof.
+func planPushes(unsent roundset.Set) []roundset.Range {
+	if len(unsent) == 0 {
+		return nil
+	}
+	first, newest := unsent[0].First, unsent.GetHighest()
+	last := unsent.Intersect(roundset.New(first, first+MaxAttestationBatch-1)).GetHighest()
+	spans := []roundset.Range{{First: first, Last: last}}
+	if newest > last {
+		spans = append(spans, roundset.Range{First: newest, Last: newest})
+	}
+	return spans
+}
+
+// runPusher sends each saved attestation to each gateway once.
 func (r *Releaser) runPusher(ctx context.Context) error {
 	var unsent map[network.Identity]roundset.Set
 	for {
@@ -196,10 +211,10 @@ func (r *Releaser) runPusher(ctx context.Context) error {
 		remaining, payloads := map[network.Identity]roundset.Set{}, map[roundset.Range][]byte{}
 		for _, gateway := range r.follower.GetChain().GetLatestRoster().Gateways {
 			rounds := unsent[gateway.Identity].Union(saved)
-			if len(rounds) > 0 && r.config.Mesh.IsConnected(gateway.Identity) {
-				newest := rounds.GetHighest()
-				window := rounds.Intersect(roundset.New(newest+1-min(newest, MaxAttestationBatch), newest))
-				span := roundset.Range{First: window[0].First, Last: newest}
+			for _, span := range planPushes(rounds) {
+				if !r.config.Mesh.IsConnected(gateway.Identity) {
+					break
+				}
 				if payloads[span] == nil {
 					var err error
 					if payloads[span], err = r.encodeAttestations(span.First, int(span.Count())); err != nil {
@@ -207,7 +222,7 @@ func (r *Releaser) runPusher(ctx context.Context) error {
 					}
 				}
 				if r.config.Mesh.Send(gateway.Identity, transport.KindAttestations, payloads[span]) {
-					rounds = rounds.Subtract(window)
+					rounds = rounds.Subtract(roundset.New(span.First, span.Last))
 				}
 			}
 			if len(rounds) > 0 {

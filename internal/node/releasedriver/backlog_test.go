@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -24,4 +25,9 @@ func TestOnlyTheKeysOfABacklogYieldToIt(t *testing.T) {
 			require.Equal(t, expected, time.Since(start))
 		}
 	})
+}
+
+func TestAttestationsArePushedOldestFirstWithoutDelayingTheLiveRound(t *testing.T) {
+	require.Equal(t, []roundset.Range{{First: 7, Last: 262}, {First: 606, Last: 606}}, planPushes(roundset.New(7, 606)))
+	require.Equal(t, []roundset.Range{{First: 7, Last: 9}}, planPushes(roundset.New(7, 9)))
 }

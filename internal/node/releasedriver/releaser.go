@@ -75,6 +75,10 @@ func New(config Config) (*Releaser, error) {
 			entry, _ := source.GetEntry(round) // The machine asks again for a missing entry.
 			return entry
 		},
+		IsGateway: func(node network.Identity) bool {
+			_, found := source.GetChain().GetLatestRoster().FindMember(network.RoleGateway, node)
+			return found
+		},
 		// Two workers at least, so that a job in an fsync does not stop the combining.
 		WorkerCount: max(runtime.GOMAXPROCS(0), 2),
 		Seed:        rand.Uint64(),

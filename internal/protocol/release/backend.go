@@ -17,6 +17,8 @@ type Backend interface {
 	// NewStatement returns the statement whose threshold signature is the key of
 	// round or, if key is not nil, the signature of its release.
 	NewStatement(epoch *network.VerifiedEpoch, round network.Round, key *network.G2) Statement
+	// Prepare does the work on statements that needs no share, in one batch. Calling it is optional.
+	Prepare(statements ...Statement)
 	// Verify reports whether each value is the threshold signature of its
 	// statement. All statements belong to one epoch.
 	Verify(statements []Statement, values []network.G2) bool
@@ -29,8 +31,6 @@ type Backend interface {
 
 // Statement is one message that a committee signs.
 type Statement interface {
-	// Prepare does the work that needs no share. Calling it is optional.
-	Prepare()
 	// Sign returns the node's signature share, or nil if it lacks the secret share.
 	// The machine calls it only for releases, never for round keys.
 	Sign() *Share

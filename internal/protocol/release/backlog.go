@@ -17,8 +17,6 @@ type backlogState struct {
 	scanAt    time.Time
 	// isBehind is set if loading, signing and verifying took all workers in this pass.
 	isBehind bool
-	// verifyingReleases is set while a background job verifies a batch of claimed releases.
-	verifyingReleases bool
 	// stallAt is the time from which the divided rounds count as stalled.
 	stallAt time.Time
 	// partialBatchAt is the earliest time for the next small batch of claims.

@@ -16,23 +16,23 @@ const (
 	claimPenalty = time.Minute
 )
 
-// claim is a combined value from a committee member that has not been verified.
+// claim is a combined value from a committee member or a gateway that has not been verified.
 type claim struct {
 	Value
 	sender *peer
 }
 
-// addClaim keeps each member's first combined value of a round and stage.
+// addClaim keeps each member's or gateway's first combined value of a round and stage.
 func (m *Machine) addClaim(now time.Time, sender *peer, value Value) {
 	state := m.admitRound(value.Round)
 	if state == nil || value.Stage < state.getStage() || sender.ignoreClaimsUntil.After(now) {
 		return
 	}
-	index, isMember := state.committee.indexes[sender.identity]
-	if !isMember || state.getSlot(value.Stage, index).claimed {
+	if index, isMember := state.committee.indexes[sender.identity]; isMember && !state.getSlot(value.Stage, index).claimed {
+		state.getSlot(value.Stage, index).claimed = true
+	} else if isMember || !m.admitRelay(&state.stages[value.Stage], sender) {
 		return
 	}
-	state.getSlot(value.Stage, index).claimed = true
 	state.claims = append(state.claims, claim{Value: value, sender: sender})
 }
 
@@ -66,7 +66,8 @@ func verifyAll(backend Backend, items []*verification) {
 }
 
 // isReleaseDeferrable reports whether the round is in a backlog and only a member's own copy
-// of its release is missing. Clients read the gateways' copies, so one job at a time suffices.
+// of its release is missing. Clients read the gateways' copies, so it waits until the node is
+// idle. A low priority would not do: with one core, Go shares it evenly between all jobs.
 func (s *roundState) isReleaseDeferrable() bool {
 	return s.divided && s.key != nil && s.committee.isMember
 }
@@ -85,7 +86,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 			m.startClaimBatch(batch)
 			batch = nil
 		}
-		if !m.hasIdleWorker() || (m.backlog.verifyingReleases && state.isReleaseDeferrable()) {
+		if !m.hasIdleWorker() || (m.runningJobCount > 0 && state.isReleaseDeferrable()) {
 			break
 		}
 		state.claims = slices.DeleteFunc(state.claims, func(candidate claim) bool {
@@ -125,9 +126,7 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 		claims[index], items[index] = chosen, item
 	}
 	isBackground := len(batch) > 1 && batch[0].isReleaseDeferrable()
-	m.backlog.verifyingReleases = m.backlog.verifyingReleases || isBackground
 	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
-		m.backlog.verifyingReleases = m.backlog.verifyingReleases && !isBackground
 		for index, state := range batch {
 			state.verifyingClaim = false
 			m.recordProgress(now, state)

@@ -23,8 +23,8 @@ const (
 	maxFallbackDelay = 200 * time.Millisecond
 
 	// A combiner saves work and costs one more trip. A node that has had no key
-	// within nearKeyLatency of its trigger concludes that trips are long, and sends
-	// its shares to all members. Load also slows keys, and is the worst reason to
+	// within nearKeyLatency of its trigger concludes that trips are long, and may
+	// subscribe to all shares. Load also slows keys, and is the worst reason to
 	// switch, so one fast key outweighs nearRounds slow ones.
 	nearKeyLatency    = 30 * time.Millisecond
 	nearMemberCount   = 64
@@ -37,6 +37,9 @@ type distance struct {
 	lastKeyLatency time.Duration
 	// remainingNearRounds counts the slow keys until the node stops using combiners.
 	remainingNearRounds int
+	// subscribedLatency is the lowest key latency since the last subscribed round, that one included.
+	subscribedLatency time.Duration
+	hasNearRelay      bool
 }
 
 func (d *distance) addKeyLatency(latency time.Duration, memberCount int) {
@@ -73,13 +76,16 @@ func (m *Machine) pushShare(now time.Time, state *roundState, stage Stage) {
 	progress := &state.stages[stage]
 	recipients := slices.Concat(progress.requesters, state.listLiveCombiners())
 	for _, target := range m.peers {
-		if _, isMember := state.committee.indexes[target.identity]; !isMember || m.distance.remainingNearRounds == 0 || slices.Contains(recipients, target) {
+		if _, isMember := state.committee.indexes[target.identity]; !isMember || slices.Contains(recipients, target) {
 			state.sendOwnShare(stage, target)
 		} else {
 			progress.skipped = append(progress.skipped, target)
 		}
 	}
 	progress.fallbackAt = now.Add(min(max(2*m.distance.lastKeyLatency, minFallbackDelay), maxFallbackDelay))
+	if stage == StageSignature {
+		m.subscribeAhead(state.round)
+	}
 }
 
 // pushToSkipped sends the node's share to the other members if the combiners are late.
@@ -97,14 +103,16 @@ func (m *Machine) pushToSkipped(now time.Time, state *roundState) {
 
 // announceValue sends a value that the node has combined to those that wait for it.
 func (m *Machine) announceValue(state *roundState, value Value) {
-	if !state.committee.isMember {
-		return
-	}
 	var recipients []*peer
-	if self := state.committee.members[state.committee.self]; state.divided {
+	switch committee := state.committee; {
+	case !committee.isMember:
+		if !state.divided && m.config.IsGateway(m.config.Self) {
+			recipients = committee.members
+		}
+	case state.divided:
 		recipients = m.peers
-	} else if slices.Contains(state.listLiveCombiners(), self) {
-		recipients = state.committee.members
+	case slices.Contains(state.listLiveCombiners(), committee.members[committee.self]):
+		recipients = committee.members
 	}
 	for _, target := range recipients {
 		if target.connected {

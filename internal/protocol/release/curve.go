@@ -44,9 +44,11 @@ func NewCurveBackend(chain *network.Chain, secrets Secrets) *CurveBackend {
 
 // curveStatement defers hashing and parsing to the first job that needs them.
 type curveStatement struct {
-	backend      *CurveBackend
-	epoch        network.Epoch
-	getMessage   func() *threshold.Message
+	backend  *CurveBackend
+	epoch    network.Epoch
+	preimage threshold.Preimage
+	// message is nil until a job has hashed preimage.
+	message      atomic.Pointer[threshold.Message]
 	getCommittee func() (*threshold.Committee, error)
 }
 
@@ -62,13 +64,32 @@ func (b *CurveBackend) NewStatement(epoch *network.VerifiedEpoch, round network.
 		getCommittee = sync.OnceValues(func() (*threshold.Committee, error) { return threshold.NewCommittee(epoch) })
 		b.committees[epoch.Hash] = getCommittee
 	}
-	return &curveStatement{backend: b, epoch: epoch.Record.Epoch, getCommittee: getCommittee, getMessage: sync.OnceValue(func() *threshold.Message {
-		b.Counts.Hash.Add(1)
-		if key == nil {
-			return threshold.HashRound(round)
+	statement := &curveStatement{backend: b, epoch: epoch.Record.Epoch, getCommittee: getCommittee}
+	if key == nil {
+		statement.preimage = threshold.NewRoundPreimage(round)
+	} else {
+		statement.preimage = threshold.NewReleasePreimage(b.chain.ComputeReleaseDigest(epoch.Record.Epoch, round, *key))
+	}
+	return statement
+}
+
+// hashStatements returns the message of each statement. It hashes the missing ones in one batch.
+func (b *CurveBackend) hashStatements(statements ...Statement) []*threshold.Message {
+	var missing []int
+	var preimages []threshold.Preimage
+	messages := make([]*threshold.Message, len(statements))
+	for index := range statements {
+		statement := statements[index].(*curveStatement)
+		if messages[index] = statement.message.Load(); messages[index] == nil {
+			missing, preimages = append(missing, index), append(preimages, statement.preimage)
 		}
-		return threshold.HashRelease(b.chain.ComputeReleaseDigest(epoch.Record.Epoch, round, *key))
-	})}
+	}
+	b.Counts.Hash.Add(uint64(len(missing)))
+	for i, message := range threshold.HashAll(preimages...) {
+		messages[missing[i]] = message
+		statements[missing[i]].(*curveStatement).message.Store(message)
+	}
+	return messages
 }
 
 // LoadKeyShares implements Backend. The statements keep the hashes for the keys' verification.
@@ -77,7 +98,7 @@ func (b *CurveBackend) LoadKeyShares(entries []*network.ScheduleEntry, first net
 		return b.secrets.LoadKeyShares(entries, first, nil)
 	}
 	return b.secrets.LoadKeyShares(entries, first, func(round network.Round) *threshold.Message {
-		return statements[round-first].(*curveStatement).getMessage()
+		return b.hashStatements(statements[round-first:]...)[0]
 	})
 }
 
@@ -87,24 +108,25 @@ func (b *CurveBackend) Verify(statements []Statement, values []network.G2) bool 
 	if err != nil {
 		return false
 	}
-	messages, signatures := make([]*threshold.Message, len(values)), make([]threshold.Signature, len(values))
-	for index, value := range values {
-		b.Counts.Verify.Add(1)
-		if signatures[index], err = threshold.ParseSignature(value); err != nil {
-			return false
-		}
-		messages[index] = statements[index].(*curveStatement).getMessage()
+	b.Counts.Verify.Add(uint64(len(values)))
+	signatures, err := threshold.ParseSignatures(values)
+	if err != nil {
+		return false
 	}
+	messages := b.hashStatements(statements...)
 	if len(values) == 1 {
 		return committee.Verify(messages[0], signatures[0])
 	}
 	return committee.VerifyBatch(messages, signatures)
 }
 
-func (s *curveStatement) Prepare() {
-	s.getMessage()
-	_, _ = s.getCommittee() // The methods that need the committee report its error.
+// Prepare implements Backend.
+func (b *CurveBackend) Prepare(statements ...Statement) {
+	b.hashStatements(statements...)
+	_, _ = statements[0].(*curveStatement).getCommittee() // The methods that need the committee report its error.
 }
+
+func (s *curveStatement) getMessage() *threshold.Message { return s.backend.hashStatements(s)[0] }
 
 func (s *curveStatement) Sign() *Share {
 	secret, found := s.backend.secrets.GetSecretShare(s.epoch)

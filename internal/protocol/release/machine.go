@@ -13,7 +13,7 @@
 //   - A key share is computed on demand only for a round that a threshold of its
 //     committee reports as unfinished.
 //   - Memory is bounded by the windows below, and curve work by one check per
-//     round, stage and committee member.
+//     round, stage and committee member or gateway.
 package release
 
 import (
@@ -47,6 +47,8 @@ type Config struct {
 	Backend Backend
 	// GetEntry returns the verified schedule entry of round, or nil if the node has none.
 	GetEntry func(round network.Round) *network.ScheduleEntry
+	// IsGateway reports whether the latest roster lists a node as a gateway.
+	IsGateway func(node network.Identity) bool
 	// Held is the set of releases on disk.
 	Held roundset.Set
 	// WorkerCount bounds the jobs that run at once, apart from one for range sync.

@@ -73,6 +73,7 @@ func (m *Machine) signKeys(now time.Time) {
 	startBatch := func() {
 		signed := statements
 		m.produceShares(batch, StageSignature, ownShareRetryDelay, func() []*Share {
+			m.config.Backend.Prepare(signed...)
 			shares := make([]*Share, len(signed))
 			for index, statement := range signed {
 				shares[index] = statement.Sign()

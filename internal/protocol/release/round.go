@@ -22,6 +22,8 @@ type roundState struct {
 	// live is set if the node saw the round fall due. Its shares are then pushed
 	// to the peers without a request.
 	live bool
+	// subscribed is set if the node has asked all members for their shares before the trigger.
+	subscribed bool
 	// confirmed is set once a threshold of the committee reported it unfinished.
 	confirmed bool
 	// active is set if the round is live or confirmed, since activatedAt.
@@ -63,6 +65,9 @@ type stageState struct {
 	// skipped members get the share at fallbackAt, unless the combiners deliver.
 	skipped    []*peer
 	fallbackAt time.Time
+
+	// relays are the gateways that have sent a combined value.
+	relays []*peer
 
 	combining, checking bool
 	// overdue is set once a divided round is this node's to combine.
@@ -156,7 +161,8 @@ func (m *Machine) prepareNextRound(now time.Time) {
 	}
 	m.preparedRound = m.trigger + 1
 	if state := m.createRound(m.preparedRound); state != nil {
-		m.startJob(state.stages[StageKey].statement.Prepare, func(time.Time) {})
+		statement := state.stages[StageKey].statement
+		m.startJob(func() { m.config.Backend.Prepare(statement) }, func(time.Time) {})
 	}
 }
 
@@ -205,7 +211,7 @@ func (m *Machine) setKey(now time.Time, state *roundState, key network.G2) {
 	}
 	state.key = &key
 	if state.isPushed(now) && !state.divided {
-		m.distance.addKeyLatency(now.Sub(state.activatedAt), len(state.committee.members))
+		m.recordKeyLatency(state, now.Sub(state.activatedAt))
 	}
 	state.stages[StageSignature].statement = m.config.Backend.NewStatement(state.entry.Epoch, state.round, &key)
 	state.stages[StageKey].slots = nil

@@ -109,7 +109,7 @@ func (s *simulation) createNodes() {
 	s.registries = create(network.RoleRegistry, s.plan.RegistryCount, 1)
 	s.cluster = releasetest.NewCluster(s.t, releasetest.Options{
 		NodeCount: len(external.Identities), Period: s.plan.Period, EpochRounds: s.plan.EpochRounds, Seed: s.plan.Seed,
-		External: external, GetCommittee: s.plan.getModelCommittee,
+		External: external, GatewayCount: gatewayCount, GetCommittee: s.plan.getModelCommittee,
 	})
 	s.random = s.cluster.Random
 	for index, releaser := range s.cluster.Nodes {

@@ -16,6 +16,8 @@ import (
 type Options struct {
 	// NodeCount counts keypers and observers.
 	NodeCount int
+	// The last GatewayCount nodes are gateways.
+	GatewayCount int
 	// GetCommittee returns the roster version of an epoch and the range of node indexes that it lists.
 	GetCommittee func(epoch network.Epoch) (version uint64, firstNode, size, threshold int)
 	EpochRounds  network.Round

@@ -92,7 +92,8 @@ func (m *Model) LoadKeyShares(entries []*network.ScheduleEntry, first network.Ro
 
 func (m *Model) hasSecret(epoch network.Epoch) bool { return m.HasSecret == nil || m.HasSecret(epoch) }
 
-func (s *statement) Prepare() {}
+// Prepare implements release.Backend.
+func (m *Model) Prepare(...release.Statement) {}
 
 func (s *statement) Sign() *release.Share {
 	if !s.model.hasSecret(s.epoch.Record.Epoch) {

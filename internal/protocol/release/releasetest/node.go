@@ -1,6 +1,7 @@
 package releasetest
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
@@ -66,7 +67,13 @@ func (n *Node) Start() {
 func (n *Node) StartMachine(backend release.Backend, getEntry func(network.Round) *network.ScheduleEntry, first, last network.Round) {
 	c := n.cluster
 	n.trigger, n.knownKeys, n.deadline = 0, nil, time.Time{}
-	n.Machine = release.New(release.Config{Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk, WorkerCount: 2, Seed: c.Random.Uint64()})
+	n.Machine = release.New(release.Config{
+		Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk, WorkerCount: 2,
+		Seed: c.Random.Uint64(),
+		IsGateway: func(identity network.Identity) bool {
+			return slices.Contains(c.Nodes[len(c.Nodes)-c.options.GatewayCount:], c.nodesByIdentity[identity])
+		},
+	})
 	n.SetSchedule(first, last)
 	for _, share := range n.LoggedShares {
 		n.Machine.HandleLoggedShare(share)
