@@ -25,7 +25,7 @@ func BenchmarkPausedGateway(b *testing.B) {
 	type call func(context.Context, *client.Client, *client.Exchange, network.Round) (time.Time, error)
 	for name, call := range map[string]call{
 		"Submit": func(ctx context.Context, connection *client.Client, _ *client.Exchange, round network.Round) (time.Time, error) {
-			sealed, start := check(connection.Seal(ctx, cluster.TraderKey, round+10, []byte("1250"))), time.Now()
+			sealed, start := check(devnettest.SealFresh(ctx, connection, cluster.TraderKey, round+10, []byte("1250"))), time.Now()
 			_, err := connection.Submit(ctx, sealed)
 			return start, err
 		},

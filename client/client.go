@@ -63,6 +63,7 @@ type Client struct {
 	pinned           *endpoint
 	schedule         scheduleCache
 	sealers          sealerCache
+	encapsulations   encapsulationCache
 	submissions      chan *submission
 	distanceSchedule rate.Sometimes
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
@@ -96,7 +97,8 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 		c.pinned = c.nodes.getEndpoint(network.Member{Name: options.ReleaseURL, URL: options.ReleaseURL})
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
-	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways} {
+	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.encapsulations.expireEntries,
+		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways} {
 		c.tasks.Go(func() { task(c.lifetime) })
 	}
 	return c, nil

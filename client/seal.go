@@ -3,12 +3,15 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,7 +38,7 @@ func (s *sealerCache) getSealer(target bid.Target) (*bid.Sealer, error) {
 }
 
 // Prepare verifies the epoch of round and does the expensive part of sealing,
-// which needs no payload. The result seals any number of the trader's bids for
+// which needs no payload. The result is fresh, and seals any number of the trader's bids for
 // that round.
 func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round network.Round) (*bid.Encapsulation, error) {
 	if err := checkKey(trader); err != nil {
@@ -52,14 +55,65 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	return sealer.Encapsulate(trader), nil
 }
 
-// Seal encrypts payload to round with a fresh encapsulation and a new bid ID.
+// Seal encrypts payload to round under a new bid ID. It reuses a recent encapsulation of the trader for that round.
 func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round network.Round, payload []byte) (*bid.Sealed, error) {
 	if len(payload) > bid.MaxPayloadSize {
 		return nil, &RefusalError{Reason: ErrOversized, Message: fmt.Sprintf("payload has %d bytes, expected at most %d", len(payload), bid.MaxPayloadSize)}
 	}
-	prepared, err := c.Prepare(ctx, trader, round)
-	if err != nil {
+	if err := checkKey(trader); err != nil {
 		return nil, err
 	}
+	key := encapsulationKey{sha256.Sum256(trader), round}
+	prepared := c.encapsulations.getEntry(key)
+	if prepared == nil {
+		var err error
+		if prepared, err = c.Prepare(ctx, slices.Clone(trader), round); err != nil {
+			return nil, err
+		}
+		c.encapsulations.addEntry(key, prepared)
+	}
 	return prepared.Seal(bid.NewID(), payload)
+}
+
+// encapsulationCache lets a trader's bids for one round share an encapsulation, and so one pairing at the opening.
+// That reveals nothing: a bid names its trader and round in the clear, each has its own nonce, and the round key
+// opens refused and unsent bids in any case.
+type encapsulationCache struct {
+	mutex   sync.Mutex
+	entries map[encapsulationKey]*bid.Encapsulation
+}
+
+type encapsulationKey struct {
+	// keyHash, unlike the private key, is harmless if a Client is printed.
+	keyHash [sha256.Size]byte
+	round   network.Round
+}
+
+const maxCachedEncapsulations = 1 << 15
+
+func (e *encapsulationCache) getEntry(key encapsulationKey) *bid.Encapsulation {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.entries[key]
+}
+
+func (e *encapsulationCache) addEntry(key encapsulationKey, prepared *bid.Encapsulation) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.entries == nil {
+		e.entries = map[encapsulationKey]*bid.Encapsulation{}
+	}
+	if len(e.entries) < maxCachedEncapsulations {
+		e.entries[key] = prepared
+	}
+}
+
+// expireEntries empties the cache regularly and when ctx ends, because it holds traders' keys and bid keys.
+func (e *encapsulationCache) expireEntries(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		isRunning = wakeup.Sleep(ctx, 10*time.Second)
+		e.mutex.Lock()
+		e.entries = nil
+		e.mutex.Unlock()
+	}
 }

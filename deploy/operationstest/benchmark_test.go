@@ -126,7 +126,7 @@ func (i *interfaceBenchmark) findRound(offset uint64) network.Round {
 }
 
 func (i *interfaceBenchmark) submitBid(round network.Round, size int) (*proof.Receipt, error) {
-	sealed, err := i.connection.Seal(i.ctx, i.cluster.TraderKey, round, make([]byte, size))
+	sealed, err := devnettest.SealFresh(i.ctx, i.connection, i.cluster.TraderKey, round, make([]byte, size))
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ func (i *interfaceBenchmark) timeSubmission(size int) {
 	name, round := fmt.Sprintf("submit-%dB", size), i.findRound(100_000)
 	i.timeCall(name+"/sdk", func() error { _, err := i.submitBid(round, size); return err })
 	i.timeCurl(name, "BidService/SubmitBids", "receipt", func() []proto.Message {
-		sealed, err := i.connection.Seal(i.ctx, i.cluster.TraderKey, round, make([]byte, size))
+		sealed, err := devnettest.SealFresh(i.ctx, i.connection, i.cluster.TraderKey, round, make([]byte, size))
 		require.NoError(i, err)
 		return []proto.Message{&tuvalov1.SubmitBidsRequest{Bids: [][]byte{sealed.Bytes()}}}
 	})

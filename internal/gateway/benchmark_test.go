@@ -17,6 +17,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -93,7 +94,7 @@ func BenchmarkDelivery(b *testing.B) {
 					submissions.SetLimit(16 * runtime.GOMAXPROCS(0))
 					for range benchmarkBidCount {
 						submissions.Go(func() error {
-							sealed, err := n.client.Seal(n.ctx, n.TraderKey, round, make([]byte, payloadSize))
+							sealed, err := devnettest.SealFresh(n.ctx, n.client, n.TraderKey, round, make([]byte, payloadSize))
 							if err == nil {
 								_, err = n.client.Submit(n.ctx, sealed)
 							}

@@ -29,7 +29,7 @@ async function measureCalls({ networkFile, traderPem }) {
   await measure("prepare, new round", 10, (index) => client.prepare(trader, round + 1 + index));
   for (const size of [32, 16384]) {
     const payload = new Uint8Array(size).fill(7);
-    const fresh = await measure(`seal, ${size} B`, 30, () => client.seal(trader, round, payload));
+    const fresh = await measure(`seal, ${size} B`, 30, async () => (await client.prepare(trader, round)).seal(payload));
     const bids = await measure(`prepared seal, ${size} B`, 1000, () => prepared.seal(payload));
     receipts.push(...(await measure(`submit, ${size} B`, 30, (index) => client.submit(fresh[index]))));
     receipts.push(...(await measure(`submit 1,000 at once, ${size} B`, 1, () => Promise.all(bids.map((bid) => client.submit(bid))))).flat());

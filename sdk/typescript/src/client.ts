@@ -19,6 +19,7 @@ import { Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 const MAX_CACHED_ROUNDS = 64;
+const MAX_CACHED_ROUNDS_PER_TRADER = 8;
 
 /** A round number, or a time that stands for the first round that is not due before it. */
 export type RoundOrTime = number | Date;
@@ -54,6 +55,8 @@ export class Client {
   readonly #schedule: Schedule;
   readonly #submitter: Submitter;
   readonly #encapsulators = new Map<number, Encapsulator>();
+  /** Their bid keys cannot be extracted from Web Crypto. */
+  readonly #sealFunctions = new WeakMap<TraderKey, Map<number, SealPlaintext>>();
 
   /** `networkFile` is the text of network.json, or its parsed JSON. Obtain it from a source that you trust, not from a gateway. */
   constructor(networkFile: string | object, options: ClientOptions = {}) {
@@ -98,10 +101,16 @@ export class Client {
     return { round, seal: async (payload, id) => sealPlaintext(padPayload(payload), id) };
   }
 
-  /** Encrypts `payload` to a round, with a fresh encapsulation and a new bid ID. */
+  /** Encrypts `payload` to a round, under a new bid ID. A trader's bids for one round share an encapsulation. */
   async seal(trader: TraderKey, target: RoundOrTime, payload: Payload, options?: CallOptions): Promise<SealedBid> {
     const plaintext = padPayload(payload);
-    return (await this.#encapsulate(trader, this.#resolveRound(target), options))(plaintext);
+    const round = this.#resolveRound(target);
+    options?.signal?.throwIfAborted();
+    const cached = this.#sealFunctions.get(trader) ?? new Map<number, SealPlaintext>();
+    this.#sealFunctions.set(trader, cached);
+    const sealPlaintext = cached.get(round) ?? (await this.#encapsulate(trader, round, options));
+    if (cached.set(round, sealPlaintext).size > MAX_CACHED_ROUNDS_PER_TRADER) cached.delete(Math.min(...cached.keys()));
+    return sealPlaintext(plaintext);
   }
 
   /**

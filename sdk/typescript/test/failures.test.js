@@ -162,3 +162,13 @@ test("a gateway that hides its removal cannot acknowledge a bid", async () => {
   );
   await assert.rejects(client.submit(bid), { reason: "too_late" });
 });
+
+test("seal shares an encapsulation only within one trader and round", async () => {
+  const client = createClient({});
+  const [trader, rival] = await Promise.all([0, 1].map((byte) => TraderKey.fromSeed(new Uint8Array(32).fill(byte))));
+  const sealPoint = async (key, round) => (await client.seal(key, round, "1250")).bytes.slice(65, 113);
+  const first = await sealPoint(trader, 7);
+  assert.deepEqual(await sealPoint(trader, 7), first);
+  assert.notDeepEqual(await sealPoint(trader, 8), first);
+  assert.notDeepEqual(await sealPoint(rival, 7), first);
+});
