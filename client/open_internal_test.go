@@ -2,11 +2,14 @@ package client
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 )
 
 func TestLaterRoundsShareAByteBudget(t *testing.T) {
@@ -39,4 +42,37 @@ func FuzzParseRange(f *testing.F) {
 			require.ErrorIs(t, err, bid.ErrInvalid)
 		}
 	})
+}
+
+// BenchmarkBidTable measures the client's own work per small bid, before and after the keys arrive. Use -cpu 1.
+func BenchmarkBidTable(b *testing.B) {
+	const rangeCount, rangeSize = 200, 500
+	n := networktest.New(b, networktest.Options{})
+	target := bid.NewTarget(n.Chain.ID, n.GetEntry(2).Epoch, 2)
+	sealer, err := bid.NewSealer(target)
+	require.NoError(b, err)
+	opener, err := bid.NewOpener(target, n.ComputeRelease(2).Key)
+	require.NoError(b, err)
+	sealed, err := sealer.Encapsulate(n.DeriveKey("trader")).Seal(bid.ID{}, []byte("1250"))
+	require.NoError(b, err)
+	keys, err := opener.DeriveFinalKeys([]*bid.Sealed{sealed})
+	require.NoError(b, err)
+	sizes := slices.Repeat([]uint32{uint32(len(sealed.Bytes()))}, rangeSize)
+	var afterKeys time.Duration
+	for b.Loop() {
+		table := newBidTable()
+		for range rangeCount {
+			parsed, err := parseRange(&target, bytes.Repeat(sealed.Bytes(), rangeSize), sizes)
+			require.NoError(b, err)
+			table.appendRange(parsed)
+		}
+		_, opened := table.seal(2)
+		start := time.Now()
+		decryptLeaders(table.leaders, keys[0][:], 0)
+		require.Empty(b, table.collectPayloads(opened))
+		afterKeys += time.Since(start)
+	}
+	bidCount := float64(b.N * rangeCount * rangeSize)
+	b.ReportMetric(float64(b.Elapsed()-afterKeys)/bidCount, "ns/bid-before")
+	b.ReportMetric(float64(afterKeys)/bidCount, "ns/bid-after")
 }
