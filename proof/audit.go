@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -35,8 +34,7 @@ type Audit struct {
 	SignedRoot BidRoot
 
 	chain *network.Chain
-	// bidHashes ascend.
-	bidHashes []network.Hash
+	tree  *BidTree
 }
 
 // CheckReceipt verifies receipt and reports whether the round holds its bid. If it does not, the
@@ -48,7 +46,7 @@ func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
 	if err := receipt.Verify(a.chain); err != nil {
 		return false, err
 	}
-	_, included = slices.BinarySearchFunc(a.bidHashes, receipt.BidHash, compareHashes)
+	_, included = a.tree.leaves.findHash(receipt.BidHash)
 	return included, nil
 }
 
@@ -92,7 +90,7 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
 		return nil, fmt.Errorf("the export was altered: %w", err)
 	}
-	audit.bidHashes = tree.bidHashes
+	audit.tree = tree
 	return audit, nil
 }
 

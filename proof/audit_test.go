@@ -173,3 +173,18 @@ func BenchmarkAuditRound(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*len(a.bids))/b.Elapsed().Seconds(), "bids/s")
 }
+
+// BenchmarkBidSetAfterClose times what remains after the close of a round of a million bids.
+func BenchmarkBidSetAfterClose(b *testing.B) {
+	const lateCount = 2000
+	hashes := makeBidHashes(1_000_000)
+	for b.Loop() {
+		b.StopTimer()
+		var builder BidTreeBuilder
+		builder.AddHashes(hashes[2*lateCount:])
+		builder.AddHashes(hashes[lateCount : 2*lateCount])
+		b.StartTimer()
+		builder.AddHashes(hashes[:lateCount])
+		builder.BuildTree().ComputeBidSet(auditedRound)
+	}
+}

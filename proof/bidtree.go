@@ -2,78 +2,27 @@ package proof
 
 import (
 	"bytes"
-	"crypto/ed25519"
-	"fmt"
 	"runtime"
 	"slices"
+	"sort"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxBidCount is far above any round, and keeps tlog's signed indexes from overflowing.
-const maxBidCount = 1 << 40
+const (
+	// treeChunkSize hashes are sorted or hashed by one goroutine, in under a millisecond.
+	treeChunkSize = 4096
+	// A tree stores its nodes from storedLevel up. Allocating the lower levels of a large tree
+	// takes longer than hashing them, and an audit path recomputes its part in microseconds.
+	storedLevel = 6
+	subtreeSize = 1 << storedLevel
+	bucketCount = 256
+)
 
-// treeChunkSize hashes are sorted or hashed by one goroutine, in under a millisecond.
-const treeChunkSize = 4096
-
-// BidRoot is a gateway's statement of a closed round's bid set.
-type BidRoot struct {
-	Round    network.Round `json:"round"`
-	BidCount uint64        `json:"bid_count"`
-	// Root is the RFC 6962 Merkle root of the bid hashes in ascending order.
-	Root network.Hash `json:"root"`
-	// MayBeIncomplete is set if the gateways were recovered from a lost majority, so that
-	// the round may lack acknowledged bids, and an earlier root for it may differ.
-	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
-	GatewaySignature
-}
-
-func (r *BidRoot) buildStatement(networkID network.Hash) *digest.Builder {
-	statement := digest.New("tuvalo/bid-root/v1")
-	if r.MayBeIncomplete {
-		// With its own domain, the signature fails for a verifier that does not know the field.
-		statement = digest.New("tuvalo/incomplete-bid-root/v1")
-	}
-	return statement.AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
-}
-
-// Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
-func (r *BidRoot) Sign(key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
-	r.signStatement(key, rosterVersion, r.buildStatement(networkID))
-}
-
-// Verify checks that a gateway of chain signed the root.
-func (r *BidRoot) Verify(chain *network.Chain) error {
-	if err := r.verifyStatement(chain, r.buildStatement(chain.ID)); err != nil {
-		return fmt.Errorf("bid root of round %d: %w", r.Round, err)
-	}
-	return nil
-}
-
-// BidTree is the Merkle tree of one round's bid hashes. It takes 96 bytes per bid,
-// is immutable and is safe for concurrent use.
-type BidTree struct {
-	bidHashes []network.Hash
-	nodes     storedHashes
-	orderHash network.Hash
-}
-
-// storedHashes holds a tree's nodes in tlog's order. No tlog function fails on it
-// for an index within the tree, which is why their errors become panics.
-type storedHashes []tlog.Hash
-
-func (s *storedHashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		hashes[i] = (*s)[index]
-	}
-	return hashes, nil
-}
-
+// requireValue turns an error that the arguments rule out into a panic.
 func requireValue[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -94,88 +43,134 @@ func forEachRange(count, size int, process func(first, end int)) {
 	_ = group.Wait() // No task returns an error.
 }
 
-// sortHashes returns a sorted copy. It groups hashes by their first byte, then sorts the groups in parallel.
-func sortHashes(hashes []network.Hash) []network.Hash {
-	const groupCount = 256
-	var starts [groupCount + 1]int
-	for i := range hashes {
-		starts[int(hashes[i][0])+1]++
+type treeLeaf struct {
+	bidHash  network.Hash
+	leafHash tlog.Hash
+}
+
+func searchLeaves(leaves []treeLeaf, bidHash network.Hash) (index int, found bool) {
+	index = sort.Search(len(leaves), func(index int) bool { return bytes.Compare(leaves[index].bidHash[:], bidHash[:]) >= 0 })
+	return index, index < len(leaves) && leaves[index].bidHash == bidHash
+}
+
+// sortedLeaves holds leaves in ascending order of their bid hashes. They are
+// split by the first byte, so that all cores can merge new ones in place.
+type sortedLeaves struct {
+	buckets [bucketCount][]treeLeaf
+	// starts holds the index of each bucket's first leaf, and then the total.
+	starts [bucketCount + 1]int
+}
+
+func (s *sortedLeaves) getCount() int { return s.starts[bucketCount] }
+
+func (s *sortedLeaves) addHashes(bidHashes []network.Hash) {
+	var added [bucketCount][]network.Hash
+	for _, hash := range bidHashes {
+		added[hash[0]] = append(added[hash[0]], hash)
 	}
-	for group := range groupCount {
-		starts[group+1] += starts[group]
-	}
-	sorted, next := make([]network.Hash, len(hashes)), starts
-	for _, hash := range hashes {
-		sorted[next[hash[0]]] = hash
-		next[hash[0]]++
-	}
-	forEachRange(groupCount, groupCount*treeChunkSize/(len(hashes)+1)+1, func(first, end int) {
-		for group := first; group < end; group++ {
-			slices.SortFunc(sorted[starts[group]:starts[group+1]], compareHashes)
+	forEachRange(bucketCount, bucketCount*treeChunkSize/(s.getCount()+len(bidHashes)+1)+1, func(first, end int) {
+		for bucket := first; bucket < end; bucket++ {
+			s.buckets[bucket] = mergeLeaves(s.buckets[bucket], added[bucket])
 		}
 	})
-	return sorted
+	for bucket, leaves := range s.buckets {
+		s.starts[bucket+1] = s.starts[bucket] + len(leaves)
+	}
+}
+
+// mergeLeaves sorts added and merges it into leaves from the back.
+func mergeLeaves(leaves []treeLeaf, added []network.Hash) []treeLeaf {
+	slices.SortFunc(added, compareHashes)
+	end, count := len(leaves), len(leaves)+len(added)
+	if count > cap(leaves) {
+		// The slack usually takes the bids that arrive just before the close.
+		leaves = slices.Grow(leaves, len(added)+count/4)
+	}
+	leaves = leaves[:count]
+	for index, hash := range slices.Backward(added) {
+		// The earlier leaves below end have not moved yet.
+		first, _ := searchLeaves(leaves[:end], hash)
+		copy(leaves[first+index+1:], leaves[first:end])
+		leaves[first+index], end = treeLeaf{hash, tlog.RecordHash(added[index][:])}, first
+	}
+	return leaves
+}
+
+// findHash returns the index that bidHash has, or would have.
+func (s *sortedLeaves) findHash(bidHash network.Hash) (index int, found bool) {
+	index, found = searchLeaves(s.buckets[bidHash[0]], bidHash)
+	return s.starts[bidHash[0]] + index, found
+}
+
+// getRun returns the leaves from index to the end of its bucket.
+func (s *sortedLeaves) getRun(index int) []treeLeaf {
+	bucket := sort.SearchInts(s.starts[1:], index+1)
+	return s.buckets[bucket][index-s.starts[bucket]:]
+}
+
+// computeNode returns the node at index of a level up to storedLevel.
+func (s *sortedLeaves) computeNode(level, index int) tlog.Hash {
+	var hashes [subtreeSize]tlog.Hash
+	count := 0
+	for count < 1<<level {
+		run := s.getRun(index<<level + count)
+		for offset := range min(len(run), 1<<level-count) {
+			hashes[count] = run[offset].leafHash
+			count++
+		}
+	}
+	for count /= 2; count > 0; count /= 2 {
+		for parent := range count {
+			hashes[parent] = tlog.NodeHash(hashes[2*parent], hashes[2*parent+1])
+		}
+	}
+	return hashes[0]
 }
 
 // BidTreeBuilder sorts and hashes the leaves of a round while its bids still arrive, which
 // leaves only the inner nodes until after the close. Its zero value is empty.
 type BidTreeBuilder struct {
-	// leafHashes[i] is the leaf of bidHashes[i], which ascend.
-	bidHashes  []network.Hash
-	leafHashes []tlog.Hash
-	order      OrderHasher
+	leaves sortedLeaves
+	order  OrderHasher
 }
 
 // GetCount returns the number of added hashes.
-func (b *BidTreeBuilder) GetCount() int { return len(b.bidHashes) }
+func (b *BidTreeBuilder) GetCount() int { return b.leaves.getCount() }
 
-// AddHashes appends bidHashes to the commit order. It does not modify them. Each call moves most earlier leaves.
+// AddHashes appends bidHashes to the commit order. It does not modify them. Each call moves many earlier leaves.
 func (b *BidTreeBuilder) AddHashes(bidHashes []network.Hash) {
 	b.order.AddHashes(bidHashes...)
-	added, addedLeaves := sortHashes(bidHashes), make([]tlog.Hash, len(bidHashes))
-	forEachRange(len(added), treeChunkSize, func(first, end int) {
-		for index := first; index < end; index++ {
-			addedLeaves[index] = tlog.RecordHash(added[index][:])
-		}
-	})
-	end := len(b.bidHashes)
-	if end == 0 {
-		b.bidHashes, b.leafHashes = added, addedLeaves
-		return
-	}
-	b.bidHashes, b.leafHashes = append(b.bidHashes, added...), append(b.leafHashes, addedLeaves...)
-	// Merge in place from the back. The earlier leaves below end have not moved yet.
-	for index, hash := range slices.Backward(added) {
-		first := end
-		for first > 0 && compareHashes(b.bidHashes[first-1], hash) > 0 {
-			first--
-		}
-		copy(b.bidHashes[first+index+1:], b.bidHashes[first:end])
-		copy(b.leafHashes[first+index+1:], b.leafHashes[first:end])
-		b.bidHashes[first+index], b.leafHashes[first+index], end = hash, addedLeaves[index], first
-	}
+	b.leaves.addHashes(bidHashes)
 }
 
 // BuildTree returns the tree of the added hashes and empties the builder. A large
-// tree is built on all cores, because the opening of its round waits for it.
+// tree is built on all cores, because its round must be anchored within the cutoff margin.
 func (b *BidTreeBuilder) BuildTree() *BidTree {
-	count, leafHashes := b.GetCount(), b.leafHashes
-	tree := &BidTree{bidHashes: b.bidHashes, nodes: make(storedHashes, tlog.StoredHashCount(int64(count)))}
-	tree.orderHash = b.order.Sum()
+	tree := &BidTree{leaves: b.leaves, orderHash: b.order.Sum()}
 	*b = BidTreeBuilder{}
-	getNode := func(level, index int) *tlog.Hash { return &tree.nodes[tlog.StoredHashIndex(level, int64(index))] }
-	for level := 0; count>>level > 0; level++ {
-		forEachRange(count>>level, treeChunkSize, func(first, end int) {
-			for index := first; index < end; index++ {
-				if level == 0 {
-					*getNode(0, index) = leafHashes[index]
-				} else {
-					*getNode(level, index) = tlog.NodeHash(*getNode(level-1, 2*index), *getNode(level-1, 2*index+1))
-				}
-			}
-		})
+	nodes := make([]tlog.Hash, tree.leaves.getCount()/subtreeSize)
+	forEachRange(len(nodes), treeChunkSize/subtreeSize, func(first, end int) {
+		for index := first; index < end; index++ {
+			nodes[index] = tree.leaves.computeNode(storedLevel, index)
+		}
+	})
+	for len(nodes) > 0 {
+		parents := make([]tlog.Hash, len(nodes)/2)
+		for index := range parents {
+			parents[index] = tlog.NodeHash(nodes[2*index], nodes[2*index+1])
+		}
+		tree.levels, nodes = append(tree.levels, nodes), parents
 	}
 	return tree
+}
+
+// BidTree is the Merkle tree of one round's bid hashes. It takes about 75 bytes
+// per bid, is immutable and is safe for concurrent use.
+type BidTree struct {
+	leaves sortedLeaves
+	// levels holds the complete nodes of each level from storedLevel up.
+	levels    [][]tlog.Hash
+	orderHash network.Hash
 }
 
 // NewBidTree returns the tree of bidHashes. Only ComputeBidSet depends on their order. It does not modify them.
@@ -185,105 +180,42 @@ func NewBidTree(bidHashes []network.Hash) *BidTree {
 	return builder.BuildTree()
 }
 
-// ComputeRoot returns the unsigned root for round.
-func (t *BidTree) ComputeRoot(round network.Round) BidRoot {
-	count := len(t.bidHashes)
-	return BidRoot{Round: round, BidCount: uint64(count), Root: network.Hash(requireValue(tlog.TreeHash(int64(count), &t.nodes)))}
+// readNodes implements tlog.HashReader. No tlog function fails on it for an index within the tree.
+func (t *BidTree) readNodes(indexes []int64) ([]tlog.Hash, error) {
+	nodes := make([]tlog.Hash, len(indexes))
+	for position, storedIndex := range indexes {
+		if level, index := tlog.SplitStoredHashIndex(storedIndex); level >= storedLevel {
+			nodes[position] = t.levels[level-storedLevel][index]
+		} else {
+			nodes[position] = t.leaves.computeNode(level, int(index))
+		}
+	}
+	return nodes, nil
 }
 
 // ComputeBidSet returns the bid set for round. The hashes must have been added in commit order.
 func (t *BidTree) ComputeBidSet(round network.Round) BidSet {
-	root := t.ComputeRoot(round)
-	return BidSet{Round: round, BidCount: root.BidCount, Root: root.Root, OrderHash: t.orderHash}
+	count := t.leaves.getCount()
+	root := requireValue(tlog.TreeHash(int64(count), tlog.HashReaderFunc(t.readNodes)))
+	return BidSet{Round: round, BidCount: uint64(count), Root: network.Hash(root), OrderHash: t.orderHash}
 }
 
-// Leaf is a bid hash with its RFC 6962 audit path.
-type Leaf struct {
-	Index   uint64         `json:"index"`
-	BidHash network.Hash   `json:"bid_hash"`
-	Path    []network.Hash `json:"path"`
-}
+// ComputeRoot returns the unsigned root for round.
+func (t *BidTree) ComputeRoot(round network.Round) BidRoot { return t.ComputeBidSet(round).GetRoot() }
 
 // Prove returns the leaves of an Inclusion for bidHash.
 func (t *BidTree) Prove(bidHash network.Hash) (leaves []Leaf) {
-	first, found := slices.BinarySearchFunc(t.bidHashes, bidHash, compareHashes)
-	last := first
+	first, found := t.leaves.findHash(bidHash)
+	last, count := first, t.leaves.getCount()
 	if !found {
-		first, last = max(first-1, 0), min(last, len(t.bidHashes)-1)
+		first, last = max(first-1, 0), min(last, count-1)
 	}
 	for index := first; index <= last; index++ {
-		leaf := Leaf{Index: uint64(index), BidHash: t.bidHashes[index], Path: []network.Hash{}}
-		for _, node := range requireValue(tlog.ProveRecord(int64(len(t.bidHashes)), int64(index), &t.nodes)) {
+		leaf := Leaf{Index: uint64(index), BidHash: t.leaves.getRun(index)[0].bidHash, Path: []network.Hash{}}
+		for _, node := range requireValue(tlog.ProveRecord(int64(count), int64(index), tlog.HashReaderFunc(t.readNodes))) {
 			leaf.Path = append(leaf.Path, network.Hash(node))
 		}
 		leaves = append(leaves, leaf)
 	}
 	return leaves
-}
-
-// Inclusion shows that a bid hash is, or is not, in a closed round.
-type Inclusion struct {
-	Root BidRoot `json:"root"`
-	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
-	Leaves []Leaf `json:"leaves"`
-	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
-	Anchor *Anchor `json:"anchor,omitempty"`
-	// Schedule is required with an Anchor.
-	Schedule *ScheduleRecords `json:"schedule,omitempty"`
-}
-
-// verifyRoot checks the gateway's signature and any anchor.
-func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
-	var entry *network.ScheduleEntry
-	if n.Schedule != nil {
-		if chain, entry, err = n.Schedule.Verify(chain); err != nil {
-			return err
-		}
-	}
-	if err := n.Root.Verify(chain); err != nil || n.Anchor == nil {
-		return err
-	}
-	if entry == nil {
-		return fmt.Errorf("anchor of round %d: the schedule records are missing", n.Root.Round)
-	}
-	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
-	return n.Anchor.VerifyBidSet(chain, entry, set)
-}
-
-// Verify reports whether bidHash is in round. An error means that the inclusion shows neither.
-func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash network.Hash) (included bool, err error) {
-	root, leaves := &n.Root, n.Leaves
-	if root.Round != round {
-		return false, fmt.Errorf("bid root is for round %d, expected %d", root.Round, round)
-	}
-	if root.BidCount > maxBidCount || len(leaves) > 2 {
-		return false, fmt.Errorf("round %d: %d bids and %d leaves, limits %d and 2", round, root.BidCount, len(leaves), uint64(maxBidCount))
-	}
-	if err := n.verifyRoot(chain); err != nil {
-		return false, err
-	}
-	for _, leaf := range leaves {
-		path := make(tlog.RecordProof, len(leaf.Path))
-		for i, node := range leaf.Path {
-			path[i] = tlog.Hash(node)
-		}
-		if err := tlog.CheckRecord(path, int64(root.BidCount), tlog.Hash(root.Root), int64(leaf.Index), tlog.RecordHash(leaf.BidHash[:])); err != nil {
-			return false, fmt.Errorf("round %d: leaf %d: %w", round, leaf.Index, err)
-		}
-	}
-	if len(leaves) == 1 && leaves[0].BidHash == bidHash {
-		return true, nil
-	}
-	// Every index below start holds a smaller hash, and every index from end a larger one.
-	start, end := uint64(0), root.BidCount
-	if len(leaves) > 0 && compareHashes(leaves[0].BidHash, bidHash) < 0 {
-		start, leaves = leaves[0].Index+1, leaves[1:]
-	}
-	if len(leaves) > 0 && compareHashes(leaves[0].BidHash, bidHash) > 0 {
-		end, leaves = leaves[0].Index, leaves[1:]
-	}
-	if start != end || len(leaves) > 0 {
-		return false, fmt.Errorf("round %d: the leaves are neither bid hash %s nor its neighbours", round, bidHash)
-	}
-	return false, nil
 }

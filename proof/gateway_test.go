@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -140,22 +141,9 @@ func TestTreeDoesNotDependOnHowItsHashesWereAdded(t *testing.T) {
 			builder.AddHashes(chunk)
 			builder.AddHashes(nil)
 		}
-		if tree := builder.BuildTree(); !slices.Equal(tree.bidHashes, expected.bidHashes) || !slices.Equal(tree.nodes, expected.nodes) {
+		if tree := builder.BuildTree(); !reflect.DeepEqual(tree, expected) {
 			t.Errorf("chunks of %d hashes give another tree", size)
 		}
-	}
-}
-
-// BenchmarkFinishBidTree times what is left after the close if the last 1% of the bids are new.
-func BenchmarkFinishBidTree(b *testing.B) {
-	hashes := makeBidHashes(300_000)
-	for b.Loop() {
-		b.StopTimer()
-		var builder BidTreeBuilder
-		builder.AddHashes(hashes[3000:])
-		b.StartTimer()
-		builder.AddHashes(hashes[:3000])
-		builder.BuildTree()
 	}
 }
 

@@ -1,0 +1,122 @@
+package proof
+
+import (
+	"crypto/ed25519"
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxBidCount is far above any round, and keeps tlog's signed indexes from overflowing.
+const maxBidCount = 1 << 40
+
+// BidRoot is a gateway's statement of a closed round's bid set.
+type BidRoot struct {
+	Round    network.Round `json:"round"`
+	BidCount uint64        `json:"bid_count"`
+	// Root is the RFC 6962 Merkle root of the bid hashes in ascending order.
+	Root network.Hash `json:"root"`
+	// MayBeIncomplete is set if the gateways were recovered from a lost majority, so that
+	// the round may lack acknowledged bids, and an earlier root for it may differ.
+	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
+	GatewaySignature
+}
+
+func (r *BidRoot) buildStatement(networkID network.Hash) *digest.Builder {
+	statement := digest.New("tuvalo/bid-root/v1")
+	if r.MayBeIncomplete {
+		// With its own domain, the signature fails for a verifier that does not know the field.
+		statement = digest.New("tuvalo/incomplete-bid-root/v1")
+	}
+	return statement.AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
+}
+
+// Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
+func (r *BidRoot) Sign(key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
+	r.signStatement(key, rosterVersion, r.buildStatement(networkID))
+}
+
+// Verify checks that a gateway of chain signed the root.
+func (r *BidRoot) Verify(chain *network.Chain) error {
+	if err := r.verifyStatement(chain, r.buildStatement(chain.ID)); err != nil {
+		return fmt.Errorf("bid root of round %d: %w", r.Round, err)
+	}
+	return nil
+}
+
+// Leaf is a bid hash with its RFC 6962 audit path.
+type Leaf struct {
+	Index   uint64         `json:"index"`
+	BidHash network.Hash   `json:"bid_hash"`
+	Path    []network.Hash `json:"path"`
+}
+
+// Inclusion shows that a bid hash is, or is not, in a closed round.
+type Inclusion struct {
+	Root BidRoot `json:"root"`
+	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
+	Leaves []Leaf `json:"leaves"`
+	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
+	Anchor *Anchor `json:"anchor,omitempty"`
+	// Schedule is required with an Anchor.
+	Schedule *ScheduleRecords `json:"schedule,omitempty"`
+}
+
+// verifyRoot checks the gateway's signature and any anchor.
+func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
+	var entry *network.ScheduleEntry
+	if n.Schedule != nil {
+		if chain, entry, err = n.Schedule.Verify(chain); err != nil {
+			return err
+		}
+	}
+	if err := n.Root.Verify(chain); err != nil || n.Anchor == nil {
+		return err
+	}
+	if entry == nil {
+		return fmt.Errorf("anchor of round %d: the schedule records are missing", n.Root.Round)
+	}
+	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
+	return n.Anchor.VerifyBidSet(chain, entry, set)
+}
+
+// Verify reports whether bidHash is in round. An error means that the inclusion shows neither.
+func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash network.Hash) (included bool, err error) {
+	root, leaves := &n.Root, n.Leaves
+	if root.Round != round {
+		return false, fmt.Errorf("bid root is for round %d, expected %d", root.Round, round)
+	}
+	if root.BidCount > maxBidCount || len(leaves) > 2 {
+		return false, fmt.Errorf("round %d: %d bids and %d leaves, limits %d and 2", round, root.BidCount, len(leaves), uint64(maxBidCount))
+	}
+	if err := n.verifyRoot(chain); err != nil {
+		return false, err
+	}
+	for _, leaf := range leaves {
+		path := make(tlog.RecordProof, len(leaf.Path))
+		for i, node := range leaf.Path {
+			path[i] = tlog.Hash(node)
+		}
+		if err := tlog.CheckRecord(path, int64(root.BidCount), tlog.Hash(root.Root), int64(leaf.Index), tlog.RecordHash(leaf.BidHash[:])); err != nil {
+			return false, fmt.Errorf("round %d: leaf %d: %w", round, leaf.Index, err)
+		}
+	}
+	if len(leaves) == 1 && leaves[0].BidHash == bidHash {
+		return true, nil
+	}
+	// Every index below start holds a smaller hash, and every index from end a larger one.
+	start, end := uint64(0), root.BidCount
+	if len(leaves) > 0 && compareHashes(leaves[0].BidHash, bidHash) < 0 {
+		start, leaves = leaves[0].Index+1, leaves[1:]
+	}
+	if len(leaves) > 0 && compareHashes(leaves[0].BidHash, bidHash) > 0 {
+		end, leaves = leaves[0].Index, leaves[1:]
+	}
+	if start != end || len(leaves) > 0 {
+		return false, fmt.Errorf("round %d: the leaves are neither bid hash %s nor its neighbours", round, bidHash)
+	}
+	return false, nil
+}
