@@ -102,6 +102,11 @@ type Sealed struct {
 // Parse checks the layout of a sealed bid, but neither its signature nor its
 // point. The result retains data.
 func Parse(data []byte) (*Sealed, error) {
+	// This function is inlined, so a result that the caller only reads is not allocated.
+	return parseInto(&Sealed{}, data)
+}
+
+func parseInto(sealed *Sealed, data []byte) (*Sealed, error) {
 	switch class := len(data) - overhead; {
 	case len(data) > MaxSealedSize:
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrOversized, len(data), MaxSealedSize)
@@ -110,14 +115,15 @@ func Parse(data []byte) (*Sealed, error) {
 	case class != getSizeClass(class):
 		return nil, fmt.Errorf("sealed bid has %d bytes, expected %d plus a power of two from %d to %d", len(data), overhead, minSizeClass, MaxPayloadSize)
 	}
-	return &Sealed{
+	*sealed = Sealed{
 		Round:  network.Round(binary.BigEndian.Uint64(data[roundOffset:])),
 		Epoch:  network.Epoch(binary.BigEndian.Uint64(data[epochOffset:])),
 		Trader: network.Identity(data[traderOffset:]),
 		ID:     ID(data[idOffset:]),
 		Point:  network.G1(data[pointOffset:]),
 		data:   data,
-	}, nil
+	}
+	return sealed, nil
 }
 
 // Bytes returns the encoding. The caller must not modify it.

@@ -11,7 +11,7 @@ import (
 )
 
 // The window must outlast the time from a gateway's ID check to the application of its command.
-// It takes 8 bytes of the state and about 30 of memory for each bid.
+// It takes 8 bytes for each bid.
 const (
 	// maxWindowBids last 2.6 s at 100,000 bids/s.
 	maxWindowBids = 1 << 18
@@ -28,10 +28,9 @@ const (
 //	'w'           floor
 //	'w' sequence  the closed round then; the fingerprints of the bids of one command, of which the last has sequence
 type idWindow struct {
-	floor     uint64
-	groups    []idGroup
-	bidCount  int
-	sequences map[uint64]uint64
+	floor    uint64
+	groups   []idGroup
+	bidCount int
 }
 
 // idGroup is one key of the window with its value.
@@ -41,7 +40,7 @@ type idGroup struct {
 }
 
 func (w *idWindow) load(state pebble.Reader) (err error) {
-	*w = idWindow{sequences: map[uint64]uint64{}}
+	*w = idWindow{}
 	if w.floor, err = readUint64(state, []byte{prefixWindow}); err != nil {
 		return err
 	}
@@ -49,9 +48,7 @@ func (w *idWindow) load(state pebble.Reader) (err error) {
 		if len(value) == 0 || len(value)%8 != 0 {
 			return false, fmt.Errorf("value has %d bytes, expected a positive multiple of 8", len(value))
 		}
-		group := idGroup{binary.BigEndian.Uint64(key[1:]), slices.Clone(value)}
-		group.visitBids(w.addBid)
-		w.groups = append(w.groups, group)
+		w.addGroup(idGroup{binary.BigEndian.Uint64(key[1:]), slices.Clone(value)})
 		return true, nil
 	})
 }
@@ -60,25 +57,40 @@ func makeWindowKey(sequence uint64) []byte {
 	return appendUint64(append(make([]byte, 0, 9), prefixWindow), sequence)
 }
 
-func (g idGroup) visitBids(visit func(fingerprint, sequence uint64)) {
-	for rest := g.value[8:]; len(rest) > 0; rest = rest[8:] {
-		visit(binary.BigEndian.Uint64(rest), g.sequence+1-uint64(len(rest)/8))
+func (g idGroup) countBids() int { return len(g.value)/8 - 1 }
+
+// findStoredSince maps each fingerprint to whether it may have been stored after sequence.
+//
+// It scans the bids since then, which are those of a few milliseconds. A hash table
+// of the whole window would cost three cache misses for every bid instead.
+func (w *idWindow) findStoredSince(sequence uint64, fingerprints []uint64) map[uint64]bool {
+	isStored := make(map[uint64]bool, len(fingerprints))
+	// One bit for each value of the low 16 bits spares nearly all lookups in the map.
+	var filter [1 << 16 / 64]uint64
+	for _, fingerprint := range fingerprints {
+		isStored[fingerprint] = sequence < w.floor
+		filter[uint16(fingerprint)/64] |= 1 << (fingerprint % 64)
 	}
+	for index := len(w.groups) - 1; index >= 0 && w.groups[index].sequence > sequence; index-- {
+		for rest := w.groups[index].value[8:]; len(rest) >= 8; rest = rest[8:] {
+			fingerprint := binary.BigEndian.Uint64(rest)
+			if filter[uint16(fingerprint)/64]&(1<<(fingerprint%64)) == 0 {
+				continue
+			}
+			if _, isQueried := isStored[fingerprint]; isQueried {
+				isStored[fingerprint] = true
+			}
+		}
+	}
+	return isStored
 }
 
-// isStillAbsent reports whether an ID that was absent up to sequence is certain to be absent now.
-func (w *idWindow) isStillAbsent(fingerprint, sequence uint64) bool {
-	return sequence >= w.floor && w.sequences[fingerprint] <= sequence
-}
-
-// addBid takes effect at once, for the later bids of the same command. saveGroup must follow.
-func (w *idWindow) addBid(fingerprint, sequence uint64) {
-	w.sequences[fingerprint] = sequence
-	w.bidCount++
+func (w *idWindow) addGroup(group idGroup) {
+	w.groups, w.bidCount = append(w.groups, group), w.bidCount+group.countBids()
 }
 
 func (w *idWindow) saveGroup(batch *pebble.Batch, group idGroup) error {
-	w.groups = append(w.groups, group)
+	w.addGroup(group)
 	return batch.Set(makeWindowKey(group.sequence), group.value, nil)
 }
 
@@ -86,11 +98,7 @@ func (w *idWindow) saveGroup(batch *pebble.Batch, group idGroup) error {
 func (w *idWindow) trim(batch *pebble.Batch, closedThrough network.Round) error {
 	floor := w.floor
 	for len(w.groups) > 0 && (w.bidCount > maxWindowBids || closedThrough-decodeRound(w.groups[0].value) > maxWindowRounds) {
-		w.groups[0].visitBids(func(fingerprint, sequence uint64) {
-			if w.bidCount--; w.sequences[fingerprint] == sequence {
-				delete(w.sequences, fingerprint)
-			}
-		})
+		w.bidCount -= w.groups[0].countBids()
 		w.floor, w.groups[0] = w.groups[0].sequence, idGroup{}
 		w.groups = w.groups[1:]
 		if err := batch.Delete(makeWindowKey(w.floor), nil); err != nil {

@@ -157,17 +157,21 @@ func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) 
 	}
 	verdicts := make([]byte, len(items))
 	stored := idGroup{value: appendUint64(make([]byte, 0, 8+8*len(items)), m.progress.ClosedThrough)}
+	keys, fingerprints := make([]idindex.Key, len(items)), make([]uint64, len(items))
 	for i, item := range items {
-		key := idindex.ComputeKey(item.sealed.Trader, item.sealed.ID)
-		if !m.window.isStillAbsent(key.GetFingerprint(), absentSequence) {
+		keys[i] = idindex.ComputeKey(item.sealed.Trader, item.sealed.ID)
+		fingerprints[i] = keys[i].GetFingerprint()
+	}
+	mayBeStored := m.window.findStoredSince(absentSequence, fingerprints)
+	for i, item := range items {
+		if mayBeStored[fingerprints[i]] {
 			verdicts[i] = byte(verdictCheckAgain)
 			continue
 		}
 		verdict, open, err := m.admitBid(batch, item.sealed, m.getNewBidStatus(&m.progress, item.sealed))
 		if err == nil && open != nil {
-			stored.sequence, err = m.writeBid(batch, item, key, open)
-			stored.value = appendUint64(stored.value, key.GetFingerprint())
-			m.window.addBid(key.GetFingerprint(), stored.sequence)
+			stored.sequence, err = m.writeBid(batch, item, keys[i], open)
+			stored.value, mayBeStored[fingerprints[i]] = appendUint64(stored.value, fingerprints[i]), true
 		}
 		if err != nil {
 			return nil, err

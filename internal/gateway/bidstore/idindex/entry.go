@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/rand/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -81,25 +82,38 @@ func compareEntries(left, right entry) int {
 	return cmp.Or(cmp.Compare(left.second, right.second), cmp.Compare(left.third, right.third))
 }
 
-// memtable holds the entries that are in no run yet.
+// 2^bucketBits buckets take 512 KiB, which stays in a core's cache. A Go map of as many keys takes ten times that.
+const bucketBits = 17
+
+// bucketMultiplier is secret, so that no trader can choose IDs that share a bucket.
+var bucketMultiplier = rand.Uint64() | 1
+
+// memtable holds the entries that are in no run yet, as a hash table with chaining.
 type memtable struct {
 	entries []entry
-	// latest and previous chain the entries of one key. They hold indexes plus 1, so that 0 ends a chain.
-	latest   map[Key]uint32
-	previous []uint32
+	// latest and previous chain the entries of one bucket. They hold indexes plus 1, so that 0 ends a chain.
+	latest, previous []uint32
 }
+
+func (k Key) getBucket() uint64 { return k.GetFingerprint() * bucketMultiplier >> (64 - bucketBits) }
 
 func (m *memtable) add(key Key, location Location) {
 	if m.latest == nil {
-		m.latest = map[Key]uint32{}
+		m.latest = make([]uint32, 1<<bucketBits)
 	}
-	m.entries, m.previous = append(m.entries, makeEntry(key, location)), append(m.previous, m.latest[key])
-	m.latest[key] = uint32(len(m.entries))
+	latest := &m.latest[key.getBucket()]
+	m.entries, m.previous = append(m.entries, makeEntry(key, location)), append(m.previous, *latest)
+	*latest = uint32(len(m.entries))
 }
 
 func (m *memtable) find(key Key, locations []Location) []Location {
-	for link := m.latest[key]; link != 0; link = m.previous[link-1] {
-		locations = append(locations, m.entries[link-1].getLocation())
+	if m.latest == nil {
+		return locations
+	}
+	for link := m.latest[key.getBucket()]; link != 0; link = m.previous[link-1] {
+		if found := m.entries[link-1]; found.getKey() == key {
+			locations = append(locations, found.getLocation())
+		}
 	}
 	return locations
 }
