@@ -24,7 +24,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var testLimits = limits{segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10}
+var testLimits = limits{
+	segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10,
+	// Half of the commands of tryPropose are relayed.
+	minRelayedSize: 200,
+}
 
 type testNode struct {
 	disk *faultfs.CrashFS

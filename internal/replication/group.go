@@ -42,6 +42,7 @@ type Mesh interface {
 	Handle(kind transport.Kind, handler func(from network.Identity, payload []byte))
 	HandleCall(kind transport.Kind, handler func(ctx context.Context, from network.Identity, request []byte) ([]byte, error))
 	IsConnected(peer network.Identity) bool
+	GetWireLevel(peer network.Identity) int
 }
 
 // Member is a node that should hold a replica.
@@ -103,6 +104,7 @@ type Group struct {
 	metrics *metrics
 	cache   *pebble.Cache
 
+	assembler lockedAssembler
 	inbox     chan envelope
 	proposals chan *request
 	reads     chan *request
@@ -169,6 +171,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	config.Mesh.HandleCall(transport.KindPropose, g.newRequestHandler(g.proposals))
 	config.Mesh.HandleCall(transport.KindReadIndex, g.newRequestHandler(g.reads))
 	config.Mesh.HandleCall(transport.KindSnapshotChunk, g.handleSnapshotChunk)
+	g.registerRelayHandlers()
 	g.registerRepairHandlers()
 	return g, nil
 }

@@ -63,6 +63,11 @@ type limits struct {
 	retainedBytes     int64
 	retainedEntries   int
 	snapshotChunkSize int
+	// A smaller command travels in the appends: its bytes cost less than a message to each follower.
+	minRelayedSize int
 }
 
-var defaultLimits = limits{segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20}
+var defaultLimits = limits{
+	segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20,
+	minRelayedSize: 16 << 10,
+}

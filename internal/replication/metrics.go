@@ -13,6 +13,7 @@ type metrics struct {
 	proposalErrors, rejoins, repairs                                    *prometheus.CounterVec
 	leaderChanges, campaigns, snapshots, droppedMessages, scrubbedBytes prometheus.Counter
 	snapshotBytes                                                       prometheus.Counter
+	relayMisses                                                         prometheus.Counter
 	logBytes, voters                                                    prometheus.Gauge
 }
 
@@ -54,6 +55,7 @@ func newMetrics(g *Group) *metrics {
 		proposalErrors:  factory.NewCounterVec(prometheus.CounterOpts(describe("proposal_errors_total", "Failed proposals.")), []string{"reason"}),
 		rejoins:         factory.NewCounterVec(prometheus.CounterOpts(describe("rejoins_total", "Times that this node took a new Raft ID.")), []string{"reason"}),
 		leaderChanges:   newCounter("leader_changes_total", "Times that a leader became known."),
+		relayMisses:     newCounter("relay_misses_total", "Commands requested from the leader, not having come from their proposer."),
 		campaigns:       newCounter("campaigns_total", "Campaigns that this node started."),
 		snapshots:       newCounter("snapshots_installed_total", "Snapshots installed."),
 		snapshotBytes:   newCounter("snapshot_received_bytes_total", "Bytes of the snapshot chunks that were received."),

@@ -155,6 +155,8 @@ func (n *testNetwork) transmit(from, to network.Identity, kind transport.Kind, p
 
 func (m *testMesh) IsConnected(peer network.Identity) bool { return m.findRemote(peer) != nil }
 
+func (*testMesh) GetWireLevel(network.Identity) int { return transport.WireLevel }
+
 func (m *testMesh) Handle(kind transport.Kind, handler func(network.Identity, []byte)) {
 	m.handlers[kind] = handler
 }

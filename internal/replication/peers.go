@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -73,7 +74,10 @@ func (g *Group) handleRaftMessage(from network.Identity, payload []byte) {
 		return
 	}
 	switch message.GetType() {
-	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+	case raftpb.MsgApp:
+		// Only appends wait for missing commands, so a miss never looks like a silent leader.
+		g.useAssembler(func(assembler *relay.Assembler, now time.Time) { assembler.AddAppend(now, from, message) })
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
 		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		g.enqueueEnvelope(envelope{from: from, raft: message})
 	}
@@ -96,11 +100,13 @@ func (g *Group) enqueueEnvelope(message envelope) {
 }
 
 func (r *replica) sendRaftMessage(message *raftpb.Message) {
-	if p := r.findPeer(message.GetTo()); p != nil && r.group.config.Mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message)) {
-		return
-	}
+	p := r.findPeer(message.GetTo())
 	if message.GetType() == raftpb.MsgApp {
-		r.node.ReportUnreachable(message.GetTo())
+		if p == nil || !r.sendAppend(p.identity, message) {
+			r.node.ReportUnreachable(message.GetTo())
+		}
+	} else if p != nil {
+		r.group.config.Mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
 	}
 }
 

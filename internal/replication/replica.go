@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -61,9 +62,10 @@ type replica struct {
 	route             route
 	isGroupLowOnSpace bool
 
-	storage  *storageQueue
-	election *election.Machine
-	pending  pendingRequests
+	storage   *storageQueue
+	election  *election.Machine
+	pending   pendingRequests
+	compactor relay.Compactor
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
 
@@ -228,6 +230,7 @@ func (r *replica) handleTick() {
 		r.checkLeaderTimeout()
 	}
 	r.handleReady()
+	r.group.useAssembler((*relay.Assembler).Tick)
 	r.updateRetainedIndex()
 	r.cancelUselessSnapshots()
 	r.reviewPeers()

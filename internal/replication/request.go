@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,8 +40,10 @@ type response struct {
 
 // request is a proposal, or a read if command is empty.
 type request struct {
-	command  []byte
-	response chan response
+	command []byte
+	// reference is set if the proposer has sent command to the followers.
+	reference *relay.Reference
+	response  chan response
 	// index and term are the proposal's position, or the read's sequence number.
 	index, term uint64
 }
@@ -88,7 +91,7 @@ func (g *Group) WaitReadIndex(ctx context.Context) error {
 
 // callLeader repeats a request for as long as it is known to have had no effect.
 func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<- *request, command []byte) ([]byte, error) {
-	deadline := time.Now().Add(noLeaderTimeout)
+	deadline, hasRelayed := time.Now().Add(noLeaderTimeout), false
 	for ctx.Err() == nil {
 		g.mutex.Lock()
 		target, changed := g.route, g.changed
@@ -97,8 +100,12 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 		switch {
 		case target.ctx == nil:
 		case target.leader == g.config.Self:
-			reply = g.submitRequest(ctx, queue, command)
+			reply = g.submitRequest(ctx, queue, &request{command: command})
 		default:
+			if !hasRelayed && g.isRelayed(target.leader, command) {
+				g.relayCommand(target.leader, command)
+				hasRelayed = true
+			}
 			reply = g.forwardRequest(ctx, target, kind, command)
 		}
 		switch {
@@ -157,17 +164,22 @@ func (g *Group) newRequestHandler(queue chan *request) func(context.Context, net
 		if len(command) > MaxCommandSize || (queue == g.proposals) != (len(command) > 0) {
 			return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
 		}
-		reply := g.submitRequest(ctx, queue, command)
+		pending := &request{command: command}
+		if g.isRelayed(from, command) {
+			pending.reference = new(relay.NewReference(from, command))
+		}
+		reply := g.submitRequest(ctx, queue, pending)
 		return slices.Concat([]byte{byte(reply.outcome)}, reply.result), nil
 	}
 }
 
-func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, command []byte) response {
+func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, pending *request) response {
 	if g.getReplica() == nil {
 		return response{outcome: outcomeNotLeader}
 	}
-	pending := &request{command: command, response: make(chan response, 1)}
-	if count, size := g.requestCount.Add(1), g.proposalBytes.Add(int64(len(command))); count > maxRequestCount || size > maxProposalBytes {
+	pending.response = make(chan response, 1)
+	count, size := g.requestCount.Add(1), g.proposalBytes.Add(int64(len(pending.command)))
+	if count > maxRequestCount || size > maxProposalBytes {
 		g.answerRequest(pending, outcomeOverloaded, nil)
 		return <-pending.response
 	}

@@ -60,6 +60,9 @@ const (
 	KindPropose
 	KindReadIndex
 	KindSnapshotChunk
+	KindCommand
+	KindCompactAppend
+	KindCommandRequest
 )
 
 // The repair of a replica, and the backfill of a gateway's history.
@@ -111,11 +114,14 @@ const KindFindBids Kind = 106
 // kindSpecs lists every kind. Example: KindTick: {"tick", Live, registries, 256}.
 var kindSpecs = [256]kindSpec{
 	// Replication.
-	KindRaftMessage:   {"raft message", Raft, replicas, MaxMessageSize},
-	KindReplicaStatus: {"replica status", Raft, replicas, 64 << 10},
-	KindPropose:       {"propose", Raft, replicas, MaxMessageSize},
-	KindReadIndex:     {"read index", Raft, replicas, 0},
-	KindSnapshotChunk: {"snapshot chunk", Bulk, replicas, MaxMessageSize},
+	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize},
+	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10},
+	KindPropose:        {"propose", Raft, replicas, MaxMessageSize},
+	KindCommand:        {"command", Raft, replicas, MaxMessageSize},
+	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize},
+	KindCommandRequest: {"command request", Raft, replicas, 8},
+	KindReadIndex:      {"read index", Raft, replicas, 0},
+	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize},
 
 	// The repair of a replica.
 	KindPinState:     {"pin state", Bulk, replicas, 64},

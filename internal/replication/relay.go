@@ -1,0 +1,94 @@
+package replication
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// This file connects package relay, which has the protocol and its invariants, to the mesh.
+
+// relayWireLevel is the first wire level with compact appends.
+const relayWireLevel = 2
+
+// lockedAssembler is shared by the connections' read goroutines, which hash in parallel.
+type lockedAssembler struct {
+	sync.Mutex
+	relay.Assembler
+}
+
+func (g *Group) useAssembler(use func(assembler *relay.Assembler, now time.Time)) {
+	g.assembler.Lock()
+	defer g.assembler.Unlock()
+	use(&g.assembler.Assembler, time.Now())
+}
+
+func (g *Group) registerRelayHandlers() {
+	mesh := g.config.Mesh
+	g.assembler.Deliver = func(leader network.Identity, message *raftpb.Message) {
+		g.enqueueEnvelope(envelope{from: leader, raft: message})
+	}
+	g.assembler.Request = func(leader network.Identity, index uint64) {
+		g.metrics.relayMisses.Inc()
+		mesh.Send(leader, transport.KindCommandRequest, binary.BigEndian.AppendUint64(nil, index))
+	}
+	mesh.Handle(transport.KindCompactAppend, g.handleRaftMessage)
+	mesh.Handle(transport.KindCommand, g.handleCommand)
+	mesh.Handle(transport.KindCommandRequest, g.handleCommandRequest)
+}
+
+// isRelayed reports whether a command that is forwarded to or from peer also goes straight
+// to the followers. The proposer and the leader both apply this rule, so they need no flag.
+func (g *Group) isRelayed(peer network.Identity, command []byte) bool {
+	return len(command) >= g.limits.minRelayedSize && g.config.Mesh.GetWireLevel(peer) >= relayWireLevel
+}
+
+// relayCommand sends command to every follower, this replica included.
+func (g *Group) relayCommand(leader network.Identity, command []byte) {
+	for _, member := range g.GetMemberReports() {
+		// A member that sends no status would only accumulate a backlog of expired commands.
+		if member.Identity != leader && member.Identity != g.config.Self && member.MaxFormat != 0 {
+			g.config.Mesh.Send(member.Identity, transport.KindCommand, command)
+		}
+	}
+	g.handleCommand(g.config.Self, command)
+}
+
+func (g *Group) handleCommand(from network.Identity, command []byte) {
+	if g.checkSender(from) == nil {
+		reference := relay.NewReference(from, command)
+		g.useAssembler(func(assembler *relay.Assembler, now time.Time) { assembler.AddCommand(now, reference, command) })
+	}
+}
+
+// handleCommandRequest serves a follower's miss from the log. The follower checks the hash,
+// and asks again if the entry was not synced yet.
+func (g *Group) handleCommandRequest(from network.Identity, payload []byte) {
+	r := g.getReplica()
+	if r == nil || g.checkSender(from) != nil || len(payload) != 8 {
+		return
+	}
+	index := min(binary.BigEndian.Uint64(payload), math.MaxUint64-1)
+	// The log stays open only while the loop runs.
+	_ = r.runInLoop(r.ctx, func() {
+		if entries, err := r.raftLog.Entries(index, index+1, 0); err == nil {
+			g.config.Mesh.Send(from, transport.KindCommand, entries[0].GetData())
+		}
+	})
+}
+
+// sendAppend sends a MsgApp in its compact form if possible, and reports whether it is queued.
+func (r *replica) sendAppend(to network.Identity, message *raftpb.Message) bool {
+	mesh := r.group.config.Mesh
+	if compact := r.compactor.Compact(time.Now(), message); compact != nil && mesh.GetWireLevel(to) >= relayWireLevel {
+		return mesh.Send(to, transport.KindCompactAppend, marshalMessage(compact))
+	}
+	return mesh.Send(to, transport.KindRaftMessage, marshalMessage(message))
+}
