@@ -27,6 +27,7 @@ func (r *replica) proposeBatch(batch []*request) {
 	}
 	// r.last is exact: the loop handles Raft's output after every event.
 	r.pending.addProposals(batch, r.term, r.last.Index+1)
+	r.pacer.recordAppend(len(r.pending.proposals))
 	for _, proposal := range batch {
 		if proposal.reference != nil {
 			r.compactor.Add(time.Now(), proposal.term, proposal.index, *proposal.reference)

@@ -65,6 +65,7 @@ type replica struct {
 	storage   *storageQueue
 	election  *election.Machine
 	pending   pendingRequests
+	pacer     pacer
 	compactor relay.Compactor
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
@@ -196,7 +197,9 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 			task()
 		case message := <-g.inbox:
 			r.receiveEnvelopes(message)
-		case proposal := <-g.proposals:
+		case <-r.pacer.intervalEnd:
+			r.endAppendInterval()
+		case proposal := <-r.getProposalQueue():
 			r.proposeBatch(drainQueue(proposal, g.proposals))
 		case read := <-g.reads:
 			r.requestReadIndex(drainQueue(read, g.reads))
@@ -338,6 +341,10 @@ func (r *replica) handleReady() {
 				r.queueAppend(message)
 			case raftpb.MsgStorageApply:
 				r.storage.pushApply(applyJob{message: message})
+			case raftpb.MsgApp:
+				if !r.pacer.tryDefer(message) {
+					r.sendRaftMessage(message)
+				}
 			case raftpb.MsgSnap:
 				r.startSnapshotTransfer(message)
 			case raftpb.MsgTimeoutNow:
