@@ -45,7 +45,7 @@ func TestFailoverTime(t *testing.T) {
 		{"kill", kill, 500 * time.Microsecond, 100 * time.Millisecond},
 		{"pause", pause, 500 * time.Microsecond, 260 * time.Millisecond},
 		{"kill", kill, 80 * time.Millisecond, 600 * time.Millisecond},
-		{"pause", pause, 80 * time.Millisecond, 900 * time.Millisecond},
+		{"pause", pause, 80 * time.Millisecond, 700 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(test.name, "-", test.roundTrip), func(t *testing.T) {
 			var longest time.Duration

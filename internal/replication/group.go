@@ -112,6 +112,8 @@ type Group struct {
 	stopped       chan struct{}
 	proposalBytes atomic.Int64
 	requestCount  atomic.Int64
+	// recentProposalBytes counts what this node has proposed since the last tick.
+	recentProposalBytes atomic.Uint64
 
 	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
 	isTrusted bool

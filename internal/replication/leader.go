@@ -49,17 +49,22 @@ func (r *replica) getProgress() map[uint64]tracker.Progress {
 	return progress
 }
 
+// isEligibleSuccessor reports whether p, which may be nil, can lead and will remain a voter.
+func (r *replica) isEligibleSuccessor(p *peer) bool {
+	if !r.isLive(p) || !p.status.GetCanCampaign() || !isVoter(r.membership, p.status.GetRaftId()) {
+		return false
+	}
+	desired, _ := r.group.getDesiredMembers()
+	member, isDesired := findMember(desired, p.identity)
+	return isDesired && !member.NonVoting
+}
+
 // transferLeadership starts a transfer to the desired voter with the longest
 // log, and reports whether there is one.
 func (r *replica) transferLeadership() bool {
 	var targetID, targetMatch uint64
-	desired, _ := r.group.getDesiredMembers()
 	for id, progress := range r.getProgress() {
-		p := r.findPeer(id)
-		if p == nil || progress.IsLearner || !r.isLive(p) || !p.status.GetCanCampaign() {
-			continue
-		}
-		if member, isDesired := findMember(desired, p.identity); isDesired && !member.NonVoting && progress.Match >= targetMatch {
+		if r.isEligibleSuccessor(r.findPeer(id)) && progress.Match >= targetMatch {
 			targetID, targetMatch = id, progress.Match
 		}
 	}

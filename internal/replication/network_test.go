@@ -174,8 +174,8 @@ func (m *testMesh) Send(to network.Identity, kind transport.Kind, payload []byte
 		m.network.mutex.Lock()
 		remote := m.network.meshes[to]
 		m.network.mutex.Unlock()
-		if remote.ctx.Err() == nil {
-			remote.handlers[kind](m.self, payload)
+		if handler := remote.handlers[kind]; handler != nil && remote.ctx.Err() == nil {
+			handler(m.self, payload)
 		}
 	})
 	return true

@@ -215,6 +215,7 @@ func (r *replica) listRecipients() map[network.Identity]bool {
 }
 
 func (r *replica) sendStatus(to network.Identity) {
+	estimate := r.computeEstimate()
 	status := &peerpb.ReplicationStatus{
 		Incarnation:       r.incarnation,
 		RaftId:            r.id,
@@ -235,6 +236,9 @@ func (r *replica) sendStatus(to network.Identity) {
 		MayBootstrap:      r.group.config.Bootstrap,
 		Membership:        r.membership,
 		PendingMembership: r.pendingMembership,
+		ProposalRate:      r.placement.GetProposalRate(),
+		LeaderLatency:     int64(estimate.Latency),
+		ReachableRate:     estimate.ReachableRate,
 		MaxFormat:         r.group.config.MaxFormat,
 		Settings:          r.group.config.Settings,
 	}

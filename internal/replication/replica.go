@@ -66,6 +66,7 @@ type replica struct {
 	election  *election.Machine
 	pending   pendingRequests
 	pacer     pacer
+	placement placement
 	compactor relay.Compactor
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
@@ -234,6 +235,7 @@ func (r *replica) handleTick() {
 	}
 	r.handleReady()
 	r.group.useAssembler((*relay.Assembler).Tick)
+	r.updatePlacement()
 	r.updateRetainedIndex()
 	r.cancelUselessSnapshots()
 	r.reviewPeers()
@@ -293,6 +295,13 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 		}
 		if r.storage.isFull() && message.GetType() == raftpb.MsgApp {
 			return
+		}
+	case raftpb.MsgTimeoutNow:
+		r.route.handoverTerm = message.GetTerm() + 1
+	case raftpb.MsgVote:
+		// Raft sets the context only in a campaign that the leader has asked for.
+		if len(message.GetContext()) > 0 {
+			r.route.handoverTerm = message.GetTerm()
 		}
 	}
 	r.stepMessage(message)
@@ -369,7 +378,7 @@ func (r *replica) changeLeader(leaderID uint64) {
 	if p := r.findPeer(leaderID); p != nil {
 		leader = p.identity
 	}
-	r.route.setLeader(leader)
+	r.route.setLeader(leader, r.term)
 	r.group.metrics.leaderChanges.Inc()
 	r.log.Info("leader is known", "leader", leader, "term", r.term, "is_self", r.isLeader())
 }

@@ -83,7 +83,8 @@ func (d *detector) recordJitter(delay time.Duration) {
 	}
 }
 
-// getLeaderTimeout leaves room for a TCP retransmission and for recent jitter.
+// getLeaderTimeout leaves room for recent jitter, or for TCP to retransmit a heartbeat. It need not
+// cover both at once: an election needs a majority to time out together, and each has its own connection.
 func (d *detector) getLeaderTimeout() time.Duration {
-	return min(max(minLeaderTimeout, jitterFactor*d.jitter)+2*d.roundTrip, maxLeaderTimeout)
+	return min(max(minLeaderTimeout, jitterFactor*d.jitter, TickInterval+2*d.roundTrip), maxLeaderTimeout)
 }

@@ -1,6 +1,6 @@
-// Package election decides when a replica gives up on its leader and when it
-// campaigns. It does no I/O and reads no clock: the replica reports events with
-// their times, and acts on the results.
+// Package election decides when a replica gives up on its leader, when it campaigns,
+// and when it hands leadership over. It does no I/O and reads no clock: the replica
+// reports events with their times, and acts on the results.
 //
 // The Raft library's own timeout is random and fixed at start-up, so no value suits
 // both one site and four regions. Here a follower forgets a leader that is silent or

@@ -58,7 +58,8 @@ func (s *script) measureCampaignDelay(view View) (delay time.Duration) {
 func TestLeaderTimeout(t *testing.T) {
 	require.Equal(t, 100*millisecond, newFollower(0).measureTimeout(false), "disconnected")
 	require.Equal(t, 250*millisecond, newFollower(0).measureTimeout(true), "one site")
-	require.Equal(t, 400*millisecond, newFollower(80*millisecond).measureTimeout(true), "regions")
+	require.Equal(t, 250*millisecond, newFollower(80*millisecond).measureTimeout(true), "regions")
+	require.Equal(t, 500*millisecond, newFollower(200*millisecond).measureTimeout(true), "continents")
 }
 
 func TestOwnPauseIsNotTheLeadersSilence(t *testing.T) {

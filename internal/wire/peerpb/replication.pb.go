@@ -306,7 +306,13 @@ type ReplicationStatus struct {
 	// The highest format that the sender's release reads. 0 means 1.
 	MaxFormat uint32 `protobuf:"varint,50,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
 	// The sender's own settings that act on the whole group.
-	Settings      []byte `protobuf:"bytes,51,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings []byte `protobuf:"bytes,51,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The bytes per second that the sender proposes.
+	ProposalRate uint64 `protobuf:"varint,52,opt,name=proposal_rate,json=proposalRate,proto3" json:"proposal_rate,omitempty"`
+	// The mean network latency of a proposal if the sender led, in nanoseconds.
+	LeaderLatency int64 `protobuf:"varint,53,opt,name=leader_latency,json=leaderLatency,proto3" json:"leader_latency,omitempty"`
+	// The sum of `proposal_rate` over the members that the sender reaches. 0 if it has no estimate.
+	ReachableRate uint64 `protobuf:"varint,54,opt,name=reachable_rate,json=reachableRate,proto3" json:"reachable_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +534,27 @@ func (x *ReplicationStatus) GetSettings() []byte {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ReplicationStatus) GetProposalRate() uint64 {
+	if x != nil {
+		return x.ProposalRate
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetLeaderLatency() int64 {
+	if x != nil {
+		return x.LeaderLatency
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetReachableRate() uint64 {
+	if x != nil {
+		return x.ReachableRate
+	}
+	return 0
 }
 
 // What a snapshot's receiver holds. It is also the response to a chunk.
@@ -764,7 +791,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xba\a\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xad\b\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -804,7 +831,10 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\x12\x1d\n" +
 	"\n" +
 	"max_format\x182 \x01(\rR\tmaxFormat\x12\x1a\n" +
-	"\bsettings\x183 \x01(\fR\bsettings\"\xf9\x01\n" +
+	"\bsettings\x183 \x01(\fR\bsettings\x12#\n" +
+	"\rproposal_rate\x184 \x01(\x04R\fproposalRate\x12%\n" +
+	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
+	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xf9\x01\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x1d\n" +

@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+)
+
+// maxSuccessorLag bounds the age of a successor's log, because proposals wait while it catches up.
+const maxSuccessorLag = 300 * time.Millisecond
+
+// placement connects election.Placement, which has the rules and their reasons, to the replica.
+type placement struct {
+	election.Placement
+	// commitIndexes holds the commit index at each of the last ticks, oldest first.
+	commitIndexes [maxSuccessorLag / tickInterval]uint64
+}
+
+// RebalanceLeadership makes a leader hand over if another voter has been clearly nearer to the
+// proposals for some time. That delays proposals by about three round trips, so the caller chooses the moment.
+func (g *Group) RebalanceLeadership(ctx context.Context) {
+	if r := g.getReplica(); r != nil {
+		_ = r.runInLoop(ctx, r.rebalanceLeadership) // A replica that has stopped does not lead.
+	}
+}
+
+func (r *replica) rebalanceLeadership() {
+	successorID := r.placement.GetSuccessor(time.Now())
+	if successorID == raft.None || !r.isLeaderReady() || r.pendingMembership != nil || !r.shutdownAt.IsZero() {
+		return
+	}
+	successor, progress := r.findPeer(successorID), r.getProgress()[successorID]
+	if r.isLive(successor) && progress.State == tracker.StateReplicate && progress.Match >= r.placement.commitIndexes[0] {
+		r.log.Info("transferring leadership to a voter nearer to the traffic", "peer", successor.identity,
+			"latency", r.computeEstimate().Latency, "expected_latency", time.Duration(successor.status.GetLeaderLatency()))
+		r.placement.RecordTransfer(time.Now())
+		r.node.TransferLeader(successorID)
+	}
+}
+
+func (r *replica) computeEstimate() election.Estimate {
+	links := []election.Link{{ProposalRate: r.placement.GetProposalRate(), IsVoter: true}}
+	for _, p := range r.listLivePeers() {
+		links = append(links, election.Link{
+			RoundTrip: p.getRoundTrip(), ProposalRate: p.status.GetProposalRate(),
+			IsVoter: isVoter(r.membership, p.status.GetRaftId()),
+		})
+	}
+	return election.ComputeEstimate(links, len(listVoters(r.membership)))
+}
+
+// updatePlacement runs on every tick.
+func (r *replica) updatePlacement() {
+	r.placement.RecordProposals(r.group.recentProposalBytes.Swap(0))
+	indexes := r.placement.commitIndexes[:]
+	indexes[copy(indexes, indexes[1:])] = r.commitIndex
+	if !r.isLeaderReady() {
+		r.placement.Compare(time.Now(), election.Estimate{}, nil)
+		return
+	}
+	candidates := map[uint64]election.Estimate{}
+	for _, p := range r.peers {
+		if r.isEligibleSuccessor(p) {
+			candidates[p.status.GetRaftId()] = election.Estimate{
+				Latency: time.Duration(p.status.GetLeaderLatency()), ReachableRate: p.status.GetReachableRate(),
+			}
+		}
+	}
+	r.placement.Compare(time.Now(), r.computeEstimate(), candidates)
+}
