@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/procfs/blockdevice"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -55,6 +56,7 @@ type soleReplica struct {
 	store    *bidstore.Store
 	trees    *bidtree.Cache
 	openTime time.Duration
+	path     string
 }
 
 type syncedHistory struct{ *bidstore.Store }
@@ -83,7 +85,7 @@ func startSoleReplica(b *testing.B) *soleReplica {
 	tasks.Go(func() error { return group.Run(b.Context()) })
 	tasks.Go(func() error { return store.Run(b.Context()) })
 	b.Cleanup(func() { require.NoError(b, errors.Join(tasks.Wait(), group.Close(), store.Close(), directory.Close())) })
-	replica := &soleReplica{Log: bidlog.NewLog(machine, group), store: store, openTime: time.Since(start)}
+	replica := &soleReplica{Log: bidlog.NewLog(machine, group), store: store, openTime: time.Since(start), path: directory.Path}
 	replica.trees = bidtree.NewCache(replica.Log)
 	traders := make([]bidlog.Trader, benchmarkTraderCount)
 	for i := range traders {
@@ -151,17 +153,21 @@ func (r *soleReplica) fillRound(b *testing.B) (round network.Round, byteCount in
 	return round, sealedBytes.Load()
 }
 
-// readUsage returns the process's CPU time and the bytes that the busiest disk has written, for any process.
+// readUsage returns the process's CPU time and the bytes that the replica's disk has written, for any process.
 // The process's own counter would charge a whole multi-page folio for each small write.
-func readUsage(b *testing.B) (cpuSeconds, writtenBytes float64) {
+func (r *soleReplica) readUsage(b *testing.B) (cpuSeconds, writtenBytes float64) {
 	process, processErr := procfs.Self()
 	devices, err := blockdevice.NewDefaultFS()
 	require.NoError(b, errors.Join(processErr, err))
 	stat, statErr := process.Stat()
 	disks, err := devices.ProcDiskstats()
 	require.NoError(b, errors.Join(statErr, err))
+	var info unix.Stat_t
+	require.NoError(b, unix.Stat(r.path, &info))
 	for _, disk := range disks {
-		writtenBytes = max(writtenBytes, float64(disk.WriteSectors)*512)
+		if unix.Mkdev(disk.MajorNumber, disk.MinorNumber) == info.Dev {
+			writtenBytes = float64(disk.WriteSectors) * 512
+		}
 	}
 	return stat.CPUTime(), writtenBytes
 }
@@ -170,14 +176,14 @@ func readUsage(b *testing.B) (cpuSeconds, writtenBytes float64) {
 // the root and expiry. The CPU time includes generating the bids.
 func BenchmarkStoreRound(b *testing.B) {
 	replica := startSoleReplica(b)
-	startCPU, startBytes := readUsage(b)
+	startCPU, startBytes := replica.readUsage(b)
 	var bidCount, sealedBytes float64
 	for b.Loop() {
 		_, byteCount := replica.fillRound(b)
 		bidCount, sealedBytes = bidCount+float64(*roundBidCount), sealedBytes+float64(byteCount)
 	}
 	require.NoError(b, replica.store.Sync())
-	cpuSeconds, writtenBytes := readUsage(b)
+	cpuSeconds, writtenBytes := replica.readUsage(b)
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
