@@ -158,9 +158,11 @@ func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte)
 		if err == nil {
 			bids[offset], err = bid.Parse(data)
 		}
-		if err == nil {
-			err = bids[offset].VerifySignature(a.chain.ID)
+		if err != nil {
+			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}
+	}
+	for offset, err := range bid.VerifySignatures(bids, a.chain.ID) {
 		if err != nil {
 			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}

@@ -96,9 +96,9 @@ func newRoundAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		buffer := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
 		command.SetOut(buffer)
-		if err := errors.Join(auditFile(command, genesis, arguments[0], receipts), buffer.Flush()); err != nil {
+		if err := errors.Join(auditFile(command, buffer, genesis, arguments[0], receipts), buffer.Flush()); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		return nil
@@ -106,17 +106,18 @@ func newRoundAuditCommand() *cobra.Command {
 	return command
 }
 
-func auditFile(command *cobra.Command, genesis *network.Genesis, path string, receipts []*proof.Receipt) error {
+func auditFile(command *cobra.Command, buffer *bufio.Writer, genesis *network.Genesis, path string, receipts []*proof.Receipt) error {
 	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
 	audit, err := proof.AuditRound(command.Context(), genesis, input, func(audited proof.AuditedBid) error {
-		output := describeBid(client.OpenedBid{
+		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
-		})
-		return printResult(command, output, "%s", output)
+		}
+		printBids(command, buffer, []client.OpenedBid{opened}, "", "\n", "")
+		return nil
 	})
 	if err != nil {
 		return err
