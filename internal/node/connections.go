@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -70,40 +71,56 @@ func newLimit(listener, resource string, capacity int64, metrics prometheus.Regi
 type connection struct {
 	client fairshare.Client
 	lease  *fairshare.Lease
+	// uncountedResponses have been left to the server to send since the connection was last idle.
+	uncountedResponses atomic.Int32
 }
 
 type connectionKey struct{}
 
 // limitConnections makes each connection of server hold one unit of pool.
 func limitConnections(server *http.Server, pool *fairshare.Pool) {
-	var leases sync.Map // net.Conn to *fairshare.Lease.
+	var connections sync.Map // net.Conn to *connection.
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		socket := conn
 		if stream, isTLS := conn.(*tls.Conn); isTLS {
 			socket = stream.NetConn() // Closing the TLS stream would wait to send an alert.
 		}
 		client := fairshare.ParseClient(conn.RemoteAddr().String())
-		lease := pool.NewLease(client, func() { socket.Close() })
-		leases.Store(conn, lease)
-		lease.Grow(1)
-		return context.WithValue(ctx, connectionKey{}, connection{client, lease})
+		accepted := &connection{client: client, lease: pool.NewLease(client, func() { socket.Close() })}
+		connections.Store(conn, accepted)
+		accepted.lease.Grow(1)
+		return context.WithValue(ctx, connectionKey{}, accepted)
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		value, found := leases.Load(conn)
+		value, found := connections.Load(conn)
 		if !found {
 			return
 		}
-		if lease := value.(*fairshare.Lease); state == http.StateClosed || state == http.StateHijacked {
-			lease.Release()
-			leases.Delete(conn)
-		} else {
-			lease.SetBusy(state == http.StateActive)
+		switch changed := value.(*connection); state {
+		case http.StateClosed, http.StateHijacked:
+			changed.lease.Release()
+			connections.Delete(conn)
+		case http.StateActive:
+			changed.lease.SetBusy(true)
+		default:
+			changed.lease.SetBusy(false)
+			changed.uncountedResponses.Store(0)
 		}
 	}
 }
 
+// allowUncountedResponse reports whether the request that has ctx may stop counting before its response has left.
+// The server can then end the stream in the same frame as the body. A client that does not read gains only a few.
+func allowUncountedResponse(ctx context.Context) bool {
+	const maxPerConnection = 2
+	source, found := ctx.Value(connectionKey{}).(*connection)
+	return found && source.uncountedResponses.Load() < maxPerConnection && source.uncountedResponses.Add(1) <= maxPerConnection
+}
+
 // GetClient returns the address from which the request that has ctx came.
 func GetClient(ctx context.Context) fairshare.Client {
-	source, _ := ctx.Value(connectionKey{}).(connection)
-	return source.client
+	if source, found := ctx.Value(connectionKey{}).(*connection); found {
+		return source.client
+	}
+	return fairshare.Client{}
 }

@@ -92,7 +92,7 @@ func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		// The status may have been sent, so only a reset tells the client.
 		panic(http.ErrAbortHandler)
 	}
-	if isMultiplexed {
+	if isMultiplexed && !allowUncountedResponse(ctx) {
 		// The server's own flush would come after the request has stopped counting.
 		request.Body.Close()
 		_ = limited.controller.Flush()
@@ -112,7 +112,7 @@ func ExemptFromEviction(ctx context.Context) {
 		limited.isExempt = true
 		limited.lease.Release()
 	}
-	if source, found := ctx.Value(connectionKey{}).(connection); found {
+	if source, found := ctx.Value(connectionKey{}).(*connection); found {
 		source.lease.Release()
 	}
 }
