@@ -10,6 +10,9 @@ import (
 )
 
 const (
+	// batchSpacing is the least time between two batches that are not full. A probe and a log entry cost as much
+	// as several bids, and the point check takes 8 points at once. See journal/intake-speed.md.
+	batchSpacing = 4 * time.Millisecond
 	// A batch is full at either of these sizes.
 	fullBatchBids   = 256
 	fullBatchWeight = 512 << 10
@@ -55,13 +58,9 @@ func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	budget, inFlight := newCheckBudget(a.CoreCount), semaphore.NewWeighted(maxInFlightWeight)
-	for {
-		for a.queue.getBidCount() == 0 {
-			select {
-			case <-a.queue.ready:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+	for nextAt := time.Now(); ; nextAt = time.Now().Add(batchSpacing) {
+		if err := a.waitForBatch(ctx, nextAt); err != nil {
+			return err
 		}
 		releaseCore, err := budget.acquireCore(ctx)
 		if err != nil {
@@ -80,5 +79,24 @@ func (a *Admitter) Run(ctx context.Context) error {
 			defer inFlight.Release(charged)
 			a.processBatch(ctx, outcomes, releaseCore)
 		})
+	}
+}
+
+// waitForBatch returns once the queue holds a full batch, or any bid from earliest on.
+func (a *Admitter) waitForBatch(ctx context.Context, earliest time.Time) error {
+	for {
+		var spacing <-chan time.Time
+		switch bidCount, delay := a.queue.getBidCount(), time.Until(earliest); {
+		case bidCount >= fullBatchBids || (bidCount > 0 && delay <= 0):
+			return nil
+		case bidCount > 0:
+			spacing = time.After(delay)
+		}
+		select {
+		case <-a.queue.ready:
+		case <-spacing:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
