@@ -98,7 +98,7 @@ func (c *Client) readProposal(ctx context.Context, registry *endpoint, message *
 		return RosterProposal{}, err
 	}
 	proposal := RosterProposal{RosterChange: change, Hash: change.Roster.ComputeHash(), Committed: message.GetCommitted()}
-	proposal.RequiredKeyperCount, proposal.RequiresExchange = preceding.GetRequiredApprovals(&change.Roster)
+	proposal.RequiredKeyperCount, proposal.RequiresExchange = change.GetRequiredApprovals(preceding)
 	if proposal.Committed {
 		committed, err := c.fetchRoster(ctx, registry, change.Roster.Version)
 		if err != nil {

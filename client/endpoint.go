@@ -31,16 +31,17 @@ const (
 
 // endpoint is one node's public listener and this client's view of its health.
 type endpoint struct {
-	member   network.Member
-	node     tuvalov1connect.NodeServiceClient
-	schedule tuvalov1connect.ScheduleServiceClient
-	rounds   tuvalov1connect.RoundServiceClient
-	bids     tuvalov1connect.BidServiceClient
-	proofs   tuvalov1connect.ProofServiceClient
-	exchange tuvalov1connect.ExchangeServiceClient
-	opening  tuvalov1connect.OpeningServiceClient
-	opener   tuvalov1connect.OpenerServiceClient
-	rosters  tuvalov1connect.RosterServiceClient
+	member      network.Member
+	node        tuvalov1connect.NodeServiceClient
+	schedule    tuvalov1connect.ScheduleServiceClient
+	rounds      tuvalov1connect.RoundServiceClient
+	bids        tuvalov1connect.BidServiceClient
+	proofs      tuvalov1connect.ProofServiceClient
+	exchange    tuvalov1connect.ExchangeServiceClient
+	opening     tuvalov1connect.OpeningServiceClient
+	opener      tuvalov1connect.OpenerServiceClient
+	rosters     tuvalov1connect.RosterServiceClient
+	credentials tuvalov1connect.CredentialServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
 	// isFar is set by measureDistances.
@@ -94,16 +95,17 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 	// Ciphertexts and curve points do not compress, so gzip would only cost time.
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize), protolimit.ClientOption)
 	node := &endpoint{
-		member:   member,
-		node:     tuvalov1connect.NewNodeServiceClient(p.httpClient, member.URL, options),
-		schedule: tuvalov1connect.NewScheduleServiceClient(p.httpClient, member.URL, options),
-		rounds:   tuvalov1connect.NewRoundServiceClient(p.httpClient, member.URL, options),
-		bids:     tuvalov1connect.NewBidServiceClient(p.httpClient, member.URL, options),
-		proofs:   tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
-		exchange: tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
-		opening:  tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
-		opener:   tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options),
-		rosters:  tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),
+		member:      member,
+		node:        tuvalov1connect.NewNodeServiceClient(p.httpClient, member.URL, options),
+		schedule:    tuvalov1connect.NewScheduleServiceClient(p.httpClient, member.URL, options),
+		rounds:      tuvalov1connect.NewRoundServiceClient(p.httpClient, member.URL, options),
+		bids:        tuvalov1connect.NewBidServiceClient(p.httpClient, member.URL, options),
+		proofs:      tuvalov1connect.NewProofServiceClient(p.httpClient, member.URL, options),
+		exchange:    tuvalov1connect.NewExchangeServiceClient(p.httpClient, member.URL, options),
+		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
+		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options),
+		credentials: tuvalov1connect.NewCredentialServiceClient(p.httpClient, member.URL, options),
+		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),
 	}
 	p.endpoints[member] = node
 	return node

@@ -15,7 +15,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -23,10 +22,10 @@ const (
 	warningInterval = 30 * time.Second
 )
 
-// Exchange makes the calls that need the exchange's key.
+// Exchange makes the calls that need a credential of the exchange.
 type Exchange struct {
 	client  *Client
-	key     ed25519.PrivateKey
+	holder  Credential
 	openers []*endpoint
 	keyPool *keypool.Pool
 	// profiles maps a profileKey to its *scheduler.Profile, and warnings a warning's subject to its *rate.Sometimes.
@@ -34,19 +33,25 @@ type Exchange struct {
 	triggerSample      triggerSample
 }
 
-// NewExchange checks that key is the exchange's key of the client's network.
+// NewExchange checks that key is the exchange's root key. A service should use a delegated credential instead.
 func (c *Client) NewExchange(key ed25519.PrivateKey) (*Exchange, error) {
-	if err := checkKey(key); err != nil {
-		return nil, err
+	return c.NewExchangeWithCredential(Credential{Key: key})
+}
+
+// NewExchangeWithCredential returns an Exchange whose calls succeed within the scopes of holder.
+func (c *Client) NewExchangeWithCredential(holder Credential) (*Exchange, error) {
+	err := checkKey(holder.Key)
+	if err == nil && holder.SignedGrant == "" {
+		err = c.checkRootKey(holder.Key)
 	}
-	if identity := network.GetIdentity(key); identity != c.genesis.Exchange {
-		return nil, fmt.Errorf("key %s is not the exchange's key: the network file names %s", identity, c.genesis.Exchange)
-	}
-	openers, err := c.connectOpeners(key)
 	if err != nil {
 		return nil, err
 	}
-	return &Exchange{client: c, key: key, openers: openers, keyPool: c.getKeyPool()}, nil
+	openers, err := c.connectOpeners(holder)
+	if err != nil {
+		return nil, err
+	}
+	return &Exchange{client: c, holder: holder, openers: openers, keyPool: c.getKeyPool()}, nil
 }
 
 // logWarning logs message at most once per warningInterval and subject.
@@ -55,15 +60,26 @@ func (e *Exchange) logWarning(message, subject string, attributes ...any) {
 	limit.(*rate.Sometimes).Do(func() { cmp.Or(e.client.options.Logger, slog.Default()).Warn(message, attributes...) })
 }
 
-// IssueToken returns a bearer token for calling the exchange's API without the SDK.
+// IssueToken returns a bearer token for calling the exchange's API without the SDK. It ends with
+// its credential. That of the root key lasts at most 24 hours, because it cannot be revoked.
 func (e *Exchange) IssueToken(lifetime time.Duration) (string, error) {
-	return credential.IssueToken(e.key, e.client.GetChain().ID, lifetime)
+	grant, err := e.holder.ReadGrant()
+	switch {
+	case err != nil:
+		return "", err
+	case grant.IsRoot() && lifetime > credential.MaxRootTokenLifetime:
+		return "", fmt.Errorf("lifetime is %s: %w", lifetime, credential.ErrRootTokenTooLong)
+	case !grant.IsRoot() && lifetime > time.Until(grant.ExpiresAt):
+		return "", fmt.Errorf("lifetime is %s, but credential %q expires at %s", lifetime, grant.Name, grant.ExpiresAt.Format(time.RFC3339))
+	}
+	token, err := credential.IssueToken(e.holder.Key, e.client.GetChain().ID, lifetime)
+	return e.holder.AttachGrant(token), err
 }
 
 func newAuthorizedRequest[T any](e *Exchange, gateway *endpoint, message *T) (*connect.Request[T], error) {
-	token, err := credential.IssueGatewayToken(e.key, e.client.GetChain().ID, gateway.member.Identity, tokenLifetime)
+	token, err := credential.IssueGatewayToken(e.holder.Key, e.client.GetChain().ID, gateway.member.Identity, tokenLifetime)
 	request := connect.NewRequest(message)
-	request.Header().Set("Authorization", "Bearer "+token)
+	request.Header().Set("Authorization", "Bearer "+e.holder.AttachGrant(token))
 	return request, err
 }
 

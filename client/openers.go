@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
@@ -73,8 +72,8 @@ func checkOpeners(openers []Opener) error {
 }
 
 // connectOpeners prepares connections on which exchangeKey authenticates the client. They open on first use.
-func (c *Client) connectOpeners(exchangeKey ed25519.PrivateKey) (endpoints []*endpoint, err error) {
-	certificate, err := pinnedtls.CreateCertificate(exchangeKey)
+func (c *Client) connectOpeners(holder Credential) (endpoints []*endpoint, err error) {
+	certificate, err := pinnedtls.CreateCertificate(holder.Key, holder.SignedGrant)
 	if err != nil {
 		return nil, err
 	}

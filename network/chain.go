@@ -1,6 +1,7 @@
 package network
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +39,8 @@ func VerifyVotes(members []Member, votes []Vote, message Hash, minimum int) erro
 //
 // A change of the gateways alone needs the exchange's approval. Any other
 // change needs a threshold of the preceding roster's keypers, and the
-// exchange's approval too if it includes the gateways.
+// exchange's approval too if it includes the gateways. The exchange's key is
+// replaced in a change of its own, by that key or by a threshold of the keypers.
 type RosterChange struct {
 	Roster Roster `json:"roster"`
 	// Approvals are indexed by the preceding roster's keypers.
@@ -59,6 +61,14 @@ func (r *Roster) GetRequiredApprovals(next *Roster) (keyperCount int, exchange b
 		keyperCount = r.Threshold
 	}
 	return keyperCount, exchange
+}
+
+// GetRequiredApprovals is that of current, except that the exchange's key needs no keyper to replace itself.
+func (c *RosterChange) GetRequiredApprovals(current *Roster) (keyperCount int, exchange bool) {
+	if c.Roster.Exchange != current.Exchange && c.ExchangeApproval != (Signature{}) {
+		return 0, true
+	}
+	return current.GetRequiredApprovals(&c.Roster)
 }
 
 // Chain is a genesis with its verified roster versions. It is immutable and
@@ -98,6 +108,11 @@ func (c *Chain) GetRoster(version uint64) (*Roster, error) {
 // GetLatestRoster returns the roster with the highest version.
 func (c *Chain) GetLatestRoster() *Roster { return &c.changes[len(c.changes)-1].Roster }
 
+// GetExchange returns the exchange's current root key.
+func (c *Chain) GetExchange() Identity {
+	return cmp.Or(c.GetLatestRoster().Exchange, c.Genesis.Exchange)
+}
+
 // GetChangesAfter returns the changes that follow roster version.
 func (c *Chain) GetChangesAfter(version uint64) []RosterChange {
 	return c.changes[min(version, uint64(len(c.changes)-1))+1:]
@@ -112,6 +127,9 @@ func (c *Chain) CheckSuccessor(next *Roster) error {
 	if err := next.Validate(); err != nil {
 		return fmt.Errorf("roster version %d: %w", next.Version, err)
 	}
+	if next.Exchange != current.Exchange {
+		return c.checkExchangeReplacement(next)
+	}
 	// Raft passes through the union of the two voter sets, and an added registry
 	// node waits before it ticks (internal/protocol/trigger). Both need the change to be small.
 	for _, role := range []Role{RoleRegistry, RoleGateway} {
@@ -121,6 +139,21 @@ func (c *Chain) CheckSuccessor(next *Roster) error {
 		}
 	}
 	return nil
+}
+
+func (c *Chain) checkExchangeReplacement(next *Roster) error {
+	expected := *c.GetLatestRoster()
+	expected.Version, expected.Previous, expected.Exchange = next.Version, next.Previous, next.Exchange
+	// A former key may have leaked, and its credentials would be valid again.
+	isFormer := next.Exchange == c.Genesis.Exchange ||
+		slices.ContainsFunc(c.changes, func(change RosterChange) bool { return change.Roster.Exchange == next.Exchange })
+	switch {
+	case isFormer:
+		return fmt.Errorf("roster version %d returns to a former key of the exchange", next.Version)
+	case expected.ComputeHash() != next.ComputeHash():
+		return fmt.Errorf("roster version %d replaces the exchange's key, so it must change nothing else", next.Version)
+	}
+	return next.Exchange.Validate()
 }
 
 func countNewVoters(before, after *Roster, role Role) (count int) {
@@ -140,12 +173,12 @@ func (c *Chain) Extend(change RosterChange) (*Chain, error) {
 		return nil, err
 	}
 	message := ComputeApprovalDigest(c.ID, next)
-	keyperCount, exchange := current.GetRequiredApprovals(next)
+	keyperCount, exchange := change.GetRequiredApprovals(current)
 	if err := VerifyVotes(current.Keypers, change.Approvals, message, keyperCount); err != nil {
 		return nil, fmt.Errorf("roster version %d: keyper approvals: %w", next.Version, err)
 	}
-	if exchange && !c.Genesis.Exchange.Verify(message, change.ExchangeApproval) {
-		return nil, fmt.Errorf("roster version %d changes the gateways without a valid approval of the exchange", next.Version)
+	if exchange && !c.GetExchange().Verify(message, change.ExchangeApproval) {
+		return nil, fmt.Errorf("roster version %d lacks a valid approval of the exchange", next.Version)
 	}
 	return &Chain{
 		Genesis: c.Genesis,

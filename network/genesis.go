@@ -95,6 +95,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("epoch_rounds is %d, expected 1 to %d", g.EpochRounds, g.GetMaxRound())
 	case g.Exchange == Identity{}:
 		return errors.New("exchange identity is missing")
+	case g.Roster.Exchange != Identity{}:
+		return errors.New("roster.exchange is not allowed in a genesis")
 	case g.Exchange.Validate() != nil:
 		return fmt.Errorf("exchange: %w", g.Exchange.Validate())
 	case g.Roster.Version != 0 || g.Roster.Previous != Hash{}:

@@ -49,6 +49,8 @@ type Roster struct {
 	Keypers    []Member `json:"keypers"`
 	Registries []Member `json:"registries"`
 	Gateways   []Member `json:"gateways"`
+	// Exchange is the exchange's root key. It is zero until that of the genesis is replaced.
+	Exchange Identity `json:"exchange,omitzero"`
 }
 
 // Roles lists the roles in the order in which nodes are displayed.
@@ -90,6 +92,9 @@ func (r *Roster) ComputeHash() Hash {
 			builder.AddVariable([]byte(member.Name)).AddFixed(member.Identity[:]).AddFixed(member.EncryptionKey[:]).
 				AddVariable([]byte(member.PeerAddress)).AddVariable([]byte(member.URL)).AddUint64(nonVoting)
 		}
+	}
+	if r.Exchange != (Identity{}) {
+		builder.AddFixed(r.Exchange[:])
 	}
 	return builder.Sum()
 }

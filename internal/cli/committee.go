@@ -136,6 +136,7 @@ type proposalOutput struct {
 	Approvers           []string                `json:"approvers"`
 	RequiredKeyperCount int                     `json:"required_keyper_count"`
 	AwaitsExchange      bool                    `json:"awaits_exchange"`
+	NewExchange         network.Identity        `json:"new_exchange,omitzero"`
 }
 
 func describeProposal(chain *network.Chain, proposal client.RosterProposal) (proposalOutput, error) {
@@ -144,11 +145,14 @@ func describeProposal(chain *network.Chain, proposal client.RosterProposal) (pro
 	if err != nil {
 		return proposalOutput{}, err
 	}
-	requiredCount, requiresExchange := current.GetRequiredApprovals(next)
+	requiredCount, requiresExchange := proposal.GetRequiredApprovals(current)
 	output := proposalOutput{
 		RosterHash: proposal.Hash, Version: next.Version, Committed: proposal.Committed, Threshold: next.Threshold,
 		Removed: descriptor.ListMissing(current, next), Added: descriptor.ListMissing(next, current), Approvers: []string{},
 		RequiredKeyperCount: requiredCount, AwaitsExchange: requiresExchange && proposal.ExchangeApproval == network.Signature{},
+	}
+	if next.Exchange != current.Exchange {
+		output.NewExchange = next.Exchange
 	}
 	for _, vote := range proposal.Approvals {
 		if int(vote.Index) < len(current.Keypers) {
@@ -170,6 +174,9 @@ func (p proposalOutput) String() string {
 			role = "non-voting " + role
 		}
 		fmt.Fprintf(&text, "  %s %s %s: identity %s, %s, %s\n", verb, role, member.Name, member.Identity, member.PeerAddress, member.URL)
+	}
+	if p.NewExchange != (network.Identity{}) {
+		fmt.Fprintf(&text, "  replace the exchange's root key with %s\n", p.NewExchange)
 	}
 	if p.RequiredKeyperCount > 0 {
 		fmt.Fprintf(&text, "  approved by %d of the required %d keypers: %s\n", len(p.Approvers), p.RequiredKeyperCount, strings.Join(p.Approvers, " "))

@@ -42,7 +42,7 @@ func newCutoffSetCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("margin %q is not a duration such as 200ms", arguments[0])
 		}
-		exchange, err := s.client.NewExchange(s.key)
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
 		}

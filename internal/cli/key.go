@@ -40,12 +40,12 @@ func newKeyCommand() *cobra.Command {
 
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "token", Short: "Print a bearer token for calling the exchange's API with curl", Args: cobra.NoArgs}
-	lifetime := command.Flags().Duration("lifetime", time.Hour, "how long the token is valid; it cannot be revoked")
+	lifetime := command.Flags().Duration("lifetime", time.Hour, "how long the token is valid: at most 24h with the root key, and never longer than a credential")
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout}, func(s *session, _ []string) error {
 		if *lifetime <= 0 {
 			return fmt.Errorf("--lifetime is %s, expected a positive duration", *lifetime)
 		}
-		exchange, err := s.client.NewExchange(s.key)
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
 		}

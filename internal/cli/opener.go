@@ -35,10 +35,13 @@ func NewOpenerCommand() *cobra.Command {
 	keyPath := run.Flags().String("key", "", "the opener's own key `FILE`")
 	address := run.Flags().String("listen", "", "serve the exchange at this `HOST:PORT`")
 	adminAddress := run.Flags().String("admin-listen", "", "serve /metrics and /readyz at this `HOST:PORT`")
+	var exchange network.Identity
+	run.Flags().Func("exchange", "the `IDENTITY` of the exchange's root key, if that of the network file has been replaced",
+		func(text string) error { return exchange.UnmarshalText([]byte(text)) })
 	requireFlags(run, "key", "listen")
 	run.RunE = func(command *cobra.Command, _ []string) (err error) {
 		prepareServerProcess(command)
-		config := opener.Config{Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
+		config := opener.Config{Exchange: exchange, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
 		if config.Genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
 		}

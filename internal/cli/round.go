@@ -144,7 +144,7 @@ func newRoundWatchCommand() *cobra.Command {
 func attachOpening(command *cobra.Command, use func(*session, *client.OpenedRound) error) *cobra.Command {
 	selectRound := addAtFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, readsBids: true}, func(s *session, arguments []string) error {
-		exchange, err := s.client.NewExchange(s.key)
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
 		}

@@ -105,7 +105,7 @@ func newRoundStreamCommand() *cobra.Command {
 	exportRound := addExportFlag(command)
 	isLast := addCountFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
-		exchange, err := s.client.NewExchange(s.key)
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
 		}

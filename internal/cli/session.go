@@ -34,7 +34,9 @@ type session struct {
 	client  *client.Client
 	genesis *network.Genesis
 	key     ed25519.PrivateKey
-	timeout time.Duration
+	// credential replaces key in the exchange's commands.
+	credential client.Credential
+	timeout    time.Duration
 }
 
 // sessionFlags selects the common flags of a command.
@@ -51,7 +53,7 @@ type sessionFlags struct {
 
 const (
 	traderKey   = "the trader's key `FILE`"
-	exchangeKey = "the exchange's key `FILE`"
+	exchangeKey = "the `FILE` of a credential of the exchange, or of its root key"
 )
 
 func addNetworkFlag(command *cobra.Command) *string {
@@ -95,10 +97,13 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		if s.genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
 		}
-		if flags.key != "" {
-			if s.key, err = loadSigningKey(keyPath); err != nil {
-				return err
-			}
+		if flags.key == exchangeKey {
+			s.credential, err = client.LoadCredential(keyPath)
+		} else if flags.key != "" {
+			s.key, err = loadSigningKey(keyPath)
+		}
+		if err != nil {
+			return err
 		}
 		if command.Flags().Changed("openers") {
 			if options.Openers, err = client.LoadOpeners(openersPath); err != nil {

@@ -22,7 +22,7 @@ const (
 func attachTraderList(command *cobra.Command, defaultRate *uint32, apply func(*session, *client.Exchange, []client.Trader) error) *cobra.Command {
 	path := command.Flags().String("file", "", "read one trader per line from `FILE`, or from standard input for -")
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: traderTimeout}, func(s *session, arguments []string) error {
-		exchange, err := s.client.NewExchange(s.key)
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ func newTraderCommand() *cobra.Command {
 }
 
 func listTraders(s *session, _ []string) error {
-	exchange, err := s.client.NewExchange(s.key)
+	exchange, err := s.client.NewExchangeWithCredential(s.credential)
 	if err != nil {
 		return err
 	}

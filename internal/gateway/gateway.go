@@ -55,11 +55,12 @@ type gateway struct {
 	cutoff    *cutoffClock
 	anchors   *anchoring.Service
 	metrics   *metrics
+	audit     auditLog
 }
 
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
-	g := &gateway{runtime: nodeRuntime, retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
+	g := &gateway{runtime: nodeRuntime, audit: newAuditLog(nodeRuntime.Log), retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err
 	}
@@ -99,10 +100,11 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
 	nodeRuntime.Go("attestation pulls", g.archive.RunPuller)
 
-	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, g.newIncompleteGuard()))
+	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, g.newCallGuard()))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, g.newIncompleteGuard())))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, g.newIncompleteGuard())))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, g.newCallGuard())))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, g.newCallGuard())))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, g.newCallGuard())))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,

@@ -5,17 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -67,23 +64,6 @@ func callReplicated[T any](ctx context.Context, call func(context.Context) (*T, 
 		return nil, convertError(err)
 	}
 	return connect.NewResponse(message), nil
-}
-
-// requireToken admits only the exchange, before the request's body is read.
-func (g *gateway) requireToken(path string, next http.Handler) (string, http.Handler) {
-	errorWriter, chain := connect.NewErrorWriter(), g.runtime.Chain
-	return path, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		err := errors.New(`this call needs the header "Authorization: Bearer" with the exchange's token`)
-		if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-			err = credential.VerifyToken(strings.TrimSpace(token), chain.Genesis.Exchange, chain.ID, g.runtime.Self, g.runtime.Env.Now())
-		}
-		if err != nil {
-			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // The caller may be gone.
-			return
-		}
-		node.ExemptFromEviction(request.Context())
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))))
-	})
 }
 
 type controllerKey struct{}

@@ -43,15 +43,9 @@ func encodeIncompleteRounds(rounds roundset.Range) *tuvalov1.IncompleteRounds {
 	return &tuvalov1.IncompleteRounds{FirstRound: uint64(rounds.First), LastRound: uint64(rounds.Last)}
 }
 
-// incompleteGuard refuses every request that names an incomplete round, unless the caller has said that it
+// checkComplete refuses a request that names an incomplete round, unless the caller has said that it
 // reads the round's mark. A caller that does not know the mark would take the answer for a complete one.
-type incompleteGuard struct{ log *bidlog.Log }
-
-func (g *gateway) newIncompleteGuard() connect.HandlerOption {
-	return connect.WithInterceptors(incompleteGuard{g.log})
-}
-
-func (g incompleteGuard) checkRequest(header http.Header, message any) error {
+func (g *gateway) checkComplete(header http.Header, message any) error {
 	request, hasRound := message.(interface{ GetRound() uint64 })
 	rounds := g.log.GetIncompleteRounds()
 	if !hasRound || !rounds.Contains(network.Round(request.GetRound())) || header.Get(tuvalov1.AcceptIncompleteHeader) == "true" {
@@ -69,47 +63,4 @@ func (g incompleteGuard) checkRequest(header http.Header, message any) error {
 	}
 	refusal.AddDetail(detail)
 	return refusal
-}
-
-// WrapUnary checks after the call, which may have waited through the recovery.
-func (g incompleteGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		if refusal := g.checkRequest(request.Header(), request.Any()); refusal != nil {
-			return nil, refusal
-		}
-		return response, err
-	}
-}
-
-func (g incompleteGuard) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
-}
-
-func (g incompleteGuard) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		return next(ctx, &guardedStream{StreamingHandlerConn: stream, guard: g})
-	}
-}
-
-// guardedStream checks its request before each message, because a stream may wait through the recovery.
-type guardedStream struct {
-	connect.StreamingHandlerConn
-	guard   incompleteGuard
-	request any
-}
-
-func (s *guardedStream) Receive(message any) error {
-	err := s.StreamingHandlerConn.Receive(message)
-	if err == nil {
-		s.request = message
-	}
-	return err
-}
-
-func (s *guardedStream) Send(message any) error {
-	if err := s.guard.checkRequest(s.RequestHeader(), s.request); err != nil {
-		return err
-	}
-	return s.StreamingHandlerConn.Send(message)
 }

@@ -49,6 +49,7 @@ var serviceRules = map[string]routeRule{
 	"BidService":           {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},
+	"CredentialService":    {exchangeOnly, []network.Role{network.RoleGateway}},
 	"OpeningService":       {exchangeOnly, []network.Role{network.RoleGateway}},
 	"OpenerService":        {exchangeOnly, nil}, // No node serves it.
 	"RegistryAdminService": {operatorOnly, []network.Role{network.RoleRegistry}},

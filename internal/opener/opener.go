@@ -7,6 +7,7 @@
 package opener
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -37,6 +38,8 @@ const (
 // Config describes one opener.
 type Config struct {
 	Genesis *network.Genesis
+	// Exchange is the exchange's root key. Zero selects that of the genesis.
+	Exchange network.Identity
 	// Key is the identity that the exchange's list of openers names.
 	Key      ed25519.PrivateKey
 	Listener net.Listener
@@ -48,7 +51,8 @@ type Config struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if network.GetIdentity(config.Key) == config.Genesis.Exchange {
+	config.Exchange = cmp.Or(config.Exchange, config.Genesis.Exchange)
+	if network.GetIdentity(config.Key) == config.Exchange {
 		return errors.New("the key is the exchange's, which reads every bid; give the opener a key of its own")
 	}
 	certificate, err := pinnedtls.CreateCertificate(config.Key)
@@ -58,10 +62,9 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pool, registry, mux := keypool.New(config.ThreadCount), prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(newService(config.Genesis, pool, registry), node.BulkHandlerOptions))
-	isExchange := func(identity network.Identity) bool { return identity == config.Genesis.Exchange }
 	server := &http.Server{
 		Handler:           mux,
-		TLSConfig:         pinnedtls.CreateConfig(certificate, "the exchange of the opener's network file", isExchange),
+		TLSConfig:         newTLSConfig(certificate, config.Exchange, config.Genesis.ComputeID()),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: silenceTimeout,
 		HTTP2: &http.HTTP2Config{

@@ -1,9 +1,12 @@
 package registry
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -47,7 +50,7 @@ func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuval
 	if err != nil {
 		return nil, err
 	}
-	keyperCount, exchange := previous.GetRequiredApprovals(roster)
+	keyperCount, exchange := proposal.Change.GetRequiredApprovals(previous)
 	return &tuvalov1.RosterProposal{
 		Change: convert.EncodeRosterChange(proposal.Change), RosterHash: proposal.Hash[:], RequiredKeyperCount: uint32(keyperCount),
 		RequiresExchange: exchange, Committed: roster.Version <= chain.GetLatestRoster().Version,
@@ -71,7 +74,16 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	if err != nil {
 		return nil, convertError(err)
 	}
+	signer := cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval()).GetSigner()
+	s.runtime.Log.Warn("administrative act", "call", "ApproveRoster", "credential_id", hex.EncodeToString(signer),
+		"subjects", []network.Hash{hash}, "is_committed", description.GetCommitted())
 	return description, nil
+}
+
+// hasOldPeer reports whether a node is known to run a release that cannot verify a roster with an exchange key.
+func (s *server) hasOldPeer() bool {
+	isOld := func(peer network.Identity) bool { return s.runtime.Mesh.GetWireLevel(peer) == 1 }
+	return s.group.GetActiveFormat() == 1 || slices.ContainsFunc(s.follower.ListPeers(network.Roles...), isOld)
 }
 
 // copyApproval drops unknown fields, which would otherwise pad the log.
@@ -86,6 +98,9 @@ func (s *server) ProposeRoster(ctx context.Context, request *connect.Request[tuv
 	}
 	var reader convert.Reader
 	roster := reader.ReadRoster(message)
+	if roster.Exchange != s.follower.GetChain().GetLatestRoster().Exchange && s.hasOldPeer() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("upgrade every node before the exchange's key is replaced"))
+	}
 	proposal, err := s.executeApproval(ctx, &reader, roster.ComputeHash(), &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_ProposeRoster{
 		ProposeRoster: &tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(roster), Approval: copyApproval(request.Msg.GetApproval())},
 	}})

@@ -109,13 +109,15 @@ func (x *Member) GetNonVoting() bool {
 }
 
 type Roster struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Previous      []byte                 `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	Threshold     uint32                 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Keypers       []*Member              `protobuf:"bytes,4,rep,name=keypers,proto3" json:"keypers,omitempty"`
-	Registries    []*Member              `protobuf:"bytes,5,rep,name=registries,proto3" json:"registries,omitempty"`
-	Gateways      []*Member              `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Previous   []byte                 `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
+	Threshold  uint32                 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Keypers    []*Member              `protobuf:"bytes,4,rep,name=keypers,proto3" json:"keypers,omitempty"`
+	Registries []*Member              `protobuf:"bytes,5,rep,name=registries,proto3" json:"registries,omitempty"`
+	Gateways   []*Member              `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The exchange's root key. Empty until that of the genesis is replaced.
+	Exchange      []byte `protobuf:"bytes,7,opt,name=exchange,proto3" json:"exchange,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +194,13 @@ func (x *Roster) GetGateways() []*Member {
 	return nil
 }
 
+func (x *Roster) GetExchange() []byte {
+	if x != nil {
+		return x.Exchange
+	}
+	return nil
+}
+
 // An Ed25519 signature by the member at `index` of a list that the context defines.
 type Vote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -249,7 +258,7 @@ type RosterChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Roster    *Roster                `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
 	Approvals []*Vote                `protobuf:"bytes,2,rep,name=approvals,proto3" json:"approvals,omitempty"`
-	// Empty unless the gateways change.
+	// Empty unless the gateways or the exchange's key change.
 	ExchangeApproval []byte `protobuf:"bytes,3,opt,name=exchange_approval,json=exchangeApproval,proto3" json:"exchange_approval,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -816,7 +825,7 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\xeb\x01\n" +
+	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\x87\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1c\n" +
@@ -825,7 +834,8 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\n" +
 	"registries\x18\x05 \x03(\v2\x11.tuvalo.v1.MemberR\n" +
 	"registries\x12-\n" +
-	"\bgateways\x18\x06 \x03(\v2\x11.tuvalo.v1.MemberR\bgateways\":\n" +
+	"\bgateways\x18\x06 \x03(\v2\x11.tuvalo.v1.MemberR\bgateways\x12\x1a\n" +
+	"\bexchange\x18\a \x01(\fR\bexchange\":\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +

@@ -33,21 +33,22 @@ const (
 type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result []byte, err error)
 
 var commandHandlers = map[byte]commandHandler{
-	commandSubmit:         (*Machine).applySubmitUnchecked,
-	commandMarkIncomplete: handleItems((*Machine).applyMarkIncomplete),
-	commandClose:          handleItems((*Machine).applyClose),
-	commandEnroll:         handleItems((*Machine).applyEnroll),
-	commandRevoke:         handleItems((*Machine).applyRevoke),
-	commandChangeTraders:  (*Machine).applyTraderChange,
-	commandAttest:         (*Machine).applyAttest,
-	commandAdvance:        handleItems((*Machine).applyAdvance),
-	commandExpire:         handleItems((*Machine).applyExpire),
-	commandSubmitAbsent:   (*Machine).applySubmitAbsent,
-	commandAppend:         (*Machine).applyAppend,
-	commandSettle:         handleItems((*Machine).applySettle),
-	commandMigrate:        handleItems((*Machine).applyMigrate),
-	commandSetCutoff:      handleItems((*Machine).applySetCutoff),
-	commandAnchor:         (*Machine).applyAnchors,
+	commandSubmit:           (*Machine).applySubmitUnchecked,
+	commandMarkIncomplete:   handleItems((*Machine).applyMarkIncomplete),
+	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),
+	commandClose:            handleItems((*Machine).applyClose),
+	commandEnroll:           handleItems((*Machine).applyEnroll),
+	commandRevoke:           handleItems((*Machine).applyRevoke),
+	commandChangeTraders:    (*Machine).applyTraderChange,
+	commandAttest:           (*Machine).applyAttest,
+	commandAdvance:          handleItems((*Machine).applyAdvance),
+	commandExpire:           handleItems((*Machine).applyExpire),
+	commandSubmitAbsent:     (*Machine).applySubmitAbsent,
+	commandAppend:           (*Machine).applyAppend,
+	commandSettle:           handleItems((*Machine).applySettle),
+	commandMigrate:          handleItems((*Machine).applyMigrate),
+	commandSetCutoff:        handleItems((*Machine).applySetCutoff),
+	commandAnchor:           (*Machine).applyAnchors,
 }
 
 func proposeItems[T any](ctx context.Context, log *Log, kind byte, items ...T) error {

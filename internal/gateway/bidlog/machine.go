@@ -3,11 +3,13 @@ package bidlog
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -24,9 +26,10 @@ type Machine struct {
 	// recentIDs is used in LegacyFormat only.
 	recentIDs *recentIDs
 
-	traders    traderTable
-	incomplete incompleteRounds
-	store      *bidstore.Store
+	traders     traderTable
+	incomplete  incompleteRounds
+	revocations revocationSet
+	store       *bidstore.Store
 	// loadCount lets a reader notice that the store was loaded with another state during its read.
 	loadCount atomic.Uint64
 
@@ -39,6 +42,8 @@ type Machine struct {
 func NewMachine(store *bidstore.Store) *Machine {
 	machine := &Machine{store: store}
 	machine.visibleProgress.Store(&Progress{})
+	machine.incomplete.Store(&roundset.Set{})
+	machine.revocations.Store(&sync.Map{})
 	return machine
 }
 
@@ -48,7 +53,8 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	view, err := ReadView(state)
-	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.window.load(state)); err != nil {
+	if err := errors.Join(err, m.traders.load(state), m.incomplete.load(state), m.revocations.load(state),
+		m.window.load(state)); err != nil {
 		return err
 	}
 	m.loadCount.Add(1)

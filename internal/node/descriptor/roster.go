@@ -20,7 +20,7 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 			return nil, fmt.Errorf("roster version %d has no node named %q", current.Version, name)
 		}
 	}
-	next := &network.Roster{Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: current.Threshold}
+	next := &network.Roster{Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: current.Threshold, Exchange: current.Exchange}
 	for _, member := range members {
 		if !slices.Contains(removed, member.Name) {
 			member.addTo(next)

@@ -125,7 +125,7 @@ func (s *State) prepareSignature(proposal *Proposal, approval *tuvalov1.RosterAp
 		return nil, err
 	}
 	index, isKeyper := current.FindMember(network.RoleKeyper, signer)
-	isExchange := signer == s.chain.Genesis.Exchange
+	isExchange := signer == cmp.Or(current.Exchange, s.chain.Genesis.Exchange)
 	switch {
 	case !isKeyper && !isExchange:
 		return nil, fmt.Errorf("%w: %s is neither the exchange nor a keyper of roster version %d", ErrUnauthorized, signer, current.Version)
@@ -141,9 +141,17 @@ func (s *State) prepareSignature(proposal *Proposal, approval *tuvalov1.RosterAp
 	} else {
 		return nil, ErrRedundant
 	}
-	keyperCount, needsExchange := current.GetRequiredApprovals(&change.Roster)
+	keyperCount, needsExchange := change.GetRequiredApprovals(current)
 	if len(change.Approvals) < keyperCount || (needsExchange && change.ExchangeApproval == network.Signature{}) {
-		return func(changes *transaction) { s.storeProposal(changes, &next) }, nil
+		return func(changes *transaction) {
+			s.storeProposal(changes, &next)
+			if change.Roster.Exchange != current.Exchange {
+				s.recordDispute(signer)
+			}
+		}, nil
+	}
+	if err := s.checkUndisputed(current); err != nil && keyperCount == 0 {
+		return nil, err
 	}
 	extended, err := s.chain.Extend(*change)
 	return func(changes *transaction) { s.commitRoster(changes, extended, change) }, err
@@ -172,6 +180,9 @@ func (s *State) removeProposal(changes *transaction, index int) {
 }
 
 func (s *State) commitRoster(changes *transaction, extended *network.Chain, change *network.RosterChange) {
+	if len(change.Approvals) >= s.chain.GetLatestRoster().Threshold {
+		s.header.DisputingKeypers = nil
+	}
 	s.chain, s.header.RosterVersion = extended, change.Roster.Version
 	changes.setMessage(formatRosterKey(change.Roster.Version), convert.EncodeRosterChange(*change))
 	for len(s.proposals) > 0 {

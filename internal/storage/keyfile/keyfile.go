@@ -21,6 +21,9 @@ const (
 	maxKeyFileSize      = 64 << 10
 )
 
+// ErrOtherBlockType marks a PEM file of another kind than was asked for.
+var ErrOtherBlockType = errors.New("wrong kind of file")
+
 // Generate writes a new Ed25519 key to path as PEM-encoded PKCS #8, with
 // mode 0600. If path exists, it changes nothing and the error wraps fs.ErrExist.
 func Generate(path string) (ed25519.PrivateKey, error) {
@@ -148,7 +151,7 @@ func DecodePEM(text []byte, blockType string) ([]byte, error) {
 		return nil, fmt.Errorf("no complete PEM block; expected -----BEGIN %s-----", blockType)
 	}
 	if block.Type != blockType {
-		return nil, fmt.Errorf("the PEM block has type %.64q, expected %q", block.Type, blockType)
+		return nil, fmt.Errorf("%w: the PEM block has type %.64q, expected %q", ErrOtherBlockType, block.Type, blockType)
 	}
 	if second, _ := pem.Decode(rest); second != nil {
 		return nil, errors.New("the file has more than one PEM block, expected one key")

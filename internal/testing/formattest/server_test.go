@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
@@ -32,14 +33,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
 	anyPort = "127.0.0.1:0"
-	// tokenLifetime makes a token valid by the fixture's clock, whatever the date is.
-	tokenLifetime = 100 * 365 * 24 * time.Hour
 	// localTimeout bounds a call that a ready node answers from its own disk.
 	localTimeout = 30 * time.Second
 )
@@ -101,7 +99,9 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 	exchangeKey, err := keyfile.Load(f.join(devnet.ExchangeKeyFileName))
 	require.NoError(t, err)
 	s := &server{name: name}
-	s.token, err = credential.IssueToken(exchangeKey, f.chain.ID, tokenLifetime)
+	// The token has to be valid by the fixture's clock, whatever the date is.
+	claims := jwt.MapClaims{"aud": "tuvalo/exchange/v1/" + f.chain.ID.String(), "exp": env.Now().Add(time.Hour).Unix()}
+	s.token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(exchangeKey)
 	require.NoError(t, err)
 
 	started, result := make(chan struct{}), make(chan error, 1)

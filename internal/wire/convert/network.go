@@ -26,7 +26,7 @@ func ReadFixed[T ~[16]byte | ~[32]byte | ~[48]byte | ~[64]byte | ~[96]byte](read
 }
 
 // readOptional is ReadFixed for a field whose zero value is encoded as empty.
-func readOptional[T ~[48]byte | ~[64]byte](reader *Reader, name string, field []byte) (value T) {
+func readOptional[T ~[32]byte | ~[48]byte | ~[64]byte](reader *Reader, name string, field []byte) (value T) {
 	if len(field) == 0 {
 		return value
 	}
@@ -70,10 +70,14 @@ func (r *Reader) readMember(message *tuvalov1.Member) network.Member {
 
 // EncodeRoster converts a roster.
 func EncodeRoster(roster network.Roster) *tuvalov1.Roster {
-	return &tuvalov1.Roster{
+	message := &tuvalov1.Roster{
 		Version: roster.Version, Previous: roster.Previous[:], Threshold: uint32(roster.Threshold),
 		Keypers: Map(roster.Keypers, encodeMember), Registries: Map(roster.Registries, encodeMember), Gateways: Map(roster.Gateways, encodeMember),
 	}
+	if roster.Exchange != (network.Identity{}) {
+		message.Exchange = roster.Exchange[:]
+	}
+	return message
 }
 
 // ReadRoster decodes a roster.
@@ -85,6 +89,7 @@ func (r *Reader) ReadRoster(message *tuvalov1.Roster) network.Roster {
 		Keypers:    Map(message.GetKeypers(), r.readMember),
 		Registries: Map(message.GetRegistries(), r.readMember),
 		Gateways:   Map(message.GetGateways(), r.readMember),
+		Exchange:   readOptional[network.Identity](r, "roster exchange", message.GetExchange()),
 	}
 }
 

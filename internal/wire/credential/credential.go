@@ -1,7 +1,8 @@
-// Package credential issues and verifies the exchange's bearer token.
+// Package credential issues and verifies the exchange's bearer tokens and delegated credentials.
 //
-// A token is a JWT that the exchange's Ed25519 key signs (algorithm EdDSA). Its
-// audience names one network, or one gateway of it, and it must expire.
+// A token is a JWT that an Ed25519 key signs (algorithm EdDSA). Its audience names one network, or one
+// gateway of it, and it must expire. The key is the exchange's root, or one to which the root has signed
+// a grant, which is a JWT too. A delegate's bearer token is its grant, "~" and its own token.
 package credential
 
 import (
@@ -44,17 +45,23 @@ func signToken(exchangeKey ed25519.PrivateKey, audience string, lifetime time.Du
 	}).SignedString(exchangeKey)
 }
 
-// VerifyToken checks that exchange issued token for the network or for gateway, and that it has not expired at now.
-func VerifyToken(token string, exchange network.Identity, networkID network.Hash, gateway network.Identity, now time.Time) error {
-	_, err := jwt.ParseWithClaims(token, &jwt.RegisteredClaims{},
-		func(*jwt.Token) (any, error) { return ed25519.PublicKey(exchange[:]), nil },
+// verifyToken checks that signer issued token for the network or for gateway, and returns its expiry.
+func verifyToken(token string, signer network.Identity, networkID network.Hash, gateway network.Identity, now time.Time) (time.Time, error) {
+	var claims jwt.RegisteredClaims
+	if err := verifyClaims(token, &claims, signer, now, formatAudience(networkID), formatGatewayAudience(networkID, gateway)); err != nil {
+		return time.Time{}, fmt.Errorf("verify the token of exchange key %s: %w", signer, err)
+	}
+	return claims.ExpiresAt.Time, nil
+}
+
+// verifyClaims checks that signer signed the JWT for one of audiences, and that it has not expired at now.
+func verifyClaims(signed string, claims jwt.Claims, signer network.Identity, now time.Time, audiences ...string) error {
+	_, err := jwt.ParseWithClaims(signed, claims,
+		func(*jwt.Token) (any, error) { return ed25519.PublicKey(signer[:]), nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
-		jwt.WithAudience(formatAudience(networkID), formatGatewayAudience(networkID, gateway)),
+		jwt.WithAudience(audiences...),
 		jwt.WithExpirationRequired(),
 		jwt.WithLeeway(MaxClockSkew),
 		jwt.WithTimeFunc(func() time.Time { return now }))
-	if err != nil {
-		return fmt.Errorf("verify the token of exchange %s: %w", exchange, err)
-	}
-	return nil
+	return err
 }

@@ -48,7 +48,7 @@ func TestVerifyToken(t *testing.T) {
 		"other algorithm":    {withHMAC, now, jwt.ErrTokenSignatureInvalid},
 		"empty":              {"", now, jwt.ErrTokenMalformed},
 	} {
-		if err := VerifyToken(test.token, exchange, networkID, gateway, test.now); !errors.Is(err, test.expected) {
+		if _, err := Authenticate(test.token, exchange, networkID, gateway, test.now); !errors.Is(err, test.expected) {
 			t.Errorf("%s: got %v, expected %v", name, err, test.expected)
 		}
 	}

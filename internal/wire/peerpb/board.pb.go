@@ -854,10 +854,12 @@ type RegistryHeader struct {
 	// The hashes of the pending roster proposals, oldest first.
 	ProposalHashes [][]byte `protobuf:"bytes,11,rep,name=proposal_hashes,json=proposalHashes,proto3" json:"proposal_hashes,omitempty"`
 	// The highest version of any board so far. 0 stands for 1.
-	BoardVersion  uint32 `protobuf:"varint,12,opt,name=board_version,json=boardVersion,proto3" json:"board_version,omitempty"`
-	IsRestoring   bool   `protobuf:"varint,13,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BoardVersion uint32 `protobuf:"varint,12,opt,name=board_version,json=boardVersion,proto3" json:"board_version,omitempty"`
+	IsRestoring  bool   `protobuf:"varint,13,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// The keypers that have approved a new key of the exchange since a threshold last committed a roster.
+	DisputingKeypers [][]byte `protobuf:"bytes,20,rep,name=disputing_keypers,json=disputingKeypers,proto3" json:"disputing_keypers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegistryHeader) Reset() {
@@ -979,6 +981,13 @@ func (x *RegistryHeader) GetIsRestoring() bool {
 		return x.IsRestoring
 	}
 	return false
+}
+
+func (x *RegistryHeader) GetDisputingKeypers() [][]byte {
+	if x != nil {
+		return x.DisputingKeypers
+	}
+	return nil
 }
 
 type RegistryEpoch struct {
@@ -1188,7 +1197,7 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xa2\x04\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\"\xcf\x04\n" +
 	"\x0eRegistryHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -1205,7 +1214,8 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	" \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x12'\n" +
 	"\x0fproposal_hashes\x18\v \x03(\fR\x0eproposalHashes\x12#\n" +
 	"\rboard_version\x18\f \x01(\rR\fboardVersion\x12!\n" +
-	"\fis_restoring\x18\r \x01(\bR\visRestoring\"\xcb\x02\n" +
+	"\fis_restoring\x18\r \x01(\bR\visRestoring\x12+\n" +
+	"\x11disputing_keypers\x18\x14 \x03(\fR\x10disputingKeypers\"\xcb\x02\n" +
 	"\rRegistryEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x12*\n" +

@@ -16,8 +16,10 @@ import (
 
 // CreateCertificate wraps the identity key in a self-signed certificate. Peers
 // check only the key, so a wrong clock cannot break authentication.
-func CreateCertificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+// The peer can read attachments in the subject's OrganizationalUnit.
+func CreateCertificate(key ed25519.PrivateKey, attachments ...string) (tls.Certificate, error) {
 	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	template.Subject.OrganizationalUnit = attachments
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return tls.Certificate{}, fmt.Errorf("create peer certificate: %w", err)

@@ -1,11 +1,11 @@
 // The verified roster versions, and the verification of epochs and assignments against them.
 import { equalBytes } from "@noble/curves/utils.js";
 import { type Bytes, Digest, G1_SIZE } from "./digest.js";
-import { verifySignature } from "./ed25519.js";
+import { hasSmallOrder, verifySignature } from "./ed25519.js";
 import { UnknownRosterError, VerificationError } from "./errors.js";
 import type { EndorsedEpoch, Member, Roster, RosterChange, SignedAssignment, Vote } from "./generated/tuvalo/v1/network_pb.js";
 import type { Genesis } from "./genesis.js";
-import { computeRosterHash, countNewVoters, haveSameMembers, validateRoster } from "./roster.js";
+import { computeRosterHash, countNewVoters, haveSameMembers, isZero, validateRoster } from "./roster.js";
 
 /** A verified assignment of rounds to a verified epoch. */
 export interface ScheduleEntry {
@@ -75,9 +75,17 @@ export class Chain {
     const digest = this.startDigest("tuvalo/roster-approval/v1").addFixed(hash).sum();
     const changesGateways = !haveSameMembers(current, next, "gateways");
     const keepsTheRest = current.threshold === next.threshold && haveSameMembers(current, next, "keypers") && haveSameMembers(current, next, "registries");
-    await verifyVotes(subject, current.keypers, approvals, digest, changesGateways && keepsTheRest ? 0 : current.threshold);
-    if (changesGateways && !(await verifySignature(this.genesis.exchange, digest, exchangeApproval))) {
-      throw new VerificationError(`${subject} changes the gateways without a valid approval of the exchange`);
+    const getExchange = (roster: Roster) => (isZero(roster.exchange) ? this.genesis.exchange : roster.exchange);
+    const replacesExchange = isZero(current.exchange) !== isZero(next.exchange) || !equalBytes(getExchange(current), getExchange(next));
+    const isFormerKey = this.#versions.slice(0, version + 1).some(({ roster }) => equalBytes(getExchange(roster), getExchange(next)));
+    if (replacesExchange && (changesGateways || !keepsTheRest || isFormerKey || hasSmallOrder(next.exchange))) {
+      throw new VerificationError(`${subject} must replace the exchange's key with a valid, new one and change nothing else`);
+    }
+    // The exchange's key is replaced by that key or by a threshold of the keypers.
+    const needsExchange = changesGateways || (replacesExchange && !isZero(exchangeApproval));
+    await verifyVotes(subject, current.keypers, approvals, digest, needsExchange && keepsTheRest ? 0 : current.threshold);
+    if (needsExchange && !(await verifySignature(getExchange(current), digest, exchangeApproval))) {
+      throw new VerificationError(`${subject} lacks a valid approval of the exchange`);
     }
     this.#versions[version + 1] ??= { roster: next, hash, change };
   }

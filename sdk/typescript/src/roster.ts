@@ -18,7 +18,7 @@ function fillAbsent(field: Uint8Array, size: number): Uint8Array {
   return field.length === 0 ? new Uint8Array(size) : field;
 }
 
-function isZero(field: Uint8Array): boolean {
+export function isZero(field: Uint8Array): boolean {
   return field.every((byte) => byte === 0);
 }
 
@@ -36,6 +36,7 @@ export function computeRosterHash(roster: Roster): Bytes {
   for (const role of ROLES) {
     addMembers(digest, roster[role]);
   }
+  if (!isZero(roster.exchange)) digest.addFixed(roster.exchange, IDENTITY_SIZE);
   return digest.sum();
 }
 

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+type (
+	// Credential is a private key that acts for the exchange: the root key, or a key with the root's grant.
+	Credential = credential.Credential
+	// Grant describes a credential: its name, ID, scopes, expiry and issuer.
+	Grant = credential.Grant
+	// Scope names a set of calls that the root key can delegate.
+	Scope = credential.Scope
+)
+
+// The scopes. Every other call of Exchange needs the root key.
+const (
+	ScopeReadBids          = credential.ScopeReadBids
+	ScopeManageTraders     = credential.ScopeManageTraders
+	ScopeRevokeCredentials = credential.ScopeRevokeCredentials
+)
+
+const credentialBlockType = "TUVALO CREDENTIAL"
+
+// IssueCredential returns a new key to which rootKey delegates scopes for at most 366 days.
+// It contacts no node, so the root key can stay on an offline machine.
+func IssueCredential(genesis *network.Genesis, rootKey ed25519.PrivateKey, name string, lifetime time.Duration, scopes ...Scope) (Credential, error) {
+	if err := checkKey(rootKey); err != nil {
+		return Credential{}, err
+	}
+	return credential.Issue(rootKey, genesis.ComputeID(), name, lifetime, scopes...)
+}
+
+// SaveCredential writes the result of IssueCredential to a new file with mode 0600.
+func SaveCredential(path string, issued Credential) error {
+	return keyfile.CreatePEM(path, credentialBlockType, issued.Encode())
+}
+
+// LoadCredential reads a file of SaveCredential, or the root key's file.
+func LoadCredential(path string) (Credential, error) {
+	key, keyErr := keyfile.Load(path)
+	if errors.Is(keyErr, keyfile.ErrOtherBlockType) {
+		if loaded, err := keyfile.LoadPEM(path, credentialBlockType, credential.Parse); !errors.Is(err, keyfile.ErrOtherBlockType) {
+			return loaded, err
+		}
+	}
+	return Credential{Key: key}, keyErr
+}
+
+// RevokeCredential ends the credential with id, and its tokens and waiting calls, for good.
+// It needs ScopeRevokeCredentials, unless id is that of the caller's own credential.
+func (e *Exchange) RevokeCredential(ctx context.Context, id network.Identity) error {
+	plan := callPlan{listNodes: e.client.nodes.listGateways}
+	_, err := callNodes(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (any, error) {
+		request, err := newAuthorizedRequest(e, gateway, &tuvalov1.RevokeCredentialRequest{Id: id[:]})
+		if err != nil {
+			return nil, err
+		}
+		return gateway.credentials.RevokeCredential(ctx, request)
+	})
+	if err != nil {
+		return fmt.Errorf("revoke credential %s: %w", id, err)
+	}
+	return nil
+}
+
+// RotateRootKey proposes next as the exchange's root key, which ends the current one with all its
+// credentials and tokens. With the current root as key the change commits at once. With a keyper's
+// identity key it is one of the threshold of approvals that replace a lost or stolen root.
+func (c *Client) RotateRootKey(ctx context.Context, key ed25519.PrivateKey, next network.Identity) (RosterProposal, error) {
+	if _, err := c.ListRosterProposals(ctx); err != nil {
+		return RosterProposal{}, err
+	}
+	chain := c.GetChain()
+	roster := *chain.GetLatestRoster()
+	roster.Version, roster.Previous, roster.Exchange = roster.Version+1, roster.ComputeHash(), next
+	if err := errors.Join(next.Validate(), chain.CheckSuccessor(&roster)); err != nil {
+		return RosterProposal{}, err
+	}
+	if next == chain.GetExchange() {
+		return RosterProposal{}, fmt.Errorf("%s is already the exchange's root key", next)
+	}
+	return c.ApproveRoster(ctx, key, &roster)
+}
+
+// checkRootKey asks the network only for a key that the known rosters do not name.
+func (c *Client) checkRootKey(key ed25519.PrivateKey) error {
+	identity := network.GetIdentity(key)
+	if identity == c.GetChain().GetExchange() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.lifetime, connectTimeout)
+	defer cancel()
+	_, err := c.UpdateChain(ctx)
+	if current := c.GetChain().GetExchange(); identity != current {
+		return errors.Join(fmt.Errorf("key %s is not the exchange's key, which is %s", identity, current), err)
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package operationstest_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// issueCredential writes NAME.credential and returns its ID.
+func (d *deployment) issueCredential(name, scope, rootKeyFile string) string {
+	output := d.runCommand("credential issue %[1]s -o %[1]s.credential --scope %s --key %s --network network.json --json", name, scope, rootKeyFile)
+	return decodeLines[struct{ ID string }](d, output)[0].ID
+}
+
+// startStream returns once "round stream" has printed a round. The result waits for its failure and returns its standard error.
+func (d *deployment) startStream(keyFile string) (waitForFailure func() string) {
+	output, err := os.CreateTemp(d.directory, "stream")
+	require.NoError(d, err)
+	defer output.Close()
+	var errorOutput bytes.Buffer
+	stream := d.newCommand("round stream --network network.json --key " + keyFile)
+	stream.Stdout, stream.Stderr = output, &errorOutput
+	require.NoError(d, stream.Start())
+	wait.Until(d, wait.NewCheck("a streamed round", func() bool { return len(d.readFile(output.Name())) > 0 }))
+	return func() string {
+		require.Error(d, stream.Wait())
+		return errorOutput.String()
+	}
+}
+
+func (d *deployment) waitForLogLine(nodes []*operatedNode, fragments ...string) {
+	d.Helper()
+	wait.Until(d, func() error {
+		for _, node := range nodes {
+			for line := range strings.Lines(string(d.readFile(node.LogFile))) {
+				hasAll := true
+				for _, fragment := range fragments {
+					hasAll = hasAll && strings.Contains(line, fragment)
+				}
+				if hasAll {
+					return nil
+				}
+			}
+		}
+		return fmt.Errorf("no log line has all of %q", fragments)
+	})
+}
+
+func TestLeakedCredential(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateways := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 2})[network.RoleGateway]
+	readerID, deskID := d.issueCredential("settlement", "read-bids", "exchange.key"), d.issueCredential("desk", "manage-traders", "exchange.key")
+	d.issueCredential("on-call", "revoke-credentials", "exchange.key")
+	trader := strings.TrimSpace(string(d.runCommand("key generate second.key")))
+
+	d.runCommand("trader enroll %s --key desk.credential %s", trader, networkFlags)
+	d.waitForLogLine(gateways, "administrative act", "EnrollTraders", `"credential":"desk"`, deskID, trader)
+	d.requireFailure(`needs the scope "manage-traders"`, "trader revoke %s --key settlement.credential %s", trader, networkFlags)
+	d.requireFailure(`needs the scope "read-bids"`, "round open latest --key desk.credential %s", networkFlags)
+	d.requireFailure(`needs the scope "revoke-credentials"`, "credential revoke %s --key desk.credential %s", readerID, networkFlags)
+	d.requireFailure("needs the exchange's root key", "cutoff set 100ms --key desk.credential %s", networkFlags)
+	d.requireFailure("at most 24h", "token --lifetime 87600h --key exchange.key --network network.json")
+
+	waitForFailure := d.startStream("settlement.credential")
+	d.runCommand("credential revoke %s --key on-call.credential %s", readerID, networkFlags)
+	require.Contains(t, waitForFailure(), "is revoked")
+	d.waitForLogLine(gateways, "RevokeCredential", `"credential":"on-call"`, readerID)
+	for range 2 {
+		d.runCommand("credential revoke desk.credential --key desk.credential %s", networkFlags)
+	}
+
+	for _, gateway := range gateways {
+		gateway.Stop()
+	}
+	d.startNodes(gateways...)
+	d.requireFailure("is revoked", "round open latest --key settlement.credential %s", networkFlags)
+	d.requireFailure("is revoked", "trader revoke %s --key desk.credential %s", trader, networkFlags)
+}
+
+func TestStolenRootKey(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	nodes := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 2, network.RoleGateway: 1})
+	keyDirectories := listKeyDirectories(nodes[network.RoleKeyper]...)
+	addGateway := formatReplacement(nil, []*operatedNode{d.createNode(network.RoleGateway, "added", "--non-voting")})
+	d.issueCredential("settlement", "read-bids", "exchange.key")
+
+	// The thief is first, and locks the owner out.
+	waitForFailure := d.startStream("settlement.credential")
+	d.runCommand("credential rotate-root %s --key exchange.key %s", d.runCommand("key generate thief.key"), networkFlags)
+	require.Contains(t, waitForFailure(), "unauthenticated")
+	d.requireFailure("unauthenticated", "trader list --key exchange.key %s", networkFlags)
+	d.requireFailure("neither the exchange nor a keyper", "committee propose %s --key exchange.key %s", addGateway, networkFlags)
+	d.runCommand("trader list --key thief.key %s", networkFlags)
+
+	// The keypers return control, and the thief cannot drop their proposal with a change of its own.
+	owner := d.runCommand("key generate owner.key")
+	require.Contains(t, string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[0], networkFlags)), "pending")
+	d.requireFailure("cannot change the roster alone", "committee propose %s --key thief.key %s", addGateway, networkFlags)
+	waitForFailure = d.startStream("thief.key")
+	require.Contains(t, string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[1], networkFlags)), "committed")
+	require.Contains(t, waitForFailure(), "unauthenticated")
+	d.requireFailure("former key", "credential rotate-root %s --key owner.key %s", d.runCommand("key show thief.key"), networkFlags)
+
+	d.changeRoster(addGateway, "owner.key")
+	d.waitForLogLine(nodes[network.RoleRegistry], "administrative act", strings.TrimSpace(string(owner)))
+	d.changeRoster("--remove added", "owner.key")
+	d.issueCredential("renewed", "read-bids", "owner.key")
+	round := d.submitBid("after")
+	d.requireBid(round, "after", "--key renewed.credential")
+	d.runCommand("proof export %d --output proof.json %s", round+24, networkFlags)
+	d.runCommand("proof verify proof.json --network network.json")
+}

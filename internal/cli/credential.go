@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const defaultCredentialLifetime = 90 * 24 * time.Hour
+
+func newCredentialCommand() *cobra.Command {
+	return newGroup("credential", "Delegate, revoke and rotate the exchange's access",
+		newCredentialIssueCommand(), newCredentialShowCommand(), newCredentialRevokeCommand(), newRotateRootCommand())
+}
+
+func newCredentialIssueCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "issue NAME", Short: "Write a credential that --key accepts in place of the root key; works offline", Args: cobra.ExactArgs(1),
+		Example: "  tuvalo credential issue settlement --scope read-bids --key exchange.key --network network.json -o settlement.credential",
+	}
+	networkPath := addNetworkFlag(command)
+	keyPath := command.Flags().String("key", "", "the exchange's root key `FILE`")
+	scopeNames := command.Flags().StringSlice("scope", nil, fmt.Sprintf("a `SCOPE` of %s; may be repeated", credential.Scopes))
+	lifetime := command.Flags().Duration("lifetime", defaultCredentialLifetime, "how long the credential is valid, at most 8784h")
+	outputPath := command.Flags().StringP("output", "o", "", "the credential's new `FILE`")
+	requireFlags(command, "key", "scope", "output")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		genesis, err := network.LoadGenesis(*networkPath)
+		if err != nil {
+			return err
+		}
+		rootKey, err := client.LoadKey(*keyPath)
+		if err != nil {
+			return err
+		}
+		scopes := convert.Map(*scopeNames, func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) })
+		issued, err := client.IssueCredential(genesis, rootKey, arguments[0], *lifetime, scopes...)
+		if err == nil {
+			err = client.SaveCredential(*outputPath, issued)
+		}
+		if err != nil {
+			return err
+		}
+		if root := network.GetIdentity(rootKey); root != genesis.Exchange {
+			printNote(command, "%s is not the network's first root key; the credential works only while it is the current one", root)
+		}
+		return printCredential(command, issued)
+	}
+	return command
+}
+
+func printCredential(command *cobra.Command, holder client.Credential) error {
+	grant, err := holder.ReadGrant()
+	if err != nil {
+		return err
+	}
+	if grant.IsRoot() {
+		return errors.New(`the file holds a plain key, not a delegated credential; see "tuvalo key show"`)
+	}
+	return printResult(command, grant, "name     %s\nID       %s\nscopes   %s\nexpires  %s\nissuer   %s",
+		grant.Name, grant.ID, strings.Trim(fmt.Sprint(grant.Scopes), "[]"), formatTime(grant.ExpiresAt), grant.Issuer)
+}
+
+func newCredentialShowCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "show FILE", Short: "Print a credential's name, ID, scopes and expiry", Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			holder, err := client.LoadCredential(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printCredential(command, holder)
+		},
+	}
+}
+
+// resolveCredentialID accepts an ID or the path of a credential.
+func resolveCredentialID(argument string) (id network.Identity, err error) {
+	holder, err := client.LoadCredential(argument)
+	if err == nil {
+		return network.GetIdentity(holder.Key), nil
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = id.UnmarshalText([]byte(argument)); err != nil {
+			return id, fmt.Errorf("%.80q is neither a file nor a credential's ID: %w", argument, err)
+		}
+		err = id.Validate()
+	}
+	return id, err
+}
+
+func newCredentialRevokeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "revoke ID|FILE", Short: "End a credential and its tokens for good", Args: cobra.ExactArgs(1),
+		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.\n" +
+			"Credentials are issued offline, so the gateways cannot tell a mistyped ID from a real one.",
+	}
+	return attachSession(command, sessionFlags{key: exchangeKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
+		id, err := resolveCredentialID(arguments[0])
+		if err != nil {
+			return err
+		}
+		exchange, err := s.client.NewExchangeWithCredential(s.credential)
+		if err == nil {
+			err = exchange.RevokeCredential(s.ctx, id)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"revoked": id}, "the gateways refuse credential ID %s from now on", id)
+	})
+}
+
+func newRotateRootCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rotate-root NEW_IDENTITY", Short: "Replace the exchange's root key, which ends all its credentials and tokens", Args: cobra.ExactArgs(1),
+		Long: "With the current root key as --key, the change takes effect at once. If that key is lost or a thief has\n" +
+			"replaced it, a threshold of the keypers' operators run this command, each with its own key directory.\n" +
+			"Clients of the first release cannot follow a network whose root key was replaced.",
+	}
+	return attachSession(command, sessionFlags{key: approverKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
+		var next network.Identity
+		if err := next.UnmarshalText([]byte(arguments[0])); err != nil {
+			return fmt.Errorf(`expected the identity that "tuvalo key generate" printed: %w`, err)
+		}
+		proposal, err := s.client.RotateRootKey(s.ctx, s.key, next)
+		if err != nil {
+			return err
+		}
+		return printProposal(s, proposal)
+	})
+}

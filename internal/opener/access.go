@@ -1,0 +1,32 @@
+package opener
+
+import (
+	"crypto/tls"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// newTLSConfig accepts the exchange's root key, and a key whose certificate carries the root's grant to
+// read bids. An opener knows no revocations, but it holds nothing that a client has not sent it.
+func newTLSConfig(certificate tls.Certificate, root network.Identity, networkID network.Hash) *tls.Config {
+	isRoot := func(identity network.Identity) bool { return identity == root }
+	config := pinnedtls.CreateConfig(certificate, "the exchange of this opener, or a credential of it that reads bids", isRoot)
+	verifyRoot := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		identity, err := pinnedtls.GetRemoteIdentity(&state)
+		if err != nil {
+			return err
+		}
+		for _, signed := range state.PeerCertificates[0].Subject.OrganizationalUnit {
+			grant, err := credential.VerifyGrant(signed, root, networkID, time.Now())
+			if err == nil && grant.ID == identity && grant.Allows(credential.ScopeReadBids) {
+				return nil
+			}
+		}
+		return verifyRoot(state)
+	}
+	return config
+}

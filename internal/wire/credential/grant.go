@@ -1,0 +1,189 @@
+package credential
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Scope names a set of calls that the root key can delegate.
+type Scope string
+
+// The scopes. Every other call needs the root key.
+const (
+	ScopeReadBids          Scope = "read-bids"
+	ScopeManageTraders     Scope = "manage-traders"
+	ScopeRevokeCredentials Scope = "revoke-credentials"
+)
+
+// Scopes lists every scope.
+var Scopes = []Scope{ScopeReadBids, ScopeManageTraders, ScopeRevokeCredentials}
+
+const (
+	// MaxRootTokenLifetime is short because only a rotation of the root key revokes such a token.
+	MaxRootTokenLifetime = 24 * time.Hour
+	// MaxGrantLifetime bounds how long a forgotten credential stays usable.
+	MaxGrantLifetime = 366 * 24 * time.Hour
+
+	// RootName is the name under which the root key's acts are logged.
+	RootName = "root"
+
+	// grantSeparator occurs in no JWT, and is legal in a bearer token.
+	grantSeparator = "~"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$`)
+
+// Grant is the root key's statement that the holder of another key may make some calls.
+type Grant struct {
+	// Name appears in the gateways' logs. It need not be unique.
+	Name string `json:"name"`
+	// ID is the holder's public key, by which the credential is revoked.
+	ID        network.Identity `json:"id"`
+	Scopes    []Scope          `json:"scopes"`
+	ExpiresAt time.Time        `json:"expires_at"`
+	// Issuer is the root key's identity.
+	Issuer network.Identity `json:"issuer"`
+}
+
+// IsRoot reports whether the holder is the root key itself.
+func (g Grant) IsRoot() bool { return g.ID == g.Issuer }
+
+// Allows reports whether the holder may make the calls of scope.
+func (g Grant) Allows(scope Scope) bool { return g.IsRoot() || slices.Contains(g.Scopes, scope) }
+
+func (g Grant) validate() error {
+	switch {
+	case !namePattern.MatchString(g.Name) || strings.EqualFold(g.Name, RootName):
+		return fmt.Errorf("name %.80q must match %s and must not be %q", g.Name, namePattern, RootName)
+	case len(g.Scopes) == 0 || slices.ContainsFunc(g.Scopes, func(scope Scope) bool { return !slices.Contains(Scopes, scope) }):
+		return fmt.Errorf("scopes are %.80q, expected one or more of %q", g.Scopes, Scopes)
+	}
+	return nil
+}
+
+type grantClaims struct {
+	jwt.RegisteredClaims
+	Name   string  `json:"name"`
+	Scopes []Scope `json:"scopes"`
+}
+
+func (c *grantClaims) readGrant() (Grant, error) {
+	if c.ExpiresAt == nil {
+		return Grant{}, errors.New("the grant has no expiry")
+	}
+	grant := Grant{Name: c.Name, Scopes: c.Scopes, ExpiresAt: c.ExpiresAt.UTC()}
+	err := errors.Join(grant.ID.UnmarshalText([]byte(c.Subject)), grant.Issuer.UnmarshalText([]byte(c.Issuer)), grant.validate())
+	if err == nil && grant.IsRoot() {
+		err = errors.New("the grant's subject is its issuer")
+	}
+	return grant, err
+}
+
+// formatGrantAudience differs from every token's audience. A grant is no secret, so it must not pass for a token.
+func formatGrantAudience(networkID network.Hash) string {
+	return "tuvalo/grant/v1/" + networkID.String()
+}
+
+// VerifyGrant checks that root signed the grant for the network, and that it has not expired at now.
+func VerifyGrant(signed string, root network.Identity, networkID network.Hash, now time.Time) (Grant, error) {
+	var claims grantClaims
+	if err := verifyClaims(signed, &claims, root, now, formatGrantAudience(networkID)); err != nil {
+		return Grant{}, fmt.Errorf("verify the credential against the exchange's current key %s: %w", root, err)
+	}
+	grant, err := claims.readGrant()
+	// Unlike a token, a grant lasts far longer than any clock skew, so it gets no leeway.
+	if err == nil && now.After(grant.ExpiresAt) {
+		err = fmt.Errorf("credential %q expired at %s", grant.Name, grant.ExpiresAt.Format(time.RFC3339))
+	}
+	return grant, err
+}
+
+// Authenticate checks a bearer token at gateway and returns what its signer may do. The caller checks for a revocation.
+func Authenticate(bearer string, root network.Identity, networkID network.Hash, gateway network.Identity, now time.Time) (Grant, error) {
+	signedGrant, token, isDelegated := strings.Cut(bearer, grantSeparator)
+	if isDelegated {
+		grant, err := VerifyGrant(signedGrant, root, networkID, now)
+		if err == nil {
+			_, err = verifyToken(token, grant.ID, networkID, gateway, now)
+		}
+		return grant, err
+	}
+	expiry, err := verifyToken(bearer, root, networkID, gateway, now)
+	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
+		err = fmt.Errorf("the token expires at %s: %w", expiry.UTC().Format(time.RFC3339), ErrRootTokenTooLong)
+	}
+	return Grant{Name: RootName, ID: root, Issuer: root}, err
+}
+
+// ErrRootTokenTooLong refuses a token that could not be revoked for longer than MaxRootTokenLifetime.
+var ErrRootTokenTooLong = errors.New(`a token of the exchange's root key lasts at most 24h; for longer, use "tuvalo credential issue"`)
+
+// Credential is a private key that acts for the exchange: the root key, or a key with the root's grant.
+type Credential struct {
+	Key ed25519.PrivateKey
+	// SignedGrant is empty for the root key.
+	SignedGrant string
+}
+
+// Issue returns a new key with root's grant of scopes. It contacts no node.
+func Issue(root ed25519.PrivateKey, networkID network.Hash, name string, lifetime time.Duration, scopes ...Scope) (Credential, error) {
+	if lifetime < time.Second || lifetime > MaxGrantLifetime {
+		return Credential{}, fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
+	}
+	_, key, err := ed25519.GenerateKey(nil)
+	if err = errors.Join(err, Grant{Name: name, Scopes: scopes}.validate()); err != nil {
+		return Credential{}, err
+	}
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, grantClaims{Name: name, Scopes: scopes, RegisteredClaims: jwt.RegisteredClaims{
+		Issuer: network.GetIdentity(root).String(), Subject: network.GetIdentity(key).String(),
+		Audience: jwt.ClaimStrings{formatGrantAudience(networkID)}, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
+	}}).SignedString(root)
+	return Credential{key, signed}, err
+}
+
+// ReadGrant returns the credential's grant without verifying it.
+func (c Credential) ReadGrant() (Grant, error) {
+	identity := network.GetIdentity(c.Key)
+	if c.SignedGrant == "" {
+		return Grant{Name: RootName, ID: identity, Issuer: identity}, nil
+	}
+	var claims grantClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(c.SignedGrant, &claims); err != nil {
+		return Grant{}, fmt.Errorf("read the credential's grant: %w", err)
+	}
+	grant, err := claims.readGrant()
+	if err == nil && grant.ID != identity {
+		err = fmt.Errorf("the grant is for key %s, but the credential has key %s", grant.ID, identity)
+	}
+	return grant, err
+}
+
+// AttachGrant returns the bearer token for a token that the credential's key has signed.
+func (c Credential) AttachGrant(token string) string {
+	if c.SignedGrant == "" {
+		return token
+	}
+	return c.SignedGrant + grantSeparator + token
+}
+
+// Encode returns the key's seed followed by the signed grant.
+func (c Credential) Encode() []byte { return append(c.Key.Seed(), c.SignedGrant...) }
+
+// Parse reverses Encode for a delegated credential.
+func Parse(data []byte) (Credential, error) {
+	if len(data) <= ed25519.SeedSize {
+		return Credential{}, fmt.Errorf("the credential has %d bytes, expected more than %d", len(data), ed25519.SeedSize)
+	}
+	parsed := Credential{ed25519.NewKeyFromSeed(data[:ed25519.SeedSize]), string(data[ed25519.SeedSize:])}
+	_, err := parsed.ReadGrant()
+	return parsed, err
+}
