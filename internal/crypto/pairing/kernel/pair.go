@@ -51,7 +51,6 @@ func (c *converter) convertLines(table *LineTable) lineLimbs {
 // pairerState holds one pairing in each lane. It has no pointers, so the allocator adds no header and
 // aligns it to a cache line.
 type pairerState[E any] struct {
-	mergedState[E]
 	value        fp12[E]
 	temporaries  [3]fp12[E]
 	powers       [3]fp12[E]

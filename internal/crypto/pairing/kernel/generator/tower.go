@@ -92,41 +92,12 @@ func (f *formula) square4(a, b vector) (even, odd vector) {
 		join(subtract(shared, multiply(bSum, scale(2, a1))), subtract(shared, multiply(aReal, subtract(b0, b1))))
 }
 
-// multiply12 is Karatsuba's method on the Fp6 product multiply6.
-func (f *formula) multiply12(x, y vector, multiply6 func(x, y vector) vector) vector {
-	a, b := split12(x)
-	c, d := split12(y)
-	ac, bd := multiply6(a, c), multiply6(b, d)
-	cross := subtract(multiply6(f.normalize(add(a, b)), f.normalize(add(c, d))), add(ac, bd))
-	return join12(add(ac, multiplyByV(bd)), cross)
-}
-
 func defineMultiply12(f *formula) {
-	f.reduceInto(f.getParameter("z", 6, 2), f.multiply12(f.getParameter("x", 6, 2), f.getParameter("y", 6, 2), f.multiply6))
-}
-
-func defineMultiplyMiller(f *formula) {
-	z := f.getParameter("z", 6, 2)
-	f.reduceInto(z, f.multiply12(z, f.getParameter("x", 6, 2), f.multiply6Scaled))
-}
-
-func defineSumPairs(f *formula) {
-	x, sum := f.getParameter("x", 8), make(vector, 1)
-	for i := 0; i < len(x); i += 2 {
-		sum = add(sum, f.multiply(x[i:i+1], x[i+1:i+2]))
-	}
-	f.reduceInto(f.getParameter("z"), sum)
-}
-
-// defineMultiplyRows is Winograd's inner product.
-func defineMultiplyRows(f *formula) {
-	x, y := f.getParameter("x", 8), f.getParameter("y", 8)
-	sum := negate(add(f.getParameter("xPairs"), f.getParameter("yPairs")))
-	for i := 0; i < len(x); i += 2 {
-		factors := add(x[i:i+2], join(y[i+1:i+2], y[i:i+1]))
-		sum = add(sum, f.call(multiplyPrimitive, nil, join(f.normalize(factors[:1]), factors[1:])))
-	}
-	f.reduceFused(f.getParameter("z"), sum)
+	a, b := split12(f.getParameter("x", 6, 2))
+	c, d := split12(f.getParameter("y", 6, 2))
+	ac, bd := f.multiply6(a, c), f.multiply6(b, d)
+	cross := subtract(f.multiply6(f.normalize(add(a, b)), f.normalize(add(c, d))), add(ac, bd))
+	f.reduceInto(f.getParameter("z", 6, 2), join12(add(ac, multiplyByV(bd)), cross))
 }
 
 func defineSquareMiller(f *formula) {
