@@ -73,3 +73,24 @@ registers.
 `BatchSize` was 64 before the kernel existed. It is now the eight lanes: in one run 64 points took 92 µs
 each and 8 took 85, and short tasks spread a round more evenly. A batch takes 0.6 to 1.4 ms however few
 lanes it fills, and gnark-crypto 0.5 to 0.7 ms per point, so a remainder of one point goes to it.
+
+## Building the last two ideas
+
+Merged lines and shared inversions had been estimated at 9% and 4%. I built both. Each gave gnark-crypto's results, and each was timed alternately with the
+present code, 600 to 1,000 times on a loaded machine. Times are minimum / median.
+
+| Change | Before | After | Share of a pairing |
+|---|---|---|---|
+| Merged lines, Miller loop, AVX-512 | 225 / 333 µs | 213 / 307 µs | 1.8% / 2.7% |
+| The same, AVX2 | 266 / 408 µs | 237 / 359 µs | 3.9% / 4.0% |
+| The same on AVX-512 without broadcasting the constants, as a bound for precomputed vectors | 230 / 329 µs | 213 / 303 µs | 2.5% / 2.4% |
+| Inversions shared by 32 points, three series | 2,500, 2,364, 2,334 µs (minimum) | 2,381, 2,320, 2,310 µs | 1.1 to 4.8% / 3.1 to 6.8% |
+
+- **Merged lines** (commit a8604e5). Four steps become one polynomial of 45 monomials, so 17 factors replace 68 lines. Winograd's inner product halves its
+  multiplications and Toom takes three Fp2 products off the full multiplication. That is 93 products and 24 reductions for 112 and 64. The estimate counted only those. The sums
+  of Winograd's method fail the generator's proof unless one factor is normalized, and those passes take most of the gain. The polynomials cost 1.6 ms per round and process,
+  which is repaid after 500 to 1,100 bids. A gateway or opener has 400 to 800 of an ordinary round.
+- **Shared inversions.** Four batches ran as coroutines that met at each inversion, with Montgomery's trick on whole vectors. A task is then 2.3 to 3.7 ms
+  instead of 0.6 to 1.0. That is how long a live round waits behind a replayed one, and how uneven a round's end is, so it loses more than it gains below about 500 bids per core.
+
+Neither is kept: together they give 3 to 9% of the pairings in rounds of tens of thousands of bids, and make ordinary rounds slower.
