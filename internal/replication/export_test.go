@@ -36,6 +36,10 @@ func (c Cluster) ListDesired() []int                 { return c.listDesired() }
 func (c Cluster) SetDesired(indexes ...int)          { c.setMembers(listMembers(indexes...)) }
 func (c Cluster) GetDisk(index int) *faultfs.CrashFS { return c.nodes[index].disk }
 
+func (c Cluster) ListFiles(index int, suffix string) []string {
+	return c.listFilesWithSuffix(index, suffix)
+}
+
 // HoldMessages holds each message for as long as isHeld says so. A later call offers them again.
 func (c Cluster) HoldMessages(isHeld func(from, to int, kind transport.Kind, payload []byte) bool) {
 	c.network.setFilter(func(from, to int, kind transport.Kind, payload []byte) verdict {

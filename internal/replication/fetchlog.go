@@ -50,10 +50,10 @@ func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequ
 	for _, run := range slices.Backward(g.repair.logRuns) {
 		index := request.GetIndex()
 		if request.GetTerm() != 0 {
-			if term, err := run.Term(index); err != nil || term != request.GetTerm() {
+			// Entries of one term come from one leader's log, so the preceding entry may show the match too.
+			if index--; !hasEntry(run, index+1, request.GetTerm()) && !hasEntry(run, index, request.GetTerm()) {
 				continue
 			}
-			index--
 		}
 		_, last := run.GetBounds()
 		for size := 0; index <= last.Index && index >= max(1, request.GetFirstIndex()) && size < g.limits.snapshotChunkSize; index-- {
@@ -68,6 +68,11 @@ func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequ
 		}
 	}
 	return response, nil
+}
+
+func hasEntry(log *raftlog.Log, index, term uint64) bool {
+	actualTerm, err := log.Term(index)
+	return err == nil && actualTerm == term
 }
 
 // fetchEntries returns consecutive entries in ascending order.

@@ -63,7 +63,10 @@ func (g *Group) fetchState(ctx context.Context, raftID, minIndex, pinIndex uint6
 			continue
 		}
 		if index < minIndex {
-			return nil, fmt.Errorf("%w: no peer has a whole state of at least index %d", errNotRepaired, minIndex)
+			if errors.Is(err, errNoStateSource) {
+				err = fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
+			}
+			break
 		}
 		if err = g.buildState(ctx, appliedByIndex[index], sourcesByIndex[index]); !errors.Is(err, errNotRepaired) {
 			return appliedByIndex[index], err

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -258,13 +260,19 @@ func (h *historyTest) checkCompleteness(index int) bool {
 // checkRead requires that a gateway which has applied a bid returns it or an error.
 func (h *historyTest) checkRead(index int, acknowledged *acknowledgedBid) error {
 	g := h.gateways[index]
-	if g == nil || g.group.GetStatus().AppliedIndex < acknowledged.maxIndex {
-		return errors.New("the bid is not applied")
+	if g == nil {
+		return errors.New("the gateway is stopped")
 	}
 	isFound := false
-	err := g.store.ScanBids(h.Context(), acknowledged.Round, 0, func(stored *bidstore.Bid) bool {
-		isFound = isFound || bytes.Equal(stored.Bytes(), acknowledged.Bytes())
-		return true
+	// A repair cannot replace the state during a view.
+	err := g.group.View(func(pebble.Reader) error {
+		if g.group.GetStatus().AppliedIndex < acknowledged.maxIndex {
+			return errors.New("the bid is not applied")
+		}
+		return g.store.ScanBids(h.Context(), acknowledged.Round, 0, func(stored *bidstore.Bid) bool {
+			isFound = isFound || bytes.Equal(stored.Bytes(), acknowledged.Bytes())
+			return true
+		})
 	})
 	if err == nil && !isFound {
 		h.reportViolation("answers-complete", "node %d answers for round %d without a bid", index, acknowledged.Round)
@@ -339,6 +347,28 @@ func (h *historyTest) damageBid(index int, acknowledged *acknowledgedBid) {
 	require.NoError(h, errors.Join(err, file.Sync(), file.Close()))
 }
 
+// damageReplica cuts a gateway's power and flips a bit of its Raft log or state. Node 0 also loses that file's parity.
+func (h *historyTest) damageReplica(index int) {
+	if h.gateways[index] == nil {
+		return
+	}
+	h.killGateways(index)
+	paths := h.ListFiles(index, []string{".sst", ".segment"}[h.random.IntN(2)])
+	if len(paths) == 0 {
+		return
+	}
+	path := paths[h.random.IntN(len(paths))]
+	// Without parity the gateway loses a copy, as a wiped one does.
+	if index == 0 || strings.HasSuffix(path, ".segment") {
+		if len(h.incomplete) >= len(h.ListDesired())/2 {
+			return
+		}
+		h.incomplete[index] = true
+		require.NoError(h, h.GetDisk(index).RemoveAll(path+parity.Suffix))
+	}
+	require.NoError(h, faultfs.FlipBit(h.GetDisk(index), path, h.random.Int64()))
+}
+
 func (h *historyTest) killGateways(indexes ...int) {
 	h.Kill(indexes...)
 	h.mutex.Lock()
@@ -365,7 +395,7 @@ func (h *historyTest) injectFault() {
 	members := h.ListDesired()
 	index, other := members[h.random.IntN(len(members))], members[h.random.IntN(len(members))]
 	isMembershipSettled := slices.Equal(h.voters, slices.Sorted(slices.Values(members)))
-	switch choice := h.random.IntN(14); {
+	switch choice := h.random.IntN(16); {
 	case choice == 0:
 		h.killGateways(index)
 	case choice == 1:
@@ -397,7 +427,9 @@ func (h *historyTest) injectFault() {
 		h.SetDesired(desired...)
 	case choice == 9 && len(h.bids) > 0 && len(members) == 5:
 		h.damageBid(index, h.bids[h.random.IntN(len(h.bids))])
-	case choice >= 10 && len(h.bids) > 0:
+	case choice == 10 || choice == 11:
+		h.damageReplica(index)
+	case choice >= 12 && len(h.bids) > 0:
 		_ = h.checkRead(index, h.bids[len(h.bids)-1-h.random.IntN(min(20, len(h.bids)))]) // A fault may fail it.
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -25,14 +26,16 @@ import (
 // what it can still read to the others, which may be damaged too.
 //
 // Invariant: a replica gives up a Raft ID or a state that it can partly read only if the
-// repair has failed and a majority of the voters runs without it. That majority holds
-// every committed entry.
+// repair has failed and either a majority of the voters runs without it, which holds every
+// committed entry, or all other voters run, so that no further copy can appear.
 
 const (
 	repairCallTimeout = pinTimeout + 3*time.Second
 	maxRepairDelay    = 5 * time.Second
 	// minRepairAttempts outlasts a peer's restart of its own replica.
 	minRepairAttempts = 3
+	// A log entry has no copy left if none is found for this long with all voters up.
+	lossTimeout = 30 * time.Second
 )
 
 // The values of the label of the metric of repairs.
@@ -50,7 +53,9 @@ type repairHandler = func(ctx context.Context, request []byte) ([]byte, error)
 // repairState is the part of a Group that repairs use.
 type repairState struct {
 	// openDamage is what Open has found.
-	openDamage      error
+	openDamage error
+	// lastAbsenceAt is when a repair last could not see every other voter.
+	lastAbsenceAt   time.Time
 	handlers        map[transport.Kind]repairHandler
 	filesRepairedAt atomic.Pointer[time.Time]
 
@@ -162,10 +167,18 @@ func (g *Group) tryRepair(ctx context.Context, mayGiveUp bool) error {
 		return g.replaceRaftID() // Nothing is left of the log.
 	}
 	// This comes before the attempt, so that the attempt can reach the voters that it has seen.
-	isDispensable := mayGiveUp && g.waitForOtherMajority(ctx)
+	var isDispensable, areAllUp bool
+	if mayGiveUp {
+		isDispensable, areAllUp = g.observeVoters(ctx)
+	}
+	if !areAllUp {
+		g.repair.lastAbsenceAt = time.Now()
+	}
 	if s.log == nil {
 		err := g.repairLog(ctx, s.logRuns[len(s.logRuns)-1])
-		if errors.Is(err, errNotRepaired) && isDispensable && ctx.Err() == nil {
+		// Only a running replica can take part in the rebuild that the group then needs.
+		isLost := time.Since(g.repair.lastAbsenceAt) > lossTimeout && areAllUp
+		if errors.Is(err, errNotRepaired) && (isDispensable || isLost) && ctx.Err() == nil {
 			return g.replaceRaftID()
 		}
 		return err
@@ -181,25 +194,27 @@ func (g *Group) tryRepair(ctx context.Context, mayGiveUp bool) error {
 	return err
 }
 
-// waitForOtherMajority reports whether a majority of the voters runs under its Raft IDs. A
-// replica sends no status while it repairs its files, so two cannot count on each other.
-func (g *Group) waitForOtherMajority(ctx context.Context) bool {
+// observeVoters reports whether a majority of the voters runs under its Raft IDs, and whether all other voters
+// run at all. A replica sends no status while it repairs its files, so two cannot count on each other.
+func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) {
 	for range len(g.inbox) {
 		<-g.inbox
 	}
 	var newest *peerpb.ReplicationMembership
+	runningNodes := map[network.Identity]bool{g.config.Self: true}
 	runningIDs, timeout := map[uint64]bool{}, time.After(peerTimeout)
 	for {
 		select {
 		case <-ctx.Done():
-			return false
+			return false, false
 		case <-timeout:
 			voters := listVoters(newest)
 			voterCount := len(voters)
+			isAnyDown := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool { return !runningNodes[getIdentity(voter)] })
 			running := slices.DeleteFunc(voters, func(voter *peerpb.ReplicationMember) bool { return !runningIDs[voter.GetRaftId()] })
-			return len(running) > voterCount/2
+			return len(running) > voterCount/2, voterCount > 1 && !isAnyDown
 		case message := <-g.inbox:
-			runningIDs[message.status.GetRaftId()] = true
+			runningIDs[message.status.GetRaftId()], runningNodes[message.from] = true, true
 			if message.status.GetMembership().GetVersion() > newest.GetVersion() {
 				newest = message.status.GetMembership()
 			}
@@ -207,16 +222,28 @@ func (g *Group) waitForOtherMajority(ctx context.Context) bool {
 	}
 }
 
-// replaceRaftID starts an empty log under a new Raft ID. It keeps a readable state, which is valid but old.
-func (g *Group) replaceRaftID() error {
-	if g.readApplied() == nil {
+// replaceRaftID keeps a readable state and the intact entries that follow it, which are valid but old.
+func (g *Group) replaceRaftID() (err error) {
+	applied := g.readApplied()
+	if applied == nil {
 		return g.setAside(currentName)
 	}
-	metadata := raftlog.Metadata{RaftID: newRandomID(), StateGeneration: g.store.state.generation}
+	base := raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
+	metadata := raftlog.Metadata{Term: base.Term}
+	var entries []*raftpb.Entry
+	for _, run := range g.store.logRuns {
+		if _, last := run.GetBounds(); hasEntry(run, base.Index, base.Term) {
+			if entries, err = run.Entries(base.Index+1, last.Index+1, math.MaxUint64); err != nil {
+				return err
+			}
+			metadata = run.GetMetadata()
+		}
+	}
+	metadata.RaftID, metadata.StateGeneration = newRandomID(), g.store.state.generation
 	if err := g.setAside(currentName, logName); err != nil {
 		return err
 	}
-	if err := raftlog.Create(g.config.Directory.FS, g.getPath(currentName, logName), metadata); err != nil {
+	if err := raftlog.Replace(g.config.Directory.FS, g.getPath(currentName, logName), metadata, base, entries); err != nil {
 		return err
 	}
 	g.isTrusted = true

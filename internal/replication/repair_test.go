@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -200,5 +201,24 @@ func TestLostLogsCauseNoBootstrapAndKeepTheState(t *testing.T) {
 		c.start(0, 1, 2)
 		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
 		require.Equal(c.t, appliedIndex, c.getStatus(0).AppliedIndex)
+		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), []byte("rebuilt"), func(Survey) error { return nil }))
+		c.checkConverged()
+	})
+}
+
+// The group has lost a command, so it must stop. An operator's rebuild then keeps all earlier ones.
+func TestOnlyCopyOfAnEntryIsDamaged(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.kill(0)
+		c.propose(c.waitLeader(1, 2), 10)
+		c.kill(1)
+		c.wipe(2)
+		c.overwriteText(1, ".segment", c.acknowledged[6])
+		c.start(0, 1, 2)
+		c.waitUntil("a new Raft ID", func() bool { return c.countRejoins(1) == 1 })
+		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
+		maps.DeleteFunc(c.acknowledged, func(position uint64, _ string) bool { return position >= 6 })
+		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), []byte("rebuilt"), func(Survey) error { return nil }))
+		c.checkConverged()
 	})
 }

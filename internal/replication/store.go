@@ -189,8 +189,11 @@ func (g *Group) openStore(maxRepairedFileSize int64) error {
 	if err := s.state.deleteChangeLog(); err != nil {
 		return err
 	}
+	if err := g.loadMachine(s.state); err != nil {
+		return err
+	}
 	g.publishStatus(Status{AppliedIndex: applied.GetIndex(), Waiting: "starting"}, route{})
-	return g.loadMachine(s.state)
+	return nil
 }
 
 func (g *Group) loadMachine(state *stateDatabase) error {

@@ -123,14 +123,15 @@ func readReadableSectors(file vfs.File) ([]byte, error) {
 	return data, nil
 }
 
-// Replace replaces the closed, damaged log at path with one that holds entries after base.
+// Replace replaces the closed log at path, if any, with one that holds entries after base.
 // After a crash, either the old log is unchanged or the new one is Salvage's last run.
 func Replace(fileSystem vfs.FS, path string, metadata Metadata, base Position, entries []*raftpb.Entry) error {
 	old := &Log{fileSystem: fileSystem, path: path}
 	replacement := &Log{fileSystem: fileSystem, path: fileSystem.PathJoin(path, replacementName), segmentSize: math.MaxInt64}
-	numbers, err := old.listSegmentNumbers()
+	var numbers []uint64
+	err := replacement.writeWhole(metadata, base, entries)
 	if err == nil {
-		err = replacement.writeWhole(metadata, base, entries)
+		numbers, err = old.listSegmentNumbers()
 	}
 	if err == nil {
 		// The gap in the numbers makes Open fail until the old segments are gone.
