@@ -120,7 +120,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 func (g *gateway) openLog() (err error) {
 	nodeRuntime, machine := g.runtime, bidlog.NewMachine(g.store)
 	history := backfill.New(backfill.Config{
-		Self: nodeRuntime.Self, Store: g.store, Mesh: nodeRuntime.Mesh, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		Self: nodeRuntime.Self, Genesis: nodeRuntime.Chain.Genesis, Store: g.store,
+		Mesh: nodeRuntime.Mesh, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	g.group, err = replication.Open(replication.Config{
 		Settings: g.retention.Encode(),

@@ -103,7 +103,9 @@ func (h *historyTest) setUpGateway(index int, config *replication.Config) replic
 	store, err := bidstore.Open(config.Directory, config.Log)
 	require.NoError(h, err)
 	machine := bidlog.NewMachine(store)
-	service := backfill.New(backfill.Config{Self: config.Self, Store: store, Mesh: config.Mesh, Log: config.Log, Metrics: config.Metrics})
+	service := backfill.New(backfill.Config{
+		Self: config.Self, Genesis: h.sealing.Chain.Genesis, Store: store, Mesh: config.Mesh, Log: config.Log, Metrics: config.Metrics,
+	})
 	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, bidlog.SegmentFormat
 	return func(group *replication.Group) func() error {
 		service.Connect(group)

@@ -30,8 +30,6 @@ import (
 )
 
 const (
-	// workerCount is the budget: each worker has at most one chunk in flight.
-	workerCount = 8
 	// A pass starts again from the newest segment this often, so that new damage does not wait for old rounds.
 	maxPassDuration = 5 * time.Second
 	retryInterval   = time.Second
@@ -47,6 +45,7 @@ type Group interface {
 // Config is what a Service needs from its gateway.
 type Config struct {
 	Self    network.Identity
+	Genesis *network.Genesis
 	Store   *bidstore.Store
 	Mesh    replication.Mesh
 	Log     *slog.Logger
@@ -87,7 +86,7 @@ func (s *Service) Connect(group Group) {
 	s.group = group
 	s.handleCall(transport.KindFetchInventory, s.serveInventory)
 	s.handleCall(transport.KindFetchHistory, s.serveChunk)
-	s.store.SetFetcher(s.repairSegment)
+	s.store.SetFetcher(s.fetchForRead)
 }
 
 // Sync implements replication.History.
@@ -159,7 +158,7 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 			continue
 		}
 		workers.Go(func() error {
-			if err := s.repairSegment(ctx, id); err != nil {
+			if err := s.repairSegment(ctx, id, s.pauseForTriggers(s.newFetch(id))); err != nil {
 				failed.add(id, err)
 			}
 			return nil
@@ -171,9 +170,13 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 	return true
 }
 
+// fetchForRead is outside the budget.
+func (s *Service) fetchForRead(ctx context.Context, id bidstore.SegmentID) error {
+	return s.repairSegment(ctx, id, s.newFetch(id))
+}
+
 // repairSegment waits for any repair of the segment that is in progress, so that no range is fetched twice.
-// A reader calls it directly, outside the budget.
-func (s *Service) repairSegment(ctx context.Context, id bidstore.SegmentID) error {
+func (s *Service) repairSegment(ctx context.Context, id bidstore.SegmentID, fetch bidstore.Fetch) error {
 	// A repair reads the store, and may so become a reader of its own segment.
 	for ctx.Value(id) == nil {
 		finished := make(chan struct{})
@@ -192,5 +195,5 @@ func (s *Service) repairSegment(ctx context.Context, id bidstore.SegmentID) erro
 	if !s.store.GetMissing().Contains(id) {
 		return nil
 	}
-	return s.store.Repair(context.WithValue(ctx, id, true), id, s.newFetch(id))
+	return s.store.Repair(context.WithValue(ctx, id, true), id, fetch)
 }

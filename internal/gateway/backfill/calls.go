@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -20,8 +19,6 @@ import (
 const (
 	inventoryTimeout = 3 * time.Second
 	chunkTimeout     = 30 * time.Second
-	// A source that has failed is the last choice for this long.
-	failurePenalty = time.Second
 	// damagedRangeSize is what a repair fetches first. It holds the largest record.
 	damagedRangeSize = 64 << 10
 )
@@ -126,20 +123,16 @@ func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
 
 // fetchChunk asks one member after another. A member need not hold the whole segment.
 func (s *Service) fetchChunk(ctx context.Context, request chunkRequest) ([]byte, error) {
-	encoded, err := binary.Append(nil, binary.BigEndian, request)
-	if err != nil {
-		return nil, err
-	}
 	candidates, failure := s.group.ListReplicas(), &noCopyError{}
 	for source := s.config.Self; ctx.Err() == nil; {
 		if candidates = slices.DeleteFunc(candidates, func(other network.Identity) bool { return other == source }); len(candidates) == 0 {
 			return nil, failure
 		}
-		source = s.sources.acquire(candidates)
-		callContext, cancel := context.WithTimeout(ctx, chunkTimeout)
-		chunk, err := s.config.Mesh.Call(callContext, source, transport.KindFetchHistory, encoded)
-		cancel()
-		if s.sources.release(source, len(chunk) > 0); err != nil {
+		var chunkSize uint32
+		source, chunkSize = s.sources.acquire(candidates)
+		start := time.Now()
+		chunk, err := s.callSource(ctx, source, chunkRequest{request.ID, request.Offset, min(request.MaxBytes, chunkSize)})
+		if s.sources.release(source, len(chunk) > 0, time.Since(start)); err != nil {
 			failure.unreachable, failure.lastCause = append(failure.unreachable, source), err
 		} else if len(chunk) > 0 {
 			return chunk, nil
@@ -148,43 +141,12 @@ func (s *Service) fetchChunk(ctx context.Context, request chunkRequest) ([]byte,
 	return nil, ctx.Err()
 }
 
-// sourceTable gives each call to the least busy member, so a fast one serves more than a slow one.
-type sourceTable struct {
-	mutex   sync.Mutex
-	sources map[network.Identity]sourceState
-}
-
-type sourceState struct {
-	callCount int
-	failedAt  time.Time
-}
-
-func (t *sourceTable) acquire(candidates []network.Identity) network.Identity {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
-	getPenalty := func(source sourceState) time.Duration {
-		return failurePenalty - min(now.Sub(source.failedAt), failurePenalty)
+func (s *Service) callSource(ctx context.Context, source network.Identity, request chunkRequest) ([]byte, error) {
+	encoded, err := binary.Append(nil, binary.BigEndian, request)
+	if err != nil {
+		return nil, err
 	}
-	chosen := slices.MinFunc(candidates, func(left, right network.Identity) int {
-		a, b := t.sources[left], t.sources[right]
-		return cmp.Or(cmp.Compare(getPenalty(a), getPenalty(b)), cmp.Compare(a.callCount, b.callCount))
-	})
-	if t.sources == nil {
-		t.sources = map[network.Identity]sourceState{}
-	}
-	source := t.sources[chosen]
-	source.callCount++
-	t.sources[chosen] = source
-	return chosen
-}
-
-func (t *sourceTable) release(identity network.Identity, hasSucceeded bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	source := t.sources[identity]
-	if source.callCount--; !hasSucceeded {
-		source.failedAt = time.Now()
-	}
-	t.sources[identity] = source
+	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+	defer cancel()
+	return s.config.Mesh.Call(ctx, source, transport.KindFetchHistory, encoded)
 }

@@ -1,0 +1,58 @@
+package backfill
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The invariants are tested together with Raft, in replication.TestHistoryUnderRandomFaults.
+
+func TestBackfillPausesAroundEachTrigger(t *testing.T) {
+	genesis := networktest.New(t, networktest.Options{}).Chain.Genesis
+	percent := genesis.GetPeriod() / 100
+	for offset, expected := range map[time.Duration]time.Duration{-5: 0, -4: 12, 0: 8, 7: 1, 8: 0, 50: 0} {
+		require.Equal(t, expected*percent, computePause(genesis, genesis.GetTriggerTime(9).Add(offset*percent)), "offset %d%%", offset)
+	}
+	require.Zero(t, computePause(genesis, genesis.GetTriggerTime(1).Add(-time.Hour)))
+}
+
+func TestCallsGoToTheLeastBusySourceThatWorks(t *testing.T) {
+	var table sourceTable
+	near, far := network.Identity{1}, network.Identity{2}
+	requireChoice := func(expected network.Identity, expectedSize uint32) {
+		chosen, size := table.acquire([]network.Identity{near, far})
+		require.Equal(t, expected, chosen)
+		require.Equal(t, expectedSize, size)
+	}
+	requireChoice(near, minChunkSize)
+	requireChoice(far, minChunkSize)
+	table.release(far, true, time.Second/16)
+	requireChoice(far, minChunkSize+1<<20)
+	table.release(near, false, 0)
+	requireChoice(far, minChunkSize+1<<20)
+}
+
+func FuzzServeChunk(f *testing.F) {
+	cluster := bidlogtest.NewCluster(f)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 3)...)
+	service := New(Config{Store: cluster.Leader.History})
+	request, err := binary.Append(nil, binary.BigEndian, chunkRequest{bidstore.GetBidsID(5), 0, 1 << 20})
+	require.NoError(f, err)
+	segment, err := service.serveChunk(request)
+	require.NoError(f, err)
+	require.NotEmpty(f, segment)
+	f.Add(request)
+	f.Add(request[1:])
+	f.Fuzz(func(t *testing.T, request []byte) {
+		chunk, _ := service.serveChunk(request) // Most requests are invalid.
+		require.Contains(t, string(segment), string(chunk))
+	})
+}
