@@ -16,7 +16,10 @@ import (
 
 const (
 	maxSpareCount = 4
-	zeroChunkSize = 1 << 20
+	// zeroWriteSize is one page. Linux caches a larger write as one unit, and every later append into
+	// that unit would count all of it as dirty. See journal/replication-pacing.md.
+	zeroWriteSize = 4 << 10
+	zeroSyncSize  = 1 << 20
 )
 
 // Maintain recycles or deletes the segments that hold only durably dropped
@@ -93,9 +96,10 @@ func (l *Log) writeZeros(path string) error {
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, min(zeroChunkSize, l.segmentSize))
-	for size := int64(0); size < l.segmentSize && err == nil; size += int64(len(zeros)) {
-		if _, err = file.Write(zeros); err == nil {
+	zeros := make([]byte, zeroWriteSize)
+	for size := int64(0); size < l.segmentSize && err == nil; {
+		size += zeroWriteSize
+		if _, err = file.Write(zeros); err == nil && (size%zeroSyncSize == 0 || size >= l.segmentSize) {
 			err = file.SyncData()
 		}
 	}
