@@ -23,15 +23,35 @@ type NodeReport struct {
 // GetStatus asks every node of the latest known roster once, without retries,
 // and waits for each until ctx ends.
 func (c *Client) GetStatus(ctx context.Context) []NodeReport {
-	ctx, cancel := c.bindContext(ctx)
-	defer cancel()
-	chain := c.GetChain()
 	var reports []NodeReport
 	for _, role := range network.Roles {
-		for _, member := range chain.GetLatestRoster().GetMembers(role) {
+		for _, member := range c.GetChain().GetLatestRoster().GetMembers(role) {
 			reports = append(reports, NodeReport{Role: role, Member: member})
 		}
 	}
+	return c.fillReports(ctx, reports)
+}
+
+// GetStatusOfRemovedKeypers is GetStatus for the keypers that a roster from firstVersion on lists, but the latest does not.
+func (c *Client) GetStatusOfRemovedKeypers(ctx context.Context, firstVersion uint64) []NodeReport {
+	chain, isListed := c.GetChain(), map[network.Identity]bool{}
+	var reports []NodeReport
+	for count := chain.GetLatestRoster().Version + 1; count > firstVersion; count-- {
+		roster, _ := chain.GetRoster(count - 1)
+		for _, member := range roster.Keypers {
+			if roster != chain.GetLatestRoster() && !isListed[member.Identity] {
+				reports = append(reports, NodeReport{Role: network.RoleKeyper, Member: member})
+			}
+			isListed[member.Identity] = true
+		}
+	}
+	return c.fillReports(ctx, reports)
+}
+
+func (c *Client) fillReports(ctx context.Context, reports []NodeReport) []NodeReport {
+	ctx, cancel := c.bindContext(ctx)
+	defer cancel()
+	chain := c.GetChain()
 	var requests sync.WaitGroup
 	for index := range reports {
 		report := &reports[index]

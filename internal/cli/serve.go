@@ -5,10 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
-	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -19,11 +16,10 @@ func NewNodeCommands(runNode func(context.Context, network.Role, node.Config, fu
 	for _, server := range []struct {
 		role    network.Role
 		summary string
-		setup   func(*node.Runtime) error
 	}{
-		{network.RoleRegistry, "Run a registry node: triggers, DKG board and schedule", registry.Setup},
-		{network.RoleKeyper, "Run a keyper: holds a secret share and releases round keys", keyper.Setup},
-		{network.RoleGateway, "Run a gateway: stores and opens bids", gateway.Setup},
+		{network.RoleRegistry, "Run a registry node: triggers, DKG board and schedule"},
+		{network.RoleKeyper, "Run a keyper: holds a secret share and releases round keys"},
+		{network.RoleGateway, "Run a gateway: stores and opens bids"},
 	} {
 		run := &cobra.Command{Use: "run", Short: "Run the node until SIGINT or SIGTERM", Args: cobra.NoArgs}
 		path := run.Flags().String("config", "", "the node's TOML `FILE`")
@@ -39,7 +35,7 @@ func NewNodeCommands(runNode func(context.Context, network.Role, node.Config, fu
 				return err
 			}
 			config.Bootstrap = bootstrap
-			return runNode(command.Context(), server.role, config, server.setup)
+			return runNode(command.Context(), server.role, config, nodeSetups[server.role])
 		}
 		commands = append(commands, newGroup(string(server.role), server.summary, run))
 	}

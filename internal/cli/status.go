@@ -39,19 +39,22 @@ type nodeOutput struct {
 	// HistoryComplete is set by gateways only.
 	HistoryComplete *bool    `json:"history_complete,omitempty"`
 	Warnings        []string `json:"warnings,omitempty"`
+	// IsRemoved marks a keyper that the latest roster lacks, and that is not retired yet.
+	IsRemoved bool `json:"removed,omitempty"`
 }
 
 type statusOutput struct {
-	NetworkID          network.Hash `json:"network_id"`
-	RosterVersion      uint64       `json:"roster_version"`
-	TriggeredRound     uint64       `json:"triggered_round"`
-	LastScheduledRound uint64       `json:"last_scheduled_round"`
-	Epoch              uint64       `json:"epoch"`
-	DKGPhase           string       `json:"dkg_phase"`
-	Threshold          int          `json:"threshold"`
-	SpareKeyperCount   int          `json:"spare_keypers"`
-	IncompleteRounds   roundRanges  `json:"incomplete_rounds,omitempty"`
-	Nodes              []nodeOutput `json:"nodes"`
+	NetworkID          network.Hash      `json:"network_id"`
+	RosterVersion      uint64            `json:"roster_version"`
+	TriggeredRound     uint64            `json:"triggered_round"`
+	LastScheduledRound uint64            `json:"last_scheduled_round"`
+	Epoch              uint64            `json:"epoch"`
+	DKGPhase           string            `json:"dkg_phase"`
+	Threshold          int               `json:"threshold"`
+	SpareKeyperCount   int               `json:"spare_keypers"`
+	Committees         []committeeOutput `json:"committees"`
+	IncompleteRounds   roundRanges       `json:"incomplete_rounds,omitempty"`
+	Nodes              []nodeOutput      `json:"nodes"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -81,13 +84,18 @@ func newStatusCommand() *cobra.Command {
 		if !slices.ContainsFunc(reports, isAnswered) {
 			return fmt.Errorf("none of the %d nodes answered; %s: %w", len(reports), reports[0].Member.Name, reports[0].Err)
 		}
-		return printStatus(command, summarizeStatus(s.client.GetChain(), reports))
+		ctx, cancel := withTimeout(s.ctx, *nodeTimeout)
+		defer cancel()
+		servingVersion, removed := fetchRemovedKeypers(ctx, s, reports)
+		return printStatus(command, summarizeStatus(s.client.GetChain(), servingVersion, append(reports, removed...)))
 	})
 }
 
-func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOutput {
+func summarizeStatus(chain *network.Chain, servingVersion uint64, reports []client.NodeReport) statusOutput {
 	roster := chain.GetLatestRoster()
-	output := statusOutput{NetworkID: chain.ID, RosterVersion: roster.Version, Threshold: roster.Threshold, SpareKeyperCount: -roster.Threshold}
+	output := statusOutput{NetworkID: chain.ID, RosterVersion: roster.Version, Committees: listCommittees(chain, servingVersion, reports)}
+	weakest := slices.MinFunc(output.Committees, func(a, b committeeOutput) int { return cmp.Compare(a.SpareKeyperCount, b.SpareKeyperCount) })
+	output.Threshold, output.SpareKeyperCount = weakest.Threshold, weakest.SpareKeyperCount
 	for _, report := range reports {
 		// Keypers may lie, so they supply no figure of the whole network.
 		if status := report.Status; report.Role != network.RoleKeyper && status != nil {
@@ -107,6 +115,8 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 			MissingCount: status.GetMissingRoundCount(), RaftState: status.GetRaftState(), Version: status.GetVersion(), Problems: status.GetProblems(),
 			PairingKernel: status.GetPairingKernel(), Warnings: status.GetWarnings(), ActiveFormat: status.GetActiveFormat(),
 		}
+		_, isListed := roster.FindMember(report.Role, report.Member.Identity)
+		entry.IsRemoved = !isListed
 		if report.Role == network.RoleRegistry {
 			entry.Round = status.GetTriggeredRound()
 		}
@@ -122,23 +132,8 @@ func summarizeStatus(chain *network.Chain, reports []client.NodeReport) statusOu
 			} else if len(entry.Problems) > 0 {
 				entry.State = stateNotReady
 			}
-			if report.Role == network.RoleKeyper {
-				output.SpareKeyperCount++
-			}
 		}
 		output.Nodes = append(output.Nodes, entry)
-	}
-	if roster.Version > 0 {
-		// The committee in charge may still be an earlier roster's, whose keypers were not asked.
-		var reported []int
-		for _, report := range reports {
-			if report.Role == network.RoleGateway && report.Status != nil && report.Status.SpareKeyperCount != nil {
-				reported = append(reported, int(report.Status.GetSpareKeyperCount()))
-			}
-		}
-		if len(reported) > 0 {
-			output.SpareKeyperCount = min(output.SpareKeyperCount, slices.Max(reported))
-		}
 	}
 	return output
 }
@@ -151,6 +146,9 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 		notes := slices.DeleteFunc(append([]string{entry.RaftState}, entry.Problems...), func(note string) bool { return note == "" })
 		if entry.MissingCount > 0 {
 			notes = append(notes, fmt.Sprintf("%d rounds to backfill", entry.MissingCount))
+		}
+		if entry.IsRemoved {
+			notes = append(notes, "removed, but needed until it is retired")
 		}
 		notes = append(notes, entry.Warnings...)
 		if entry.HistoryComplete != nil && !*entry.HistoryComplete {
@@ -167,6 +165,11 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 	}
 	if err := table.Flush(); err != nil {
 		return err
+	}
+	if len(output.Committees) > 1 {
+		for _, committee := range output.Committees {
+			fmt.Fprintf(&text, "\ncommittee      %s", committee)
+		}
 	}
 	if len(output.IncompleteRounds) > 0 {
 		fmt.Fprintf(&text, "\nincomplete     rounds %s may lack acknowledged bids", output.IncompleteRounds)

@@ -3,8 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
@@ -15,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/overlayfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/sharelog"
 )
@@ -33,7 +35,8 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 func newStoreCommand() *cobra.Command {
 	verify := &cobra.Command{
 		Use: "verify [DATA_DIRECTORY]", Short: "Check a stopped node's data directory and name what is damaged", Args: cobra.MaximumNArgs(1),
-		Long: "Changes nothing. A node repairs the damage from its peers when it is started.",
+		Long: "Needs only read access. With --config it also runs the node's start-up on a copy in memory, which checks\n" +
+			"the keys, the certificate and the network file against the data. A started node repairs damage from its peers.",
 	}
 	configPath := verify.Flags().String("config", "", "take the data directory from this configuration `FILE`")
 	verify.RunE = func(command *cobra.Command, arguments []string) error {
@@ -41,30 +44,49 @@ func newStoreCommand() *cobra.Command {
 			return errors.New("give either a data directory or --config FILE")
 		}
 		if len(arguments) > 0 {
-			return verifyStores(command, arguments[0])
+			return verifyStores(command, arguments[0], nil)
 		}
 		config, err := node.LoadConfig(*configPath)
 		if err != nil {
 			return err
 		}
-		return verifyStores(command, config.DataDirectory)
+		return verifyStores(command, config.DataDirectory, &config)
 	}
 	return newGroup("store", "Inspect a stopped node's data", verify)
 }
 
-func verifyStores(command *cobra.Command, path string) error {
-	directory, err := datadir.OpenStopped(vfs.Default, path)
+// verifyStores also simulates a start unless config is nil.
+func verifyStores(command *cobra.Command, path string, config *node.Config) error {
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	overlay, err := overlayfs.New(absolutePath)
+	if err != nil {
+		return fmt.Errorf("open data directory %s: %w", path, err)
+	}
+	directory, err := datadir.OpenStopped(overlay, absolutePath)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
+	verifiers, damagedFiles := storeVerifiers, map[string]bool{}
+	if config != nil {
+		config.DataDirectory = absolutePath
+		// This comes last, because it repairs the copy.
+		verifiers = append(slices.Clip(verifiers), func(directory *datadir.Directory) ([]datadir.Damage, error) {
+			damages, err := simulateStart(command.Context(), directory.Role, *config, overlay)
+			return slices.DeleteFunc(damages, func(damage datadir.Damage) bool { return damagedFiles[damage.File] }), err
+		})
+	}
 	var damageCount int
-	for _, verify := range storeVerifiers {
+	for _, verify := range verifiers {
 		damages, err := verify(directory)
 		if err := errors.Join(err, command.Context().Err()); err != nil {
 			return err
 		}
 		for _, damage := range damages {
+			damagedFiles[damage.File] = true
 			if err := printResult(command, damage, "%s", damage); err != nil {
 				return err
 			}
@@ -73,6 +95,9 @@ func verifyStores(command *cobra.Command, path string) error {
 	}
 	if damageCount > 0 {
 		return fmt.Errorf("%s is damaged (%d findings); start the node to repair it from its peers", path, damageCount)
+	}
+	if config == nil && !isJSON(command) {
+		printNote(command, "with --config instead of the directory, this also checks that the node would start")
 	}
 	return printResult(command, map[string]any{"data_dir": path, "role": directory.Role, "damage_count": 0}, "%s: the %s's data is intact", path, directory.Role)
 }

@@ -88,7 +88,7 @@ func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 	for _, roster := range rosters {
 		for _, role := range network.Roles {
 			for _, member := range roster.GetMembers(role) {
-				peers = append(peers, transport.Peer{Identity: member.Identity, Role: role, Address: member.PeerAddress})
+				peers = append(peers, transport.Peer{Identity: member.Identity, Role: role, Address: member.PeerAddress, Name: member.Name})
 				if member.Identity == r.Self {
 					r.status.name.Store(&member.Name)
 				}
@@ -194,5 +194,6 @@ func (r *Runtime) open() error {
 		return err
 	}
 	r.SetRosters(&genesis.Roster)
+	r.registerMeshDiagnosis()
 	return r.addHTTPServers(limits)
 }

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -38,10 +39,16 @@ func (s *server) execute(ctx context.Context, command *peerpb.RegistryCommand) e
 	if err := s.waitReadIndex(ctx); err != nil {
 		return err
 	}
-	if err := s.submit(ctx, command, nil); err != nil {
+	if err := s.submit(ctx, command, func() error { return s.checkAddresses(command) }); err != nil {
 		return err
 	}
 	return s.waitReadIndex(ctx)
+}
+
+// checkAddresses is no rule of the state machine, whose log may hold proposals from before this check.
+func (s *server) checkAddresses(command *peerpb.RegistryCommand) error {
+	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
+	return descriptor.CheckAddresses(readState(s.machine, (*schedule.State).GetChain).GetLatestRoster(), &next)
 }
 
 func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuvalov1.RosterProposal, error) {

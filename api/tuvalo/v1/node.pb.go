@@ -137,6 +137,8 @@ type NodeStatus struct {
 	NeedsRecovery bool `protobuf:"varint,20,opt,name=needs_recovery,json=needsRecovery,proto3" json:"needs_recovery,omitempty"`
 	// Set by gateways that have been recovered.
 	IncompleteRounds []*IncompleteRounds `protobuf:"bytes,21,rep,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
+	// The roster version of the first epoch that is not erased. The keypers of earlier ones are retired.
+	OldestRosterVersion *uint64 `protobuf:"varint,22,opt,name=oldest_roster_version,json=oldestRosterVersion,proto3,oneof" json:"oldest_roster_version,omitempty"`
 	// Gateways: how long before its trigger time a round closes, and the highest round that is past that cutoff.
 	CutoffMarginMs uint32 `protobuf:"varint,31,opt,name=cutoff_margin_ms,json=cutoffMarginMs,proto3" json:"cutoff_margin_ms,omitempty"`
 	CutoffRound    uint64 `protobuf:"varint,32,opt,name=cutoff_round,json=cutoffRound,proto3" json:"cutoff_round,omitempty"`
@@ -316,6 +318,13 @@ func (x *NodeStatus) GetIncompleteRounds() []*IncompleteRounds {
 		return x.IncompleteRounds
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetOldestRosterVersion() uint64 {
+	if x != nil && x.OldestRosterVersion != nil {
+		return *x.OldestRosterVersion
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetCutoffMarginMs() uint32 {
@@ -830,7 +839,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xc4\a\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x97\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -855,13 +864,15 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\ractive_format\x18\x19 \x01(\rR\factiveFormat\x12.\n" +
 	"\x10history_complete\x18\x11 \x01(\bH\x01R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
 	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
-	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x12(\n" +
+	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x127\n" +
+	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x02R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
 	"\bwarnings\x18+ \x03(\tR\bwarningsB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
-	"\x11_history_complete\"\xb2\x01\n" +
+	"\x11_history_completeB\x18\n" +
+	"\x16_oldest_roster_version\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12#\n" +

@@ -62,7 +62,10 @@ func (d *Descriptor) validate() error {
 	if !slices.Contains(network.Roles, d.Role) {
 		return fmt.Errorf("role is %q, expected one of %q", d.Role, network.Roles)
 	}
-	if err := d.Validate(d.Role); err != nil || d.Role != network.RoleKeyper {
+	if err := d.Validate(d.Role); err != nil {
+		return err
+	}
+	if _, err := checkDialable(d.Member); err != nil || d.Role != network.RoleKeyper {
 		return err
 	}
 	if _, err := curve.ParseG1(d.EncryptionKey); err != nil {
@@ -120,5 +123,8 @@ func AssembleGenesis(parameters Parameters, descriptors []Descriptor) (*network.
 		descriptor.addTo(&genesis.Roster)
 	}
 	genesis.Roster.Threshold = cmp.Or(parameters.Threshold, GetDefaultThreshold(len(genesis.Roster.Keypers)))
-	return genesis, genesis.Validate()
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	return genesis, CheckAddresses(&network.Roster{}, &genesis.Roster)
 }

@@ -45,7 +45,7 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 	if next.Threshold == current.Threshold && len(ListMissing(current, next))+len(ListMissing(next, current)) == 0 {
 		return nil, errors.New("the proposal changes no node and not the threshold")
 	}
-	return next, nil
+	return next, CheckAddresses(current, next)
 }
 
 // ListMissing returns the members of roster that other does not list identically.

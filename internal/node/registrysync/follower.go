@@ -166,6 +166,7 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 	), uint64(
 		last,
 	)
+	status.OldestRosterVersion = new(current.oldestRosterVersion)
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()
 	if entry, err := f.GetEntry(latest.GetRound()); err == nil {
 		status.Epoch = uint64(entry.Assignment.Epoch)

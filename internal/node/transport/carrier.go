@@ -29,6 +29,9 @@ type transferDialKey struct{}
 func IsTransferDial(ctx context.Context) bool { return ctx.Value(transferDialKey{}) != nil }
 
 func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, error) {
+	if m.IsDuplicate() {
+		return nil, ErrDuplicate
+	}
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()
 	if slices.Contains(stripedLanes, lane) && isSameGroup(m.config.Role, target.Role) {
@@ -115,6 +118,10 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 		return err
 	}
 	source, protocolIndex := m.getPeer(identity), slices.Index(config.NextProtos, state.NegotiatedProtocol)
+	if identity == m.self && !m.isOwnCertificate(&state) {
+		host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+		source.symptoms.duplicate.record(host)
+	}
 	if source == nil || protocolIndex < 0 {
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
 	}

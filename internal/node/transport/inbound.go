@@ -50,6 +50,10 @@ func (p *peer) serve(conn connection, lane Lane) {
 			current.links[Live].queue.push(frame{frameType: framePing})
 		}
 		wakeup.Signal(p.redial)
+		if p.liveInboundCount.Add(1) > 1 {
+			p.symptoms.replacement.record("")
+		}
+		defer p.liveInboundCount.Add(-1)
 	}
 	server := &inbound{peer: p, lane: lane, maxCalls: maxReplicaCalls, ctx: ctx, cancel: cancel, queue: newFrameQueue(lane), calls: map[uint32]context.CancelFunc{}}
 	if !isSameGroup(p.Role, p.mesh.config.Role) {

@@ -45,6 +45,8 @@ type Peer struct {
 	Identity network.Identity
 	Role     network.Role
 	Address  string
+	// Name is used only in warnings.
+	Name string
 }
 
 // Config holds the dependencies of a Mesh.
@@ -78,6 +80,9 @@ type Mesh struct {
 	peers           atomic.Pointer[map[network.Identity]*peer]
 	droppedFrames   *prometheus.CounterVec
 	goroutines      sync.WaitGroup
+	// ownAddress is the roster's address of this node, or empty.
+	ownAddress  atomic.Pointer[string]
+	isDuplicate atomic.Bool
 
 	// handshakeSemaphore is full while a handshake computes.
 	handshakeSemaphore chan struct{}
@@ -165,6 +170,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 	for _, description := range peers {
 		expected[description.Identity] = description
 	}
+	m.ownAddress.Store(new(expected[m.self].Address))
 	expected[m.self] = Peer{Identity: m.self, Role: m.config.Role}
 
 	m.mutex.Lock()

@@ -37,6 +37,9 @@ type peer struct {
 	redial          chan struct{}
 	session         atomic.Pointer[session]
 	silentIntervals atomic.Int32
+	// liveInboundCount is the number of connections from the peer that are being served on the live lane.
+	liveInboundCount atomic.Int32
+	symptoms         peerSymptoms
 
 	mutex        sync.Mutex
 	closeInbound [laneCount]context.CancelFunc
@@ -60,6 +63,10 @@ func (p *peer) maintain() {
 			}
 		} else {
 			p.mesh.config.Log.Debug("dial peer", "address", p.Address, "error", err)
+			// Each frame from the peer resets the count.
+			if p.silentIntervals.Swap(1) == 0 && !p.mesh.IsDuplicate() {
+				p.symptoms.oneWay.record(err.Error())
+			}
 		}
 		wakeup.Wait(p.ctx, p.redial, delay/2+rand.N(delay/2))
 		delay = min(2*delay, maxRedialDelay)

@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// DuplicateCheckInterval is how often a node should call CheckDuplicate.
+	DuplicateCheckInterval = 5 * time.Second
+	// symptomWindow outlasts two such intervals, so a lasting fault is reported without a gap.
+	symptomWindow = 3 * DuplicateCheckInterval
+	// A peer behind a failing link replaces its open connection at most once per silenceTimeout,
+	// which is 5 times in a window. Two processes do so at least twice per maxRedialDelay.
+	minReplacementCount = 8
+	// A peer that restarts is heard during one or two failed dials at most.
+	minOneWayCount = 4
+)
+
+// ErrDuplicate stops the dials of a process whose keys are in use at its roster address.
+var ErrDuplicate = errors.New("another process with this node's keys answers at its peer address")
+
+// symptom counts the recent occurrences of one sign of a fault. It is safe for concurrent use.
+type symptom struct {
+	mutex sync.Mutex
+	times []time.Time
+	// detail describes the last occurrence.
+	detail string
+}
+
+func (s *symptom) record(detail string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.times, s.detail = append(s.times[max(0, len(s.times)-minReplacementCount):], time.Now()), detail
+}
+
+// findRecent reports whether the symptom has occurred count times within symptomWindow.
+func (s *symptom) findRecent(count int) (detail string, found bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.detail, len(s.times) >= count && time.Since(s.times[len(s.times)-count]) < symptomWindow
+}
+
+// peerSymptoms are the signs that a peer is set up wrongly.
+type peerSymptoms struct {
+	// replacement is a new live connection from the peer while its last one is open.
+	replacement symptom
+	// oneWay is a failed dial of a peer whose own frames arrive.
+	oneWay symptom
+	// duplicate is a connection from another process with this node's own identity.
+	duplicate symptom
+}
+
+// isOwnCertificate tells this process from another with the same key, because each draws a random serial number.
+func (m *Mesh) isOwnCertificate(state *tls.ConnectionState) bool {
+	return bytes.Equal(state.PeerCertificates[0].Raw, m.certificate.Certificate[0])
+}
+
+// CheckDuplicate dials the node's own peer address. While another process proves there that it has
+// this node's key, this one dials no peer: the two would keep replacing each other's connections.
+func (m *Mesh) CheckDuplicate(ctx context.Context) {
+	isDuplicate := m.findDuplicate(ctx)
+	if m.isDuplicate.Store(isDuplicate); !isDuplicate {
+		return
+	}
+	for _, p := range *m.peers.Load() {
+		if current := p.session.Load(); current != nil && p.Identity != m.self {
+			current.cancel()
+		}
+	}
+}
+
+func (m *Mesh) findDuplicate(ctx context.Context) bool {
+	address := *m.ownAddress.Load()
+	if address == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	// A failure says nothing: many networks do not route a host's public address back to it.
+	socket, err := m.config.Dial(ctx, address)
+	if err != nil {
+		return false
+	}
+	defer socket.Close()
+	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == m.self })
+	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
+	stream, err := m.runHandshake(ctx, socket, tls.Client, config)
+	return err == nil && !m.isOwnCertificate(new(stream.ConnectionState()))
+}
+
+// IsDuplicate returns the result of the last CheckDuplicate.
+func (m *Mesh) IsDuplicate() bool { return m.isDuplicate.Load() }
+
+// ListWarnings describes the peers, this node included, whose connections show a wrong set-up.
+func (m *Mesh) ListWarnings() (warnings []string) {
+	for _, p := range *m.peers.Load() {
+		if host, found := p.symptoms.duplicate.findRecent(1); found {
+			warnings = append(warnings, fmt.Sprintf("a second process, at %s, runs with this node's keys; stop it", host))
+		}
+		if _, found := p.symptoms.replacement.findRecent(minReplacementCount); found {
+			warnings = append(warnings, fmt.Sprintf("%s keeps replacing its own connection; two processes probably run with its keys", p.Name))
+		}
+		if cause, found := p.symptoms.oneWay.findRecent(minOneWayCount); found && p.session.Load() == nil {
+			warnings = append(warnings, fmt.Sprintf("%s is running, but cannot be dialled at its peer address %s: %s", p.Name, p.Address, cause))
+		}
+	}
+	slices.Sort(warnings)
+	return warnings
+}
