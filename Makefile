@@ -114,7 +114,7 @@ scenario-plants:
 # Builds a sample of the planted bugs, and requires that the simulation and tuvalo-bench find them.
 .PHONY: test-mutants
 test-mutants:
-	go test ./internal/testing/simulation ./cmd/tuvalo-bench -run TestPlantedBugsAreFound -v -plants -plant-sample
+	go test ./internal/testing/simulation ./internal/replication ./cmd/tuvalo-bench -run TestPlantedBugsAreFound -v -plants -plant-sample
 
 # The pairing kernel uses an experimental package, whose API differs between Go releases.
 .PHONY: test-next-go

@@ -563,7 +563,8 @@ type ReplicationSnapshotCursor struct {
 	// 0 if the receiver holds nothing.
 	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// The receiver has the changes of all entries up to change_index, and those
-	// of the next entry to keys below change_key.
+	// of the next entry to keys below change_key. Only a leader of wire level 1
+	// sends changes; any other sets change_index to source_index.
 	ChangeIndex uint64 `protobuf:"varint,2,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	ChangeKey   []byte `protobuf:"bytes,3,opt,name=change_key,json=changeKey,proto3" json:"change_key,omitempty"`
 	// The receiver has the keys below copy_key, or all keys if has_all_keys is set.
@@ -666,14 +667,10 @@ type ReplicationSnapshotChunk struct {
 	Base *ReplicationSnapshotCursor `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
 	// The chunk applies to an empty database.
 	IsRestart bool `protobuf:"varint,8,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
-	// Encoded as in internal/replication/mutation.go.
+	// Encoded as in internal/replication/chunk.go.
 	Mutations []byte `protobuf:"bytes,9,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The receiver's applied state after this chunk.
-	Applied *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
-	// Chunks of one transfer_id may arrive in any order, and are handled in the
-	// order of sequence. Sequence 0 is the request for the cursor.
-	TransferId    uint64 `protobuf:"fixed64,11,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Sequence      uint64 `protobuf:"varint,12,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Applied       *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,20 +745,6 @@ func (x *ReplicationSnapshotChunk) GetApplied() *ReplicationAppliedState {
 		return x.Applied
 	}
 	return nil
-}
-
-func (x *ReplicationSnapshotChunk) GetTransferId() uint64 {
-	if x != nil {
-		return x.TransferId
-	}
-	return 0
-}
-
-func (x *ReplicationSnapshotChunk) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
 }
 
 var File_tuvalo_peer_v1_replication_proto protoreflect.FileDescriptor
@@ -845,7 +828,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"hasAllKeys\x12!\n" +
 	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12\x1f\n" +
 	"\vsource_term\x18\a \x01(\x04R\n" +
-	"sourceTerm\"\xd7\x02\n" +
+	"sourceTerm\"\xa6\x02\n" +
 	"\x18ReplicationSnapshotChunk\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
@@ -855,10 +838,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"is_restart\x18\b \x01(\bR\tisRestart\x12\x1c\n" +
 	"\tmutations\x18\t \x01(\fR\tmutations\x12A\n" +
 	"\aapplied\x18\n" +
-	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aapplied\x12\x1f\n" +
-	"\vtransfer_id\x18\v \x01(\x06R\n" +
-	"transferId\x12\x1a\n" +
-	"\bsequence\x18\f \x01(\x04R\bsequenceJ\x04\b\x01\x10\x05B8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aappliedJ\x04\b\x01\x10\x05J\x04\b\v\x10\fJ\x04\b\f\x10\rB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_replication_proto_rawDescOnce sync.Once
