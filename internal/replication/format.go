@@ -88,7 +88,7 @@ func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isCha
 			member.Settings, isChanged = report.Settings, true
 		}
 	}
-	if commonFormat > getFormat(membership) {
+	if commonFormat > getFormat(membership) && !r.isAnyStateUnchecked() {
 		membership.Format, isChanged = commonFormat, true
 	}
 	return isChanged

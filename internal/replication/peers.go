@@ -239,6 +239,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		ProposalRate:      r.placement.GetProposalRate(),
 		LeaderLatency:     int64(estimate.Latency),
 		ReachableRate:     estimate.ReachableRate,
+		IsCheckingState:   !r.group.repair.isStateChecked.Load(),
 		MaxFormat:         r.group.config.MaxFormat,
 		Settings:          r.group.config.Settings,
 	}

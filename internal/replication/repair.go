@@ -55,8 +55,10 @@ type repairState struct {
 	// openDamage is what Open has found.
 	openDamage error
 	// lastAbsenceAt is when a repair last could not see every other voter.
-	lastAbsenceAt   time.Time
-	handlers        map[transport.Kind]repairHandler
+	lastAbsenceAt time.Time
+	handlers      map[transport.Kind]repairHandler
+	// isStateChecked is true once this replica does not hold back a new format.
+	isStateChecked  atomic.Bool
 	filesRepairedAt atomic.Pointer[time.Time]
 
 	logMutex sync.RWMutex

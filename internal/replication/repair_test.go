@@ -222,3 +222,17 @@ func TestOnlyCopyOfAnEntryIsDamaged(t *testing.T) {
 		c.checkConverged()
 	})
 }
+
+func TestActivationWaitsUntilEveryStateIsIntact(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.damageEveryState(false)
+		c.kill(0, 1, 2)
+		// This machine reads nothing when it loads.
+		c.configure = func(_ int, config *Config) { config.Machine, config.MaxFormat = roundMachine{}, 2 }
+		c.start(0, 1, 2)
+		c.waitUntil("the activation", func() bool { return c.getStatus(0).ActiveFormat == 2 })
+		for index := range 3 {
+			require.Equal(c.t, 1, c.countRepairs(repairStateFromPeers, index))
+		}
+	})
+}

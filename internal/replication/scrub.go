@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,6 +21,7 @@ import (
 
 const (
 	scrubBytesPerSecond = 8 << 20
+	checkBytesPerSecond = 128 << 20
 	firstScrubDelay     = time.Minute
 	scrubPassDelay      = time.Hour
 	// A larger state, which only format 1 has, gets no parity: that would take a sixth more disk space.
@@ -133,13 +135,48 @@ func (g *Group) hasJustRepairedFiles() bool {
 	return repairedAt != nil && time.Since(*repairedAt) < staleReportWindow
 }
 
+// checkStateBeforeActivation reads the whole state until it finds no damage. A migration reads it in Apply.
+// Replicas with latent damage would each stop at another index, and could then not fill each other's gaps.
+func (r *replica) checkStateBeforeActivation() error {
+	g := r.group
+	for !g.repair.isStateChecked.Load() && getFormat(g.readApplied().GetMembership()) < g.config.MaxFormat {
+		err := r.scrubKeys(checkBytesPerSecond)
+		if r.ctx.Err() != nil || err != nil && !isDamage(err) {
+			return ignoreDamage(err)
+		}
+		if err == nil && !g.isStateDamaged() {
+			break
+		}
+		wakeup.Sleep(r.ctx, maxRepairDelay)
+	}
+	g.repair.isStateChecked.Store(true)
+	return nil
+}
+
+// ignoreDamage is for the errors of View, which reports damage to the repairer.
+func ignoreDamage(err error) error {
+	if isDamage(err) {
+		return nil
+	}
+	return err
+}
+
+func (r *replica) isAnyStateUnchecked() bool {
+	return slices.ContainsFunc(r.membership.GetMembers(), func(member *peerpb.ReplicationMember) bool {
+		p := r.peers[getIdentity(member)]
+		return !r.group.repair.isStateChecked.Load() || p != nil && p.status.GetIsCheckingState()
+	})
+}
+
 func (r *replica) runScrubber() error {
+	if err := r.checkStateBeforeActivation(); err != nil {
+		return err
+	}
 	for delay := firstScrubDelay; wakeup.Sleep(r.ctx, delay); delay = scrubPassDelay {
 		if err := r.group.useState(r.scrubFiles); err != nil {
 			return err
 		}
-		// View reports damage to the repairer.
-		if err := r.scrubKeys(); err != nil && !isDamage(err) {
+		if err := ignoreDamage(r.scrubKeys(scrubBytesPerSecond)); err != nil {
 			return err
 		}
 	}
@@ -150,7 +187,7 @@ func (r *replica) runScrubber() error {
 func (r *replica) scrubFiles(state *stateDatabase) error {
 	sizes, err := state.parity.ListProtected()
 	for name, size := range sizes {
-		if !r.paceScrub(size) || context.Cause(state.failure) != nil {
+		if !r.paceScrub(size, scrubBytesPerSecond) || context.Cause(state.failure) != nil {
 			break
 		}
 		if err := r.group.repairFile(state.parity, name); isDamage(err) {
@@ -163,21 +200,21 @@ func (r *replica) scrubFiles(state *stateDatabase) error {
 }
 
 // scrubKeys reads every key, which finds damage that is older than a file's parity.
-func (r *replica) scrubKeys() error {
+func (r *replica) scrubKeys(bytesPerSecond int64) error {
 	var scanned *peerpb.RepairRange
 	for {
 		err := r.group.View(func(state pebble.Reader) (err error) {
 			scanned, err = readRange(state, scanned.GetNextKey(), r.group.limits.snapshotChunkSize)
 			return err
 		})
-		if err != nil || !r.paceScrub(int64(len(scanned.GetMutations()))) || len(scanned.GetNextKey()) == 0 {
+		if err != nil || !r.paceScrub(int64(len(scanned.GetMutations())), bytesPerSecond) || len(scanned.GetNextKey()) == 0 {
 			return err
 		}
 	}
 }
 
 // paceScrub waits for the time that byteCount bytes may take. It returns false once the replica has stopped.
-func (r *replica) paceScrub(byteCount int64) bool {
+func (r *replica) paceScrub(byteCount, bytesPerSecond int64) bool {
 	r.group.metrics.scrubbedBytes.Add(float64(byteCount))
-	return wakeup.Sleep(r.ctx, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
+	return wakeup.Sleep(r.ctx, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
 }

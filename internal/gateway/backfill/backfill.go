@@ -13,6 +13,7 @@ package backfill
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -60,7 +61,10 @@ type Service struct {
 	sources sourceTable
 	// repairs maps each segment that is being repaired to a channel that is closed afterwards.
 	repairs sync.Map
-	removal removalCheck
+	// prefetched maps segments to the extents that they have matched since a snapshot was last prepared. The
+	// leader's call times out if much history is required, and its next snapshot must not verify all of that again.
+	prefetched sync.Map
+	removal    removalCheck
 
 	fetchedBytes prometheus.Counter
 }
@@ -152,7 +156,7 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 	workers.SetLimit(workerCount)
 	defer func() { _ = workers.Wait() }() // The workers return no error.
 	deadline := time.Now().Add(maxPassDuration)
-	for id := range missing.All() {
+	for id := range orderByRound(missing) {
 		// The repair of an archive segment also completes its rounds without bids.
 		if failed.contains(id) || !s.store.GetMissing().Contains(id) {
 			continue
@@ -168,6 +172,23 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 		}
 	}
 	return true
+}
+
+// orderByRound yields each archive segment just before the rounds that it describes. Archives of
+// a year would otherwise delay the newest bids, and their empty rounds would fragment the missing set.
+func orderByRound(missing bidstore.Rounds) iter.Seq[bidstore.SegmentID] {
+	return func(yield func(bidstore.SegmentID) bool) {
+		for round := max(missing.Bids.GetHighest(), missing.Archive.GetHighest()); round > 0; {
+			span := bidstore.GetArchiveID(round).GetRounds()
+			part := bidstore.Rounds{Bids: missing.Bids.IntersectRange(span), Archive: missing.Archive.IntersectRange(span)}
+			for id := range part.All() {
+				if !yield(id) {
+					return
+				}
+			}
+			round = span.First - 1
+		}
+	}
 }
 
 // fetchForRead is outside the budget.

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -22,6 +24,13 @@ func TestBackfillPausesAroundEachTrigger(t *testing.T) {
 		require.Equal(t, expected*percent, computePause(genesis, genesis.GetTriggerTime(9).Add(offset*percent)), "offset %d%%", offset)
 	}
 	require.Zero(t, computePause(genesis, genesis.GetTriggerTime(1).Add(-time.Hour)))
+}
+
+func TestNewestRoundsComeFirst(t *testing.T) {
+	missing := bidstore.Rounds{Bids: roundset.New(1024, 1026), Archive: roundset.New(1, 2048)}
+	require.Equal(t, []bidstore.SegmentID{
+		bidstore.GetArchiveID(1025), bidstore.GetBidsID(1026), bidstore.GetBidsID(1025), bidstore.GetArchiveID(1), bidstore.GetBidsID(1024),
+	}, slices.Collect(orderByRound(missing)))
 }
 
 func TestCallsGoToTheLeastBusySourceThatWorks(t *testing.T) {

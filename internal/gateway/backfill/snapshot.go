@@ -36,6 +36,7 @@ func (s *Service) PrepareSnapshot(ctx context.Context, state pebble.Reader, vote
 	if err := s.prefetchRounds(ctx, view, voters, required); err != nil {
 		return err
 	}
+	s.prefetched.Clear()
 	return s.store.Sync()
 }
 
@@ -100,12 +101,15 @@ func (s *Service) prefetchRounds(ctx context.Context, view bidstore.View, voters
 func (s *Service) prefetchSegments(ctx context.Context, view bidstore.View, voters []network.Identity, isRequired func(bidstore.SegmentID) bool) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(prefetchWorkerCount)
-	for id := range view.Extents {
-		if !isRequired(id) {
+	for id, extent := range view.Extents {
+		if matched, _ := s.prefetched.Load(id); !isRequired(id) || matched == extent {
 			continue
 		}
 		workers.Go(func() error {
 			err := s.store.Prefetch(ctx, view, id, s.newFetch(id))
+			if err == nil && id.Kind == bidstore.KindBids {
+				s.prefetched.Store(id, extent)
+			}
 			if isLostAtAll(err, voters) {
 				// Waiting would protect nothing, and no gateway could ever join again.
 				s.config.Log.Error("joining without a segment of which no gateway has a whole copy", "error", err)

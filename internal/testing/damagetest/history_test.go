@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -22,7 +23,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var previousBinary = flag.String("previous-binary", "", "path of the previous release's tuvalo, for TestSnapshotsDuringARollingUpgrade")
+var previousBinary = flag.String("previous-binary", "", "path of the previous release's tuvalo, for the tests of an upgrade")
 
 // readMetric returns 0 if the node or the metric is absent.
 func readMetric(node *devnet.Node, name string) float64 {
@@ -86,8 +87,8 @@ func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
 	a.requireSameBids()
 }
 
-// A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
-func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
+// startPreviousRelease also returns the path of the current release.
+func startPreviousRelease(t *testing.T) (*auction, string) {
 	if *previousBinary == "" {
 		t.Skip("pass -previous-binary")
 	}
@@ -108,6 +109,38 @@ func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
 		}
 		return bids
 	}
+	return a, current
+}
+
+// The previous release wrote no parity, and the migration reads every block while it applies commands.
+func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
+	a, current := startPreviousRelease(t)
+	for range 10 {
+		a.settleBids(150)
+	}
+	nodes := a.cluster.GetNodes()
+	for _, node := range nodes {
+		node.Stop()
+		node.Command[0] = current
+	}
+	gateways := a.cluster.GetNodes(network.RoleGateway)
+	for index, node := range gateways {
+		a.flipBits(node, "replication/current/state-*/*.sst", (float64(index)+0.5)/4)
+	}
+	a.startNodes(nodes...)
+	for _, node := range gateways {
+		wait.Until(t, func() error {
+			_, err := os.Stat(fmt.Sprintf("%s/history/bids/%012d", node.Config.DataDirectory, slices.Max(slices.Collect(maps.Keys(a.opened)))))
+			return err
+		})
+	}
+	a.settleBids(1)
+	a.requireSameBids()
+}
+
+// A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
+func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
+	a, current := startPreviousRelease(t)
 	// This much needs several chunks, which the previous release sends concurrently.
 	for range 30 {
 		a.settleBids(150)

@@ -307,6 +307,8 @@ type ReplicationStatus struct {
 	MaxFormat uint32 `protobuf:"varint,50,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
 	// The sender's own settings that act on the whole group.
 	Settings []byte `protobuf:"bytes,51,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The sender is still reading its whole state, or repairing it, before a new format may be activated.
+	IsCheckingState bool `protobuf:"varint,60,opt,name=is_checking_state,json=isCheckingState,proto3" json:"is_checking_state,omitempty"`
 	// The bytes per second that the sender proposes.
 	ProposalRate uint64 `protobuf:"varint,52,opt,name=proposal_rate,json=proposalRate,proto3" json:"proposal_rate,omitempty"`
 	// The mean network latency of a proposal if the sender led, in nanoseconds.
@@ -534,6 +536,13 @@ func (x *ReplicationStatus) GetSettings() []byte {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ReplicationStatus) GetIsCheckingState() bool {
+	if x != nil {
+		return x.IsCheckingState
+	}
+	return false
 }
 
 func (x *ReplicationStatus) GetProposalRate() uint64 {
@@ -774,7 +783,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xad\b\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xd9\b\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -814,7 +823,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0fis_low_on_space\x18\x19 \x01(\bR\fisLowOnSpace\x12\x1d\n" +
 	"\n" +
 	"max_format\x182 \x01(\rR\tmaxFormat\x12\x1a\n" +
-	"\bsettings\x183 \x01(\fR\bsettings\x12#\n" +
+	"\bsettings\x183 \x01(\fR\bsettings\x12*\n" +
+	"\x11is_checking_state\x18< \x01(\bR\x0fisCheckingState\x12#\n" +
 	"\rproposal_rate\x184 \x01(\x04R\fproposalRate\x12%\n" +
 	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
 	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xf9\x01\n" +
