@@ -1,5 +1,7 @@
 # Catching up without starting over
 
+This mechanism was removed once snapshots had become small; see [backfill.md](backfill.md).
+
 ## Problem
 
 A snapshot was one scan of a Pebble snapshot that the leader held open. That had three consequences:

@@ -1,5 +1,7 @@
 # Snapshot transfers between regions
 
+This mechanism was removed once snapshots had become small; see [backfill.md](backfill.md).
+
 ## Problem
 
 The [second fault check](independent-fault-check.md) saw transfers at 9 to 13 MB/s across 80 ms, while 5,000 bids/s change the state at about 6 MB/s. A restored gateway needed 109 s and failed `no_recovery`.

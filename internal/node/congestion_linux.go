@@ -12,10 +12,6 @@ import (
 // by a round trip. See journal/scale-on-separate-machines.md.
 const congestionControl = "cubic"
 
-// transferCongestionControl is for connections that send snapshots. With 1% packet loss
-// it is twice as fast as CUBIC. See journal/transfer-between-regions.md.
-const transferCongestionControl = "bbr"
-
 func setCongestionControl(socket int, name string) error {
 	return unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 }
@@ -24,12 +20,6 @@ func setCongestionControl(socket int, name string) error {
 func configureSocket(_, _ string, conn syscall.RawConn) error {
 	return conn.Control(func(socket uintptr) {
 		_ = setCongestionControl(int(socket), congestionControl) // checkCongestionControl reports a refusal once.
-	})
-}
-
-func configureTransferSocket(_, _ string, conn syscall.RawConn) error {
-	return conn.Control(func(socket uintptr) {
-		_ = setCongestionControl(int(socket), transferCongestionControl) // A host without it keeps its default.
 	})
 }
 

@@ -6,6 +6,4 @@ import "syscall"
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
-func configureTransferSocket(_, _ string, _ syscall.RawConn) error { return nil }
-
 func checkCongestionControl() error { return nil }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 )
 
 // Environment is everything outside the process that a node depends on. The
@@ -27,11 +25,7 @@ func NewEnvironment() Environment {
 		FS:  vfs.Default,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			control := configureSocket
-			if transport.IsTransferDial(ctx) {
-				control = configureTransferSocket
-			}
-			return (&net.Dialer{Control: control}).DialContext(ctx, "tcp", address)
+			return (&net.Dialer{Control: configureSocket}).DialContext(ctx, "tcp", address)
 		},
 		Listen: func(address string) (net.Listener, error) {
 			return (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)

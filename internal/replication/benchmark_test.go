@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -151,52 +150,4 @@ func BenchmarkPropose(b *testing.B) {
 			b.ReportMetric(float64(memory.HeapAlloc>>20)/float64(len(groups)), "heap-MiB/replica")
 		})
 	}
-}
-
-// BenchmarkSnapshot adds an empty replica to a leader that holds 2 GiB of 1 KiB
-// values and commits 5,000 more a second. Both share one process. Use -benchtime 1x.
-func BenchmarkSnapshot(b *testing.B) {
-	const valueSize, stateSize = 1 << 10, 2 << 30
-	groups := startRealGroups(b, bidMachine{valueSize}, 1, 1)
-	leader, follower := groups[0], groups[1]
-	proposeValues := func(count int) {
-		command := make([]byte, count*valueSize)
-		rand.Read(command)
-		if _, err := leader.Propose(b.Context(), command); err != nil {
-			b.Fatal(err)
-		}
-	}
-	for range stateSize / maxMessageBytes {
-		proposeValues(maxMessageBytes / valueSize)
-	}
-	measureMemory := func() float64 {
-		var memory runtime.MemStats
-		runtime.ReadMemStats(&memory)
-		return float64((memory.Sys - memory.HeapReleased) >> 20)
-	}
-	debug.FreeOSMemory()
-	initialMemory, peakMemory := measureMemory(), 0.0
-	b.ResetTimer()
-	for _, group := range groups {
-		group.SetMembers(1, []Member{{Identity: leader.config.Self}, {Identity: follower.config.Self, NonVoting: true}})
-	}
-	for ticks := time.Tick(20 * time.Millisecond); !follower.GetStatus().CaughtUp || follower.GetStatus().AppliedIndex+50 < leader.GetStatus().AppliedIndex; <-ticks {
-		proposeValues(100)
-		peakMemory = max(peakMemory, measureMemory())
-	}
-	b.StopTimer()
-	if err := follower.WaitReadIndex(b.Context()); err != nil {
-		b.Fatal(err)
-	}
-	_, expectedHash, leaderError := leader.ComputeStateHash()
-	_, hash, followerError := follower.ComputeStateHash()
-	if err := errors.Join(leaderError, followerError); err != nil || hash != expectedHash {
-		b.Fatalf("state hash %s, expected %s; error %v", hash, expectedHash, err)
-	}
-	levels := follower.state.db.Metrics().Total()
-	b.ReportMetric(float64(levels.TableBytesFlushed+levels.TableBytesCompacted)/float64(levels.TablesSize), "receiver-write-amp")
-	b.ReportMetric(float64(getCount(follower.metrics.snapshotBytes))/(1<<20), "received-MiB")
-	b.ReportMetric(initialMemory, "initial-MiB")
-	b.ReportMetric(peakMemory, "peak-MiB")
-	b.ReportMetric(float64(getCount(follower.metrics.snapshots)), "snapshots")
 }

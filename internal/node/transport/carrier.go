@@ -22,21 +22,12 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-type transferDialKey struct{}
-
-// IsTransferDial reports whether Config.Dial was called with ctx for a connection that
-// may carry snapshots. Such a connection needs throughput, and all others low latency.
-func IsTransferDial(ctx context.Context) bool { return ctx.Value(transferDialKey{}) != nil }
-
 func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, error) {
 	if m.IsDuplicate() {
 		return nil, ErrDuplicate
 	}
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()
-	if slices.Contains(stripedLanes, lane) && isSameGroup(m.config.Role, target.Role) {
-		dialContext = context.WithValue(dialContext, transferDialKey{}, true)
-	}
 	socket, err := m.config.Dial(dialContext, target.Address)
 	if err != nil {
 		return nil, err
@@ -75,7 +66,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 
 func (m *Mesh) accept(ctx context.Context) {
 	config := m.createTLSConfig(func(identity network.Identity) bool { return m.getPeer(identity) != nil })
-	for lane := range laneCount {
+	for lane := range inboundLaneCount {
 		config.NextProtos = append(config.NextProtos, m.listProtocols(lane)...)
 	}
 	defer context.AfterFunc(ctx, func() { m.config.Listener.Close() })()

@@ -19,20 +19,10 @@ const (
 	Live Lane = iota
 	Bulk
 	Raft
-	// The stripes carry the calls of striped kinds while Bulk has one in progress.
-	stripe1
-	stripe2
-	stripe3
 	laneCount
+	// A leader of wire level 1 sends snapshot chunks on three more lanes, and disconnects if they are refused.
+	inboundLaneCount = laneCount + 3
 )
-
-// stripedLanes carry the calls of a striped kind. One TCP connection sends at most its
-// send buffer, 4 MiB by Linux's default, in a round trip, and slows down on each lost
-// packet. See journal/transfer-between-regions.md.
-var stripedLanes = []Lane{Bulk, stripe1, stripe2, stripe3}
-
-// isStriped reports whether concurrent calls of k use separate connections, and so arrive in any order.
-func (k Kind) isStriped() bool { return k == KindSnapshotChunk }
 
 // Kind identifies the format and the handler of a message or call.
 type Kind uint8

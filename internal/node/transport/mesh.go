@@ -236,7 +236,7 @@ func (m *Mesh) Call(ctx context.Context, to network.Identity, kind Kind, request
 	if current := m.getSession(to); current != nil && !kind.isKnownAt(current.level) {
 		err = ErrUnsupportedKind
 	} else if current != nil {
-		response, err = current.call(ctx, kind, request)
+		response, err = current.getLink(kindSpecs[kind].lane).call(ctx, kind, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("call %s on peer %.8s: %w", kind, to, err)

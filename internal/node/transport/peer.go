@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +41,7 @@ type peer struct {
 	symptoms         peerSymptoms
 
 	mutex        sync.Mutex
-	closeInbound [laneCount]context.CancelFunc
+	closeInbound [inboundLaneCount]context.CancelFunc
 }
 
 func newPeer(mesh *Mesh, description Peer) *peer {
@@ -96,10 +95,6 @@ type session struct {
 	unansweredIntervals atomic.Int32
 	// firstUse receives each lane other than Live at most once.
 	firstUse chan Lane
-
-	mutex sync.Mutex
-	// stripedCallCounts counts each lane's calls of striped kinds that are in progress.
-	stripedCallCounts [laneCount]int
 }
 
 func (p *peer) runSession(live connection) {
@@ -137,23 +132,6 @@ func (s *session) getLink(lane Lane) *link {
 		s.firstUse <- lane
 	}
 	return s.links[lane]
-}
-
-// call sends a striped kind on the first of the least busy lanes, so sequential calls open no stripe.
-func (s *session) call(ctx context.Context, kind Kind, request []byte) ([]byte, error) {
-	lane := kindSpecs[kind].lane
-	if kind.isStriped() {
-		s.mutex.Lock()
-		lane = slices.MinFunc(stripedLanes, func(a, b Lane) int { return s.stripedCallCounts[a] - s.stripedCallCounts[b] })
-		s.stripedCallCounts[lane]++
-		s.mutex.Unlock()
-		defer func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.stripedCallCounts[lane]--
-		}()
-	}
-	return s.getLink(lane).call(ctx, kind, request)
 }
 
 // checkSilence pings a quiet peer and disconnects one that does not answer. A

@@ -1,0 +1,53 @@
+# Repairing damage instead of discarding
+
+## Problem
+
+A replica that met one bad checksum renamed all of its files and rejoined empty. Latent damage on a majority therefore halted the
+group for good. `damagetest.TestFlippedBitsOnEveryReplica` flips a bit in the log segments, and then in the tables, of 5 gateways and
+3 registry nodes. On the old code either step alone left the gateways without a leader for the test's 3 minutes.
+
+## Why peers are not enough for the state
+
+Replicas flush at different indexes, and their tables differ. A replica whose `Apply` or `Load` reads a damaged block is stuck at
+index i. Its peers have that key range only at their own index j, and to reach j it needs the range at i. A whole state from one
+peer solves that, but with damage everywhere no peer has a whole one.
+
+| Option | Verdict |
+|---|---|
+| Discard only while a majority is healthy | Stops the discarding, but nothing heals with damage on all replicas |
+| Checkpoints at common indexes, repaired block by block | Complete, and not built. It needs a flush at exact indexes on the apply path and a log kept back to the checkpoint |
+| Two copies of each file | Not built. Doubles the state's writes, and a bit flipped in every file defeats it |
+| Parity beside each file | Chosen first. Needs no peer and no common index, and also serves a group of one |
+| Pin all states at one future index and take each range from whoever can read it | Chosen second, for files without parity and damage beyond it |
+
+Parity is 20 Reed-Solomon pages per 128 data pages of 4 KiB, so 16% of a state that is 2 to 4 MB at peak load. Encoding runs at
+820 MB/s on one core (`parity.BenchmarkEncodeFile`, one run on a loaded machine).
+
+What remains: if all replicas but one are stuck on damage beyond their parity, at different indexes, and the last is damaged beyond its
+parity too, they wait and keep their files.
+
+## The log
+
+Every record carries the term and the vote, so those survive damage to any record but the last. The lost entries are fetched backwards
+from the first intact one after them; Raft's log matching property makes any peer's copy right, even from a damaged log.
+
+## Wrong guesses
+
+- Parity was first written by a task every 250 ms and at shutdown. The real-process test failed at once: the last flush starts a compaction,
+  whose table had no parity. It is now written when Pebble closes the file, before the manifest names it.
+- Checking parity only after an error is too late for the manifest. By Pebble's source, damage there can pass for a torn tail, after which it deletes
+  the tables that it no longer knows. Small files are checked before every start.
+- "Wait until a copy appears" is not always right. With log damage added to the seeded history test, 2 of 120 seeds had the only remaining
+  copy of an entry damaged, beside wiped peers. The group must stop then, but the waiting replica could not take part in a rebuild either. It
+  now gives up its Raft ID after 30 s with all voters up, and keeps its state and the entries before the gap. The test since counts such damage as one of the tolerated minority.
+- The upgrade had the same deadlock as above. The first release wrote no parity, and the migration reads every old bid inside `Apply`.
+  A format is now activated only after every member has read its whole state cleanly, which lets the merge run while all still apply entries.
+
+## Pebble
+
+| Was | Is |
+|---|---|
+| Its compaction scheduler for tests | Our own, of 70 lines, on the public interface. It also pauses while a table is damaged |
+| `Fatalf` parked the goroutine, because `Open` retries a failed flush for ever | Until `Open` returns, writes after a failure are discarded and look successful. `TestFailedWriteInOpen` runs under synctest, which fails on a leaked goroutine |
+| Matching `marker.manifest.` to sync the directory | A sync before every new file |
+| Building `.sst` names for the scrub | The scrub checks whatever has parity, then reads every key |
