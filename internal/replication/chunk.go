@@ -74,7 +74,9 @@ func readRange(state iterable, firstKey []byte, maxSize int) (*peerpb.RepairRang
 
 // writeMutations stores mutations in a database that is being filled from peers. With the
 // last ones the caller passes applied, which makes the database whole and durable.
-func (s *stateDatabase) writeMutations(ctx context.Context, mutations []mutation, applied *peerpb.ReplicationAppliedState) (err error) {
+func (s *stateDatabase) writeMutations(
+	ctx context.Context, mutations []mutation, applied *peerpb.ReplicationAppliedState,
+) (err error) {
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, m := range mutations {

@@ -38,7 +38,8 @@ func (g *Group) setLogRuns(runs ...*raftlog.Log) {
 }
 
 func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequest) (*peerpb.RepairEntries, error) {
-	if own, other := g.readApplied().GetMembership().GetGroupId(), request.GetGroupId(); own != 0 && other != 0 && own != other {
+	if own, other := g.readApplied().GetMembership().GetGroupId(), request.GetGroupId(); own != 0 && other != 0 &&
+		own != other {
 		return nil, fmt.Errorf("the log belongs to group %x, not to %x", own, other)
 	}
 	g.repair.logMutex.RLock()
@@ -56,7 +57,8 @@ func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequ
 			}
 		}
 		_, last := run.GetBounds()
-		for size := 0; index <= last.Index && index >= max(1, request.GetFirstIndex()) && size < g.limits.snapshotChunkSize; index-- {
+		for size := 0; index <= last.Index && index >= max(1, request.GetFirstIndex()) &&
+			size < g.limits.snapshotChunkSize; index-- {
 			entries, err := run.Entries(index, index+1, 0)
 			if err != nil {
 				break // The run starts here, or the entry is damaged.
@@ -76,7 +78,9 @@ func hasEntry(log *raftlog.Log, index, term uint64) bool {
 }
 
 // fetchEntries returns consecutive entries in ascending order.
-func (g *Group) fetchEntries(ctx context.Context, source network.Identity, firstIndex uint64, end raftlog.Position) ([]*raftpb.Entry, error) {
+func (g *Group) fetchEntries(
+	ctx context.Context, source network.Identity, firstIndex uint64, end raftlog.Position,
+) ([]*raftpb.Entry, error) {
 	request := &peerpb.RepairEntriesRequest{
 		GroupId: g.readApplied().GetMembership().GetGroupId(), FirstIndex: firstIndex, Index: end.Index, Term: end.Term,
 	}
@@ -171,5 +175,6 @@ func (g *Group) repairLog(ctx context.Context, tail *raftlog.Log) (err error) {
 	}
 	g.metrics.repairs.WithLabelValues(repairLogFromPeers).Inc()
 	g.log.Warn("rewriting the damaged Raft log", "base_index", base.Index, "entry_count", len(entries))
-	return errors.Join(g.closeStore(), raftlog.Replace(g.config.Directory.FS, g.getPath(currentName, logName), metadata, base, entries))
+	return errors.Join(g.closeStore(), raftlog.Replace(g.config.Directory.FS, g.getPath(currentName, logName),
+		metadata, base, entries))
 }

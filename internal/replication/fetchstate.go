@@ -19,7 +19,9 @@ import (
 // errNoStateSource means that no peer offers a state that this Raft ID could continue.
 var errNoStateSource = fmt.Errorf("%w: no peer offers a state of which this replica is a member", errNotRepaired)
 
-func (g *Group) pinState(ctx context.Context, request *peerpb.RepairPinRequest) (applied *peerpb.ReplicationAppliedState, err error) {
+func (g *Group) pinState(
+	ctx context.Context, request *peerpb.RepairPinRequest,
+) (applied *peerpb.ReplicationAppliedState, err error) {
 	err = g.useState(func(state *stateDatabase) error {
 		applied, err = state.pinIndex(ctx, request.GetIndex())
 		return err
@@ -27,7 +29,9 @@ func (g *Group) pinState(ctx context.Context, request *peerpb.RepairPinRequest) 
 	return applied, err
 }
 
-func (g *Group) readPinnedRange(_ context.Context, request *peerpb.RepairRangeRequest) (result *peerpb.RepairRange, err error) {
+func (g *Group) readPinnedRange(
+	_ context.Context, request *peerpb.RepairRangeRequest,
+) (result *peerpb.RepairRange, err error) {
 	err = g.useState(func(state *stateDatabase) error {
 		result, err = readRange(pinnedState{&state.pins, request.GetIndex()}, request.GetFirstKey(), g.limits.snapshotChunkSize)
 		return state.checkRead(err)
@@ -37,7 +41,9 @@ func (g *Group) readPinnedRange(_ context.Context, request *peerpb.RepairRangeRe
 
 // fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
 // fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
-func (g *Group) fetchState(ctx context.Context, raftID, minIndex, pinIndex uint64) (*peerpb.ReplicationAppliedState, error) {
+func (g *Group) fetchState(
+	ctx context.Context, raftID, minIndex, pinIndex uint64,
+) (*peerpb.ReplicationAppliedState, error) {
 	sources := g.ListReplicas()
 	pins := make([]peerpb.ReplicationAppliedState, len(sources))
 	var calls sync.WaitGroup
@@ -90,7 +96,9 @@ func (g *Group) buildState(ctx context.Context, applied *peerpb.ReplicationAppli
 }
 
 // copyState takes each range from the first source that can read it.
-func (g *Group) copyState(ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
+func (g *Group) copyState(
+	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity,
+) error {
 	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex()}
 	for {
 		var fetched peerpb.RepairRange

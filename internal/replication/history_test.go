@@ -89,7 +89,8 @@ func TestHistoryUnderRandomFaults(t *testing.T) {
 				h := &historyTest{
 					T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t),
 					incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
-					gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS, voterCount+2), wipeCounts: make([]int, voterCount+2),
+					gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS,
+						voterCount+2), wipeCounts: make([]int, voterCount+2),
 				}
 				c.SetSetup(h.setUpGateway)
 				h.runSteps(100)
@@ -195,7 +196,8 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 		if acknowledged.Round > view.OpenedThrough {
 			h.reportViolation("unopened-rounds-fetched", "node %d lacks a bid of round %d", c.index, acknowledged.Round)
 		} else if holderCount <= len(voters)/2 {
-			h.reportViolation("omitted-rounds-held", "node %d omits round %d, which %d voters hold", c.index, acknowledged.Round, holderCount)
+			h.reportViolation("omitted-rounds-held", "node %d omits round %d, which %d voters hold", c.index,
+				acknowledged.Round, holderCount)
 		}
 	}
 	return nil
@@ -232,7 +234,8 @@ func (h *historyTest) checkDisks() {
 		}
 		holders := slices.DeleteFunc(slices.Clone(h.voters), func(index int) bool { return !isHeld(index, acknowledged) })
 		if len(holders) <= len(h.voters)/2 {
-			h.reportViolation("removal-waits", "of the voters %v, only %v hold a bid of round %d", h.voters, holders, acknowledged.Round)
+			h.reportViolation("removal-waits", "of the voters %v, only %v hold a bid of round %d", h.voters, holders,
+				acknowledged.Round)
 		}
 	}
 }
@@ -300,7 +303,8 @@ func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) 
 		}
 		require.Equal(h, bidlog.VerdictStored, verdicts[0])
 		h.mutex.Lock()
-		h.bids = append(h.bids, &acknowledgedBid{submission.Sealed, leader.group.GetStatus().AppliedIndex, time.Now(), -1, map[int]bool{}})
+		h.bids = append(h.bids, &acknowledgedBid{submission.Sealed, leader.group.GetStatus().AppliedIndex, time.Now(), -1,
+			map[int]bool{}})
 		h.mutex.Unlock()
 	}
 	h.closedThrough++
@@ -314,7 +318,8 @@ func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) 
 func (h *historyTest) runSteps(count int) {
 	h.Start(h.ListDesired()...)
 	trader := h.sealing.DeriveKey("trader")
-	require.NoError(h, h.gateways[h.WaitHealthy()].log.EnrollTraders(h.Context(), []bidlog.Trader{{Identity: network.GetIdentity(trader)}}))
+	require.NoError(h, h.gateways[h.WaitHealthy()].log.EnrollTraders(h.Context(),
+		[]bidlog.Trader{{Identity: network.GetIdentity(trader)}}))
 	for ; count > 0 && !h.Failed(); count-- {
 		if leader := h.findLeader(); leader != nil {
 			h.runRound(leader, func(round network.Round) *bid.Encapsulation { return h.sealing.NewSealer(round).Encapsulate(trader) })
@@ -343,7 +348,8 @@ func (h *historyTest) damageBid(index int, acknowledged *acknowledgedBid) {
 		return
 	}
 	acknowledged.damagedAt, h.mayLackHistory[index] = index, true
-	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(bidstore.GetBidsID(acknowledged.Round)), vfs.WriteCategoryUnspecified)
+	file, err := h.GetDisk(index).OpenReadWrite(getSegmentPath(bidstore.GetBidsID(acknowledged.Round)),
+		vfs.WriteCategoryUnspecified)
 	require.NoError(h, err)
 	_, err = file.WriteAt([]byte{acknowledged.Bytes()[0] ^ 1}, int64(offset))
 	require.NoError(h, errors.Join(err, file.Sync(), file.Close()))
@@ -450,7 +456,8 @@ func (h *historyTest) checkRecovery() {
 	h.WaitHealthy()
 	require.NotEmpty(h, h.bids)
 	for _, index := range h.ListDesired() {
-		if err := wait.Poll(wait.Timeout, wait.NewCheck("a complete history", func() bool { return h.checkCompleteness(index) })); err != nil {
+		if err := wait.Poll(wait.Timeout, wait.NewCheck("a complete history",
+			func() bool { return h.checkCompleteness(index) })); err != nil {
 			h.reportViolation("backfill-ends", "node %d: %v", index, err)
 		}
 		require.NoError(h, wait.Poll(wait.Timeout, func() error { return h.gateways[index].log.WaitCurrent(h.Context()) }))

@@ -48,7 +48,8 @@ func (s *stateDatabase) pinIndex(ctx context.Context, index uint64) (*peerpb.Rep
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
 	for {
-		if applied, err := readAppliedState(s.db); err != nil || applied.GetIndex() >= index || !wakeup.Sleep(ctx, retryInterval) {
+		if applied, err := readAppliedState(s.db); err != nil || applied.GetIndex() >= index ||
+			!wakeup.Sleep(ctx, retryInterval) {
 			break
 		}
 	}
@@ -115,11 +116,15 @@ func (p pinnedState) NewIter(options *pebble.IterOptions) (*pebble.Iterator, err
 }
 
 // applyAndPin is applyEntries, with a batch ending at each requested index.
-func (r *replica) applyAndPin(applied *peerpb.ReplicationAppliedState, entries []*raftpb.Entry) (*peerpb.ReplicationAppliedState, [][]byte, error) {
+func (r *replica) applyAndPin(
+	applied *peerpb.ReplicationAppliedState, entries []*raftpb.Entry,
+) (*peerpb.ReplicationAppliedState, [][]byte, error) {
 	state := r.group.store.state
 	t := &state.pins
 	t.mutex.Lock()
-	count := 1 + slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return slices.Contains(t.requestedIndexes, entry.GetIndex()) })
+	count := 1 + slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
+		return slices.Contains(t.requestedIndexes, entry.GetIndex())
+	})
 	t.mutex.Unlock()
 	if count == 0 {
 		return r.applyEntries(applied, entries)

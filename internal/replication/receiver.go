@@ -150,7 +150,9 @@ func (s *snapshotReceiver) deleteStaging() error {
 
 // offerSnapshot passes the whole staging database to Raft, which may not need it.
 // If Raft does, it waits for the installation.
-func (s *snapshotReceiver) offerSnapshot(ctx context.Context, from network.Identity, message *raftpb.Message, applied *peerpb.ReplicationAppliedState) error {
+func (s *snapshotReceiver) offerSnapshot(
+	ctx context.Context, from network.Identity, message *raftpb.Message, applied *peerpb.ReplicationAppliedState,
+) error {
 	r := s.replica
 	if err := r.group.prepareHistory(ctx, s.staging, applied); err != nil {
 		return fmt.Errorf("fetch the history of the snapshot: %w", err)
@@ -198,7 +200,8 @@ func (r *replica) installSnapshot(staged *stagedSnapshot) error {
 	previous.fail(errReplaced)
 	r.workers.Go(func() {
 		// The next start removes whatever an error leaves.
-		if err := errors.Join(previous.close(), g.config.Directory.FS.RemoveAll(g.getPath(currentName, getStateName(previous.generation)))); err != nil {
+		if err := errors.Join(previous.close(), g.config.Directory.FS.RemoveAll(g.getPath(currentName,
+			getStateName(previous.generation)))); err != nil {
 			r.log.Warn("delete obsolete state database", "generation", previous.generation, "error", err)
 		}
 	})

@@ -82,7 +82,9 @@ func (g *Group) registerRepairHandlers() {
 	}
 }
 
-func newRepairHandler[Request, Response proto.Message](handle func(context.Context, Request) (Response, error)) repairHandler {
+func newRepairHandler[Request, Response proto.Message](
+	handle func(context.Context, Request) (Response, error),
+) repairHandler {
 	return func(ctx context.Context, data []byte) ([]byte, error) {
 		var request Request
 		request = request.ProtoReflect().New().Interface().(Request)
@@ -118,7 +120,9 @@ func (g *Group) ListReplicas() []network.Identity {
 	return sources
 }
 
-func (g *Group) callSource(ctx context.Context, source network.Identity, kind transport.Kind, request, response proto.Message) (err error) {
+func (g *Group) callSource(
+	ctx context.Context, source network.Identity, kind transport.Kind, request, response proto.Message,
+) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
 	defer cancel()
 	var data []byte
@@ -212,8 +216,12 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 		case <-timeout:
 			voters := listVoters(newest)
 			voterCount := len(voters)
-			isAnyDown := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool { return !runningNodes[getIdentity(voter)] })
-			running := slices.DeleteFunc(voters, func(voter *peerpb.ReplicationMember) bool { return !runningIDs[voter.GetRaftId()] })
+			isAnyDown := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+				return !runningNodes[getIdentity(voter)]
+			})
+			running := slices.DeleteFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+				return !runningIDs[voter.GetRaftId()]
+			})
 			return len(running) > voterCount/2, voterCount > 1 && !isAnyDown
 		case message := <-g.inbox:
 			runningIDs[message.status.GetRaftId()], runningNodes[message.from] = true, true

@@ -29,7 +29,9 @@ func (c *cluster) countRepairs(kind string, index int) int {
 }
 
 func (c *cluster) listFilesWithSuffix(index int, suffix string) []string {
-	return slices.DeleteFunc(listFiles(c.t, c.nodes[index].disk, "/data/replication/current"), func(path string) bool { return !strings.HasSuffix(path, suffix) })
+	return slices.DeleteFunc(listFiles(c.t, c.nodes[index].disk, "/data/replication/current"), func(path string) bool {
+		return !strings.HasSuffix(path, suffix)
+	})
 }
 
 // getMarkedCommand returns a command that fills a block of the state database.
@@ -136,7 +138,9 @@ func TestDamageInTheLogOfEveryReplicaIsRepaired(t *testing.T) {
 		runCluster(t, voterCount, func(c *cluster) {
 			c.damageEveryLog()
 			c.start(0)
-			c.requireNever("a change without a peer", func() bool { return c.getStatus(0).AppliedIndex > 0 || c.hasDamagedFiles(0) })
+			c.requireNever("a change without a peer", func() bool {
+				return c.getStatus(0).AppliedIndex > 0 || c.hasDamagedFiles(0)
+			})
 			c.start(c.listOthers(0)...)
 			c.checkConverged()
 			require.Zero(c.t, c.countRejoins(c.listDesired()...))

@@ -43,8 +43,9 @@ func getCursor(applied *peerpb.ReplicationAppliedState) *snapshotCursor {
 
 func newSnapshot(applied *peerpb.ReplicationAppliedState) *raftpb.Snapshot {
 	return &raftpb.Snapshot{
-		Data:     marshalMessage(applied),
-		Metadata: &raftpb.SnapshotMetadata{Index: new(applied.GetIndex()), Term: new(applied.GetTerm()), ConfState: newConfState(applied.GetMembership())},
+		Data: marshalMessage(applied),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(applied.GetIndex()), Term: new(applied.GetTerm()),
+			ConfState: newConfState(applied.GetMembership())},
 	}
 }
 
@@ -78,13 +79,16 @@ func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 
 func (r *replica) cancelUselessSnapshots() {
 	for _, p := range r.peers {
-		if p.transfer != nil && (!r.isLeader() || time.Since(p.receivedAt) > snapshotPeerTimeout || r.getProgress()[p.status.GetRaftId()].State != tracker.StateSnapshot) {
+		if p.transfer != nil && (!r.isLeader() || time.Since(p.receivedAt) > snapshotPeerTimeout ||
+			r.getProgress()[p.status.GetRaftId()].State != tracker.StateSnapshot) {
 			p.transfer.cancel()
 		}
 	}
 }
 
-func (r *replica) sendSnapshot(ctx context.Context, to network.Identity, state pebble.Reader, message *raftpb.Message) error {
+func (r *replica) sendSnapshot(
+	ctx context.Context, to network.Identity, state pebble.Reader, message *raftpb.Message,
+) error {
 	applied, err := readAppliedState(state)
 	// A chunk without a base only asks for the cursor.
 	chunk := &peerpb.ReplicationSnapshotChunk{}
@@ -108,7 +112,9 @@ func (r *replica) sendSnapshot(ctx context.Context, to network.Identity, state p
 }
 
 // buildChunk returns the chunk of state that follows base. The last chunk carries applied.
-func buildChunk(state pebble.Reader, applied *peerpb.ReplicationAppliedState, base *snapshotCursor, maxSize int) (*peerpb.ReplicationSnapshotChunk, error) {
+func buildChunk(
+	state pebble.Reader, applied *peerpb.ReplicationAppliedState, base *snapshotCursor, maxSize int,
+) (*peerpb.ReplicationSnapshotChunk, error) {
 	chunk, next := &peerpb.ReplicationSnapshotChunk{Base: base, Applied: applied}, getCursor(applied)
 	next.CopyKey, next.HasAllKeys = base.GetCopyKey(), false
 	if chunk.IsRestart = !proto.Equal(next, base); chunk.IsRestart {

@@ -62,15 +62,19 @@ func isDamage(err error) bool {
 // error of the operating system, a missing file aside, is damage.
 func markDamage(err error) error {
 	var errno syscall.Errno
-	if err == nil || isDamage(err) || errors.Is(err, datadir.ErrNewerFormat) || errors.As(err, &errno) && errno != syscall.ENOENT {
+	if err == nil || isDamage(err) || errors.Is(err, datadir.ErrNewerFormat) || errors.As(err, &errno) &&
+		errno != syscall.ENOENT {
 		return err
 	}
 	return fmt.Errorf("%w: %w", datadir.ErrCorrupt, err)
 }
 
 // openState completes options, which name the file system and the mode.
-func openState(path string, generation uint64, options *pebble.Options, history History, log *slog.Logger) (*stateDatabase, error) {
-	s := &stateDatabase{generation: generation, compactions: &compactionScheduler{}, parity: parity.NewDirectory(options.FS, path)}
+func openState(
+	path string, generation uint64, options *pebble.Options, history History, log *slog.Logger,
+) (*stateDatabase, error) {
+	s := &stateDatabase{generation: generation, compactions: &compactionScheduler{},
+		parity: parity.NewDirectory(options.FS, path)}
 	s.failure, s.fail = context.WithCancelCause(context.Background())
 	options.FS, options.Logger = pebbleFS{options.FS, s, history.Sync}, pebbleLogger{log, s}
 	options.DisableWAL = true

@@ -130,7 +130,8 @@ func (g *Group) openFiles(s *store, maxRepairedFileSize int64) (*peerpb.Replicat
 	if err := g.repairFiles(parity.NewDirectory(fileSystem, path), maxRepairedFileSize); err != nil && !isDamage(err) {
 		return nil, err
 	}
-	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: g.cache, ErrorIfNotExists: true}, g.getHistory(), g.log)
+	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: g.cache, ErrorIfNotExists: true},
+		g.getHistory(), g.log)
 	if err != nil {
 		return nil, markDamage(err)
 	}
@@ -148,7 +149,8 @@ func (g *Group) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err 
 	}
 	names, err := g.config.Directory.FS.List(g.getPath(currentName))
 	for _, name := range names {
-		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64); err == nil && (lowest == 0 || generation < lowest) {
+		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64); err == nil &&
+			(lowest == 0 || generation < lowest) {
 			lowest = generation
 		}
 	}
@@ -171,7 +173,8 @@ func (g *Group) openStore(maxRepairedFileSize int64) error {
 		}
 		g.isTrusted = true
 	}
-	s := &store{hasDamaged: slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })}
+	s := &store{hasDamaged: slices.ContainsFunc(names,
+		func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })}
 	g.store = s
 	applied, err := g.openFiles(s, maxRepairedFileSize)
 	if err != nil {
@@ -215,7 +218,8 @@ func (g *Group) createStore() error {
 	if err := g.createEmptyState(g.getPath(temporaryName, getStateName(1))); err != nil {
 		return err
 	}
-	if err := raftlog.Create(directory.FS, g.getPath(temporaryName, logName), raftlog.Metadata{RaftID: newRandomID(), StateGeneration: 1}); err != nil {
+	if err := raftlog.Create(directory.FS, g.getPath(temporaryName, logName),
+		raftlog.Metadata{RaftID: newRandomID(), StateGeneration: 1}); err != nil {
 		return err
 	}
 	if err := directory.SyncDirectory(rootName + "/" + temporaryName); err != nil {
@@ -229,14 +233,17 @@ func (g *Group) createStore() error {
 
 // open opens the log and the state of a stopped node, repairs nothing, and checks that they
 // fit together. The caller closes s, also after an error.
-func (s *store) open(directory *datadir.Directory, segmentSize int64, options *pebble.Options, log *slog.Logger) (*peerpb.ReplicationAppliedState, error) {
+func (s *store) open(
+	directory *datadir.Directory, segmentSize int64, options *pebble.Options, log *slog.Logger,
+) (*peerpb.ReplicationAppliedState, error) {
 	var err error
 	if s.log, err = raftlog.Open(directory.FS, directory.Join(rootName, currentName, logName), segmentSize); err != nil {
 		return nil, markDamage(err)
 	}
 	generation := s.log.GetMetadata().StateGeneration
 	options.FS, options.ErrorIfNotExists = directory.FS, true
-	if s.state, err = openState(directory.Join(rootName, currentName, getStateName(generation)), generation, options, noHistory{}, log); err != nil {
+	if s.state, err = openState(directory.Join(rootName, currentName, getStateName(generation)), generation, options,
+		noHistory{}, log); err != nil {
 		return nil, markDamage(err)
 	}
 	return s.checkState()
@@ -249,7 +256,8 @@ func (s *store) checkState() (*peerpb.ReplicationAppliedState, error) {
 		return nil, markDamage(err)
 	}
 	if base, _ := s.log.GetBounds(); applied.GetIndex() < base.Index {
-		return nil, fmt.Errorf("state database ends at index %d, but the Raft log starts after %d: %w", applied.GetIndex(), base.Index, datadir.ErrCorrupt)
+		return nil, fmt.Errorf("state database ends at index %d, but the Raft log starts after %d: %w",
+			applied.GetIndex(), base.Index, datadir.ErrCorrupt)
 	}
 	return applied, nil
 }
@@ -340,7 +348,8 @@ func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	var findings []datadir.Damage
 	for _, name := range names {
 		if strings.HasPrefix(name, damagedPrefix) {
-			findings = append(findings, datadir.Damage{File: rootName + "/" + name, Detail: "set aside as damaged; deleted once the replica has caught up"})
+			findings = append(findings, datadir.Damage{File: rootName + "/" + name,
+				Detail: "set aside as damaged; deleted once the replica has caught up"})
 		}
 	}
 	if !slices.Contains(names, currentName) {

@@ -21,7 +21,8 @@ func TestBackfillPausesAroundEachTrigger(t *testing.T) {
 	genesis := networktest.New(t, networktest.Options{}).Chain.Genesis
 	percent := genesis.GetPeriod() / 100
 	for offset, expected := range map[time.Duration]time.Duration{-5: 0, -4: 12, 0: 8, 7: 1, 8: 0, 50: 0} {
-		require.Equal(t, expected*percent, computePause(genesis, genesis.GetTriggerTime(9).Add(offset*percent)), "offset %d%%", offset)
+		require.Equal(t, expected*percent, computePause(genesis, genesis.GetTriggerTime(9).Add(offset*percent)),
+			"offset %d%%", offset)
 	}
 	require.Zero(t, computePause(genesis, genesis.GetTriggerTime(1).Add(-time.Hour)))
 }

@@ -40,7 +40,9 @@ func (e *noCopyError) Error() string {
 // isLostAtAll reports whether err shows that none of voters has a copy.
 func isLostAtAll(err error, voters []network.Identity) bool {
 	noCopy, isNoCopy := errors.AsType[*noCopyError](err)
-	return isNoCopy && !slices.ContainsFunc(voters, func(voter network.Identity) bool { return slices.Contains(noCopy.unreachable, voter) })
+	return isNoCopy && !slices.ContainsFunc(voters, func(voter network.Identity) bool {
+		return slices.Contains(noCopy.unreachable, voter)
+	})
 }
 
 // chunkRequest is answered with the result of Store.ReadChunk, or with nothing if the record is absent or damaged.
@@ -125,7 +127,8 @@ func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
 func (s *Service) fetchChunk(ctx context.Context, request chunkRequest) ([]byte, error) {
 	candidates, failure := s.group.ListReplicas(), &noCopyError{}
 	for source := s.config.Self; ctx.Err() == nil; {
-		if candidates = slices.DeleteFunc(candidates, func(other network.Identity) bool { return other == source }); len(candidates) == 0 {
+		if candidates = slices.DeleteFunc(candidates,
+			func(other network.Identity) bool { return other == source }); len(candidates) == 0 {
 			return nil, failure
 		}
 		var chunkSize uint32

@@ -48,12 +48,15 @@ func (s *Service) findRequired(ctx context.Context, view bidstore.View, voters [
 	}
 	unopened := lacking.Bids.Subtract(roundset.New(1, view.OpenedThrough))
 	others := slices.DeleteFunc(slices.Clone(voters), func(voter network.Identity) bool { return voter == s.config.Self })
-	scarce := s.findScarce(ctx, view, bidstore.Rounds{Bids: lacking.Bids.Subtract(unopened), Archive: lacking.Archive}, others, len(voters)/2+1)
+	scarce := s.findScarce(ctx, view, bidstore.Rounds{Bids: lacking.Bids.Subtract(unopened), Archive: lacking.Archive},
+		others, len(voters)/2+1)
 	return bidstore.Rounds{Bids: scarce.Bids.Union(unopened), Archive: scarce.Archive}
 }
 
 // findScarce returns those of segments that fewer than holderCount of gateways report as synced.
-func (s *Service) findScarce(ctx context.Context, view bidstore.View, segments bidstore.Rounds, gateways []network.Identity, holderCount int) bidstore.Rounds {
+func (s *Service) findScarce(
+	ctx context.Context, view bidstore.View, segments bidstore.Rounds, gateways []network.Identity, holderCount int,
+) bidstore.Rounds {
 	scarce := segments
 	var heldBids, heldArchives []roundset.Set
 	for inventory := range s.fetchInventories(ctx, gateways) {
@@ -69,13 +72,17 @@ func (s *Service) findScarce(ctx context.Context, view bidstore.View, segments b
 	return scarce
 }
 
-func (s *Service) prefetchRounds(ctx context.Context, view bidstore.View, voters []network.Identity, required bidstore.Rounds) error {
+func (s *Service) prefetchRounds(
+	ctx context.Context, view bidstore.View, voters []network.Identity, required bidstore.Rounds,
+) error {
 	// The extent of a settled round is in its archive segment.
 	settled := required.Bids.Intersect(roundset.New(1, view.SettledThrough))
 	describesRequiredRound := func(id bidstore.SegmentID) bool {
 		return id.Kind == bidstore.KindArchive && len(settled.IntersectRange(id.GetRounds())) > 0
 	}
-	err := s.prefetchSegments(ctx, view, voters, func(id bidstore.SegmentID) bool { return required.Contains(id) || describesRequiredRound(id) })
+	err := s.prefetchSegments(ctx, view, voters, func(id bidstore.SegmentID) bool {
+		return required.Contains(id) || describesRequiredRound(id)
+	})
 	if err != nil {
 		return err
 	}
@@ -98,7 +105,9 @@ func (s *Service) prefetchRounds(ctx context.Context, view bidstore.View, voters
 }
 
 // prefetchSegments fetches the required segments among those whose extents are in view.
-func (s *Service) prefetchSegments(ctx context.Context, view bidstore.View, voters []network.Identity, isRequired func(bidstore.SegmentID) bool) error {
+func (s *Service) prefetchSegments(
+	ctx context.Context, view bidstore.View, voters []network.Identity, isRequired func(bidstore.SegmentID) bool,
+) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(prefetchWorkerCount)
 	for id, extent := range view.Extents {

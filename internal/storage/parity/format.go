@@ -80,7 +80,8 @@ func readAvailable(file io.ReaderAt, buffer []byte, offset int64) error {
 	case len(buffer) <= pageSize:
 		return nil
 	}
-	return errors.Join(readAvailable(file, buffer[:pageSize], offset), readAvailable(file, buffer[pageSize:], offset+pageSize))
+	return errors.Join(readAvailable(file, buffer[:pageSize], offset),
+		readAvailable(file, buffer[pageSize:], offset+pageSize))
 }
 
 // stripe holds one stripe in memory. A short one is padded with zeros.

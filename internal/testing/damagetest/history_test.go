@@ -23,7 +23,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var previousBinary = flag.String("previous-binary", "", "path of the previous release's tuvalo, for the tests of an upgrade")
+var previousBinary = flag.String("previous-binary", "",
+	"path of the previous release's tuvalo, for the tests of an upgrade")
 
 // readMetric returns 0 if the node or the metric is absent.
 func readMetric(node *devnet.Node, name string) float64 {
@@ -43,7 +44,8 @@ func readMetric(node *devnet.Node, name string) float64 {
 
 func (a *auction) waitForMetric(name string, nodes ...*devnet.Node) {
 	for _, node := range nodes {
-		wait.Until(a, wait.NewCheck(fmt.Sprintf("%s at %s", name, node.Name), func() bool { return readMetric(node, name) > 0 }))
+		wait.Until(a, wait.NewCheck(fmt.Sprintf("%s at %s", name, node.Name),
+			func() bool { return readMetric(node, name) > 0 }))
 	}
 }
 
@@ -94,9 +96,10 @@ func startPreviousRelease(t *testing.T) (*auction, string) {
 	}
 	current, err := os.Executable()
 	require.NoError(t, err)
-	a := startAuction(t, devnet.Options{Command: []string{*previousBinary}, Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {
-		config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
-	}})
+	a := startAuction(t, devnet.Options{Command: []string{*previousBinary},
+		Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {
+			config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
+		}})
 	// The exchange keeps the previous release throughout. A line of its output stands for a bid.
 	a.openBids = func(round network.Round) (bids []client.OpenedBid) {
 		output, err := exec.CommandContext(a.ctx, *previousBinary, "round", "open", fmt.Sprint(round), "--json",
@@ -130,7 +133,8 @@ func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 	a.startNodes(nodes...)
 	for _, node := range gateways {
 		wait.Until(t, func() error {
-			_, err := os.Stat(fmt.Sprintf("%s/history/bids/%012d", node.Config.DataDirectory, slices.Max(slices.Collect(maps.Keys(a.opened)))))
+			_, err := os.Stat(fmt.Sprintf("%s/history/bids/%012d", node.Config.DataDirectory,
+				slices.Max(slices.Collect(maps.Keys(a.opened)))))
 			return err
 		})
 	}
