@@ -24,6 +24,8 @@ const (
 	// keypers do not all compute in the same period.
 	minLeadRounds = 16
 	batchRounds   = 16
+	// urgentBatchRounds applies if the very next round lacks its key share, as after a start.
+	urgentBatchRounds = 4
 	// probeTimeout bounds the check that the local trigger is current.
 	probeTimeout = time.Second
 )
@@ -172,5 +174,8 @@ func (k *keyShares) computeAhead(ctx context.Context) (progressed bool, err erro
 		return false, nil
 	}
 	count := min(batchRounds+rand.IntN(batchRounds), int(entry.Assignment.LastRound-first)+1)
+	if first == due+1 {
+		count = min(count, urgentBatchRounds)
+	}
 	return true, k.computeShares(entry.Assignment.Epoch, first, count, threshold.HashRound, k.computedAhead)
 }

@@ -12,16 +12,17 @@ import (
 )
 
 // Paced connections to keypers start dialInterval apart, but all within maxPacingTime.
+// A live round does not wait for them, because the gateways relay its key.
 const (
-	dialInterval  = 15 * time.Millisecond
-	maxPacingTime = time.Second
+	dialInterval  = 30 * time.Millisecond
+	maxPacingTime = 2 * time.Second
 )
 
 // maxHandshakeBytes bounds what a handshake reads, and so the certificates that an anonymous
 // client can have parsed while it holds the semaphore. A peer sends under 4 KiB.
 const maxHandshakeBytes = 8 << 10
 
-// PaceDials spreads the handshakes with keypers over up to a second while isPaced
+// PaceDials spreads the handshakes with keypers over up to maxPacingTime while isPaced
 // returns true. It may be called only before Run.
 func (m *Mesh) PaceDials(isPaced func() bool) { m.isPaced = isPaced }
 
