@@ -173,6 +173,8 @@ func newRoundOpenCommand() *cobra.Command {
 		if !isJSON(command) {
 			printNote(command, "round %d has %d bids (bid ID, trader, status, payload) and is %s",
 				opened.Release.Round, len(opened.Bids), describeAnchor(opened.Anchor != nil))
+		} else if opened.Anchor == nil {
+			printNote(command, "round %d is %s", opened.Release.Round, describeAnchor(false))
 		}
 		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
 		printBids(command, buffer, opened.Bids, "", "\n", "")
