@@ -20,7 +20,7 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 	export := proof.RoundExport{
 		Chain: c.GetChain(), Entry: entry, Proof: proofs[0].Proof, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid,
 	}
-	if export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor); export.Proof.Anchor != nil {
+	if export.Proof.Anchor = dropLostAnchor(cmp.Or(opened.Anchor, export.Proof.Anchor), opened.Root); export.Proof.Anchor != nil {
 		if err := export.Proof.Anchor.VerifyBidSet(export.Chain, entry, opened.BidSet.BidSet); err != nil {
 			return fmt.Errorf("export round %d: %w", round, markInvalid(err))
 		}

@@ -41,6 +41,10 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 				return result, err
 			}
 		}
+		if result.inclusion.Root.MayBeIncomplete && !c.options.AcceptIncomplete {
+			return result, markInvalid(ErrIncomplete) // A correct gateway refuses the request instead.
+		}
+		result.inclusion.Anchor = dropLostAnchor(result.inclusion.Anchor, result.inclusion.Root)
 		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
 			result.inclusion.Schedule = proof.NewScheduleRecords(chain, entry)
 			result.included, err = result.inclusion.Verify(chain, round, bidHash)

@@ -146,12 +146,14 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 	var reader convert.Reader
 	summary := &roundSummary{release: reader.ReadRelease(message.GetRelease()), root: reader.ReadBidRoot(message.GetRoot())}
 	if message.GetAnchor() != nil {
-		summary.anchor = reader.ReadAnchor(message.GetAnchor())
+		summary.anchor = dropLostAnchor(reader.ReadAnchor(message.GetAnchor()), summary.root)
 	}
 	root, client := &summary.root, o.exchange.client
 	switch {
 	case reader.Err != nil:
 		return markInvalid(reader.Err)
+	case root.MayBeIncomplete && !client.options.AcceptIncomplete:
+		return markInvalid(ErrIncomplete)
 	case set == nil || root.Round != set.Round || root.BidCount != set.BidCount || root.Root != set.Root:
 		return markInvalid(errors.New("the summary's root is not that of the gateway's bid set"))
 	}

@@ -45,6 +45,8 @@ type Finding struct {
 	BidHash  network.Hash `json:"bid_hash,omitzero"`
 	// Included says whether the round holds the bid with BidHash.
 	Included *bool `json:"included,omitempty"`
+	// MayBeIncomplete is that of the evidence's BidRoot.
+	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
 }
 
 // VerifyEvidence verifies any saved evidence offline: a proof file, a round export, an inclusion proof or
@@ -65,7 +67,9 @@ func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, 
 		if err != nil {
 			return err
 		}
-		return visit(newRoundFinding(FindingExport, audit.Opening, &audit.BidSet))
+		finding := newRoundFinding(FindingExport, audit.Opening, &audit.BidSet)
+		finding.MayBeIncomplete = audit.SignedRoot.MayBeIncomplete
+		return visit(finding)
 	}
 	data, err := io.ReadAll(io.LimitReader(buffered, maxEvidenceSize+1))
 	if err != nil {
@@ -152,7 +156,7 @@ func (s *savedInclusion) verify(chain *network.Chain) (finding Finding, err erro
 	}
 	root := &inclusion.Root
 	finding = Finding{
-		Kind: FindingInclusion, Round: root.Round, Anchored: inclusion.Anchor != nil,
+		Kind: FindingInclusion, Round: root.Round, Anchored: inclusion.Anchor != nil, MayBeIncomplete: root.MayBeIncomplete,
 		BidCount: &root.BidCount, BidRoot: root.Root, Receipt: s.Receipt, Included: new(bool),
 	}
 	var bidID bid.ID

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -127,9 +128,7 @@ func TestRecoverGatewaysFromMinority(t *testing.T) {
 	// A second loss leaves only the returned gateway, which must not serve its own version of any round.
 	d.startNodes(absent)
 	d.waitForVote(absent)
-	wait.Until(t, wait.NewCheck("three complete histories", func() bool {
-		return strings.Count(string(d.runCommand("status --json --network network.json")), `"history_complete":true`) == 3
-	}))
+	d.waitForCompleteHistories(len(gateways))
 	d.wipeNodes(survivor, wiped)
 	d.startNodes(survivor, wiped)
 	d.waitForStatus(`needs_recovery .* gateway0, gateway1 lost their data; run "tuvalo admin recover" at gateway2`)
@@ -213,4 +212,59 @@ func TestRegistryRestoredFromBackupContradictsNoAssignment(t *testing.T) {
 	d.startNodes(registry)
 	d.runCommand("round get +32 %s", networkFlags)
 	require.Contains(t, registry.ReadLogTail(1000), "the schedule is restored")
+}
+
+// The survivors were still backfilling: each lacks a round that the other holds, and both lack a third.
+func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateways := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 4})[network.RoleGateway]
+	var rounds []uint64
+	for index := range 3 {
+		rounds = append(rounds, d.submitBid(fmt.Sprint("bid ", index)))
+		d.runCommand("round get +1 %s", networkFlags)
+	}
+	d.runCommand("round get %d %s", rounds[2]+10, networkFlags)
+	gateways[1].Stop()
+	d.runCommand("round open +2 --key exchange.key %s", networkFlags)
+	d.wipeNodes(gateways[2:]...)
+	gateways[0].Stop()
+	removeHistory := func(gateway *operatedNode, names ...string) {
+		for _, name := range append(names, "inventory", "ids") {
+			require.NoError(t, os.RemoveAll(gateway.join("data/history/"+name)))
+		}
+	}
+	for index, survivor := range gateways[:2] {
+		removeHistory(survivor, fmt.Sprintf("bids/%012d", rounds[index]), fmt.Sprintf("bids/%012d", rounds[2]))
+	}
+	recoverWithout := func(lostRound uint64, refusal string) {
+		d.startNodes(gateways...)
+		d.waitForStatus(`run "tuvalo admin recover" at gateway0`)
+		d.requireFailure(refusal, "admin recover --admin %s", gateways[0].AdminURL)
+		d.recoverGroup(gateways[0], "--discard-lost-rounds")
+		d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
+		require.Empty(t, d.runCommand("round open %d --key exchange.key --accept-incomplete %s", lostRound, networkFlags))
+		d.runCommand("proof export %d --output proof.json %s", lostRound, networkFlags)
+		newRound := d.submitBid("new")
+		d.runCommand("round get %d %s", newRound+8, networkFlags) // The round is settled by then.
+		d.requireBid(newRound, "new", "--accept-incomplete")
+		d.waitForCompleteHistories(len(gateways))
+	}
+	recoverWithout(rounds[2], fmt.Sprintf("1 rounds between %[1]d and %[1]d", rounds[2]))
+	d.requireBid(rounds[0], "bid 0", "")
+	d.requireBid(rounds[1], "bid 1", "")
+
+	// The only survivor lacks the archive, which has the proofs and says what each round holds.
+	d.wipeNodes(gateways[1:]...)
+	gateways[0].Stop()
+	d.runCommand("store verify %s/data", filepath.Base(gateways[0].directory))
+	removeHistory(gateways[0], "archive")
+	recoverWithout(rounds[0], "--discard-lost-rounds")
+}
+
+func (d *deployment) waitForCompleteHistories(gatewayCount int) {
+	d.Helper()
+	wait.Until(d, wait.NewCheck("complete histories", func() bool {
+		return strings.Count(string(d.runCommand("status --json --network network.json")), `"history_complete":true`) == gatewayCount
+	}))
 }

@@ -97,6 +97,9 @@ func describeMembership(included bool) string {
 
 func describeFinding(finding proof.Finding) string {
 	anchored := describeAnchor(finding.Anchored)
+	if finding.MayBeIncomplete {
+		anchored += "; the round MAY LACK acknowledged bids"
+	}
 	switch finding.Kind {
 	case proof.FindingProof:
 		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), anchored)

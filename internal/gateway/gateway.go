@@ -139,7 +139,7 @@ func (g *gateway) openLog() (err error) {
 	nodeRuntime.Go("backfill", history.Run)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
-	g.registerRecovery()
+	g.registerRecovery(history)
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
@@ -16,14 +17,28 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func (g *gateway) registerRecovery() {
-	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, g)
+// rebuilder implements replicaadmin.Rebuilder.
+type rebuilder struct {
+	*gateway
+	history *backfill.Service
+}
+
+func (g *gateway) registerRecovery(history *backfill.Service) {
+	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 
-// PrepareRebuild implements replicaadmin.Rebuilder. A round whose committed close this replica has
-// applied is whole. The lost log may have acknowledged a bid for any later round that is scheduled.
-func (g *gateway) PrepareRebuild(ctx context.Context, _ bool) ([]byte, error) {
+// PrepareRebuild marks every round after the last close that this replica knows to be committed, up to
+// the end of the schedule, because the lost log may have acknowledged a bid for any of them.
+func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error) {
+	lost, err := g.history.FindLost(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if rounds := lost.Bids.Union(lost.Archive); len(rounds) > 0 && !request.GetDiscardLostRounds() {
+		return nil, fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
+			rounds.Count(), rounds[0].First, rounds.GetHighest())
+	}
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()
 	// The registry is not asked alone, because it may have been lost with the gateways.
@@ -31,7 +46,7 @@ func (g *gateway) PrepareRebuild(ctx context.Context, _ bool) ([]byte, error) {
 		return nil, err
 	}
 	first, last := g.follower.GetScheduledRange()
-	return bidlog.EncodeIncompleteRounds(max(first, g.log.GetProgress().ClosedThrough+1), last), nil
+	return bidlog.EncodeLoss(roundset.Range{First: max(first, g.log.GetProgress().ClosedThrough+1), Last: last}, lost)
 }
 
 // ReportRebuild implements replicaadmin.Rebuilder.

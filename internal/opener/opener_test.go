@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -18,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -122,4 +124,23 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
 	}
+}
+
+func TestACredentialIsServedOnlyIfItReadsBids(t *testing.T) {
+	f := startOpener(t)
+	issue := func(scope credential.Scope) credential.Credential {
+		issued, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), "service", time.Hour, scope)
+		require.NoError(t, err)
+		return issued
+	}
+	deriveKeys := func(holder credential.Credential) error {
+		certificate, err := pinnedtls.CreateCertificate(holder.Key, holder.SignedGrant)
+		require.NoError(t, err)
+		_, err = f.connect(t, certificate).DeriveBidKeys(t.Context(), connect.NewRequest(f.request))
+		return err
+	}
+	reader := issue(credential.ScopeReadBids)
+	require.NoError(t, deriveKeys(reader))
+	require.Error(t, deriveKeys(issue(credential.ScopeManageTraders)))
+	require.Error(t, deriveKeys(credential.Credential{Key: f.DeriveKey("trader"), SignedGrant: reader.SignedGrant}))
 }

@@ -105,12 +105,12 @@ func (s *server) finishRestore(ctx context.Context, restored *peerpb.ScheduleHea
 }
 
 // PrepareRebuild implements replicaadmin.Rebuilder.
-func (s *server) PrepareRebuild(ctx context.Context, ignoreUnreachable bool) ([]byte, error) {
+func (s *server) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error) {
 	silentNames, err := s.surveyCopies(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if len(silentNames) > 0 && !ignoreUnreachable {
+	if len(silentNames) > 0 && !request.GetIgnoreUnreachable() {
 		return nil, fmt.Errorf("no answer from %s, which may hold the only copy of an assignment; start them, or pass --ignore-unreachable",
 			strings.Join(silentNames, ", "))
 	}

@@ -27,6 +27,8 @@ type RecoverGroupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Go ahead without the nodes that do not answer. What only they hold is lost.
 	IgnoreUnreachable bool `protobuf:"varint,1,opt,name=ignore_unreachable,json=ignoreUnreachable,proto3" json:"ignore_unreachable,omitempty"`
+	// Give up the rounds of which no reachable gateway has a whole copy. They become empty and incomplete.
+	DiscardLostRounds bool `protobuf:"varint,2,opt,name=discard_lost_rounds,json=discardLostRounds,proto3" json:"discard_lost_rounds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
 func (x *RecoverGroupRequest) GetIgnoreUnreachable() bool {
 	if x != nil {
 		return x.IgnoreUnreachable
+	}
+	return false
+}
+
+func (x *RecoverGroupRequest) GetDiscardLostRounds() bool {
+	if x != nil {
+		return x.DiscardLostRounds
 	}
 	return false
 }
@@ -198,9 +207,10 @@ var File_tuvalo_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x18tuvalo/v1/recovery.proto\x12\ttuvalo.v1\"D\n" +
+	"\x18tuvalo/v1/recovery.proto\x12\ttuvalo.v1\"t\n" +
 	"\x13RecoverGroupRequest\x12-\n" +
-	"\x12ignore_unreachable\x18\x01 \x01(\bR\x11ignoreUnreachable\"\xda\x01\n" +
+	"\x12ignore_unreachable\x18\x01 \x01(\bR\x11ignoreUnreachable\x12.\n" +
+	"\x13discard_lost_rounds\x18\x02 \x01(\bR\x11discardLostRounds\"\xda\x01\n" +
 	"\x14RecoverGroupResponse\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x122\n" +
 	"\x15surviving_entry_count\x18\x02 \x01(\x04R\x13survivingEntryCount\x12H\n" +

@@ -57,6 +57,8 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		limit := releasedHistory[tick%pullDelayIntervals]
 		releasedHistory[tick%pullDelayIntervals] = a.Releases.GetReleasedThrough()
 		if !a.IsLeader() || limit == 0 {
+			// A rebuild of the group can take back what the pullers have seen archived.
+			pullers, rosterCount = map[network.Identity]*keyperPuller{}, 0
 			continue
 		}
 		for chain := a.Schedule.GetChain(); rosterCount <= chain.GetLatestRoster().Version; rosterCount++ {

@@ -34,7 +34,7 @@ type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result [
 
 var commandHandlers = map[byte]commandHandler{
 	commandSubmit:           (*Machine).applySubmitUnchecked,
-	commandMarkIncomplete:   handleItems((*Machine).applyMarkIncomplete),
+	commandMarkIncomplete:   (*Machine).applyMarkIncomplete,
 	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),
 	commandClose:            handleItems((*Machine).applyClose),
 	commandEnroll:           handleItems((*Machine).applyEnroll),

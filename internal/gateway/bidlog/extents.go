@@ -33,6 +33,9 @@ func ReadView(state pebble.Reader) (view bidstore.View, err error) {
 		OpenedThrough: progress.OpenedThrough, SettledThrough: progress.SettledThrough, ExpiredThrough: progress.ExpiredThrough,
 		Extents: map[bidstore.SegmentID]bidstore.Extent{},
 	}
+	if view.Discarded, err = readRoundSet(state, prefixDiscarded); err != nil {
+		return view, err
+	}
 	view.Sequence, err = readUint64(state, sequenceKey)
 	err = errors.Join(err, readValue(state, forkKey, binary.Size(view.Fork), func(value []byte) {
 		_, _ = binary.Decode(value, binary.BigEndian, &view.Fork) // readValue has checked the size.

@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
@@ -208,7 +209,9 @@ func TestReplicaThatWasAheadOfARebuildMatchesTheModel(t *testing.T) {
 		old.Submit(forgeBid(old.template, old.closed+1+network.Round(index%8), bid.NewID(), index))
 	}
 	old.Leader.Restart()
-	_, err := rebuilt.Leader.Propose(t.Context(), bidlog.EncodeIncompleteRounds(old.closed+1, old.closed+100))
+	loss, err := bidlog.EncodeLoss(roundset.Range{First: old.closed + 1, Last: old.closed + 100}, bidstore.Rounds{})
+	require.NoError(t, err)
+	_, err = rebuilt.Leader.Propose(t.Context(), loss)
 	require.NoError(t, err)
 	for range 4 {
 		rebuilt.submitBids()

@@ -1,46 +1,107 @@
 package bidlog
 
 import (
+	"encoding/binary"
+	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A rebuild of the group records for good which rounds may lack acknowledged bids:
 //
-//	'n' first last   no value
+//	'n' first last   incomplete rounds; no value
+//	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
-	commandMarkIncomplete byte = 30 // roundset.Range
+	commandMarkIncomplete byte = 30 // lossItem
 	prefixIncomplete      byte = 'n'
+	prefixDiscarded       byte = 'N'
 )
+
+// lossItem is a range of segments that no gateway holds. The first item of a command instead
+// has the rounds for which the lost log may have acknowledged bids.
+type lossItem struct {
+	IsArchive bool
+	Rounds    roundset.Range
+}
 
 // incompleteRounds copies the stored ranges.
 type incompleteRounds struct{ atomic.Pointer[roundset.Set] }
 
 func (n *incompleteRounds) load(state pebble.Reader) error {
-	var rounds roundset.Set
-	err := scanRange(state, []byte{prefixIncomplete}, []byte{prefixIncomplete + 1}, func(key, _ []byte) (bool, error) {
-		rounds = rounds.Union(roundset.New(decodeRound(key[1:]), decodeRound(key[9:])))
-		return true, nil
-	})
+	rounds, err := readRoundSet(state, prefixIncomplete)
 	n.Store(&rounds)
 	return err
 }
 
-// EncodeIncompleteRounds returns the command with which a rebuilt group starts.
-func EncodeIncompleteRounds(first, last network.Round) []byte {
-	return appendUint64(appendUint64([]byte{commandMarkIncomplete}, first), last)
+func readRoundSet(state pebble.Reader, prefix byte) (rounds roundset.Set, err error) {
+	err = scanRange(state, []byte{prefix}, []byte{prefix + 1}, func(key, _ []byte) (bool, error) {
+		rounds = rounds.Union(roundset.New(decodeRound(key[1:]), decodeRound(key[9:])))
+		return true, nil
+	})
+	return rounds, err
 }
 
-func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, rounds roundset.Range) error {
-	if err := m.startFork(batch, rounds.Last); err != nil {
-		return err
+func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err error) {
+	for _, span := range rounds {
+		err = errors.Join(err, batch.Set(appendUint64(makeRoundKey(prefix, span.First), span.Last), nil, nil))
 	}
-	m.incomplete.Store(new(m.incomplete.Load().Union(roundset.New(rounds.First, rounds.Last))))
-	return batch.Set(appendUint64(makeRoundKey(prefixIncomplete, rounds.First), rounds.Last), nil, nil)
+	return err
+}
+
+// EncodeLoss returns the command with which a rebuilt group starts. The lost log may have
+// acknowledged bids for the rounds of uncertain, and no gateway holds the segments of lost.
+func EncodeLoss(uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
+	items := []lossItem{{Rounds: uncertain}}
+	for _, span := range lost.Bids {
+		items = append(items, lossItem{false, span})
+	}
+	for _, span := range lost.Archive {
+		items = append(items, lossItem{true, span})
+	}
+	return binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, items)
+}
+
+func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte, error) {
+	items := decodeItems[lossItem](body)
+	if len(items) == 0 {
+		return nil, nil
+	}
+	var lost bidstore.Rounds
+	for _, item := range items[1:] {
+		if rounds := roundset.New(item.Rounds.First, item.Rounds.Last); item.IsArchive {
+			lost.Archive = lost.Archive.Union(rounds)
+		} else {
+			lost.Bids = lost.Bids.Union(rounds)
+		}
+	}
+	uncertain := items[0].Rounds
+	if err := m.startFork(batch, uncertain.Last); err != nil {
+		return nil, err
+	}
+	discarded, err := m.discardSegments(batch, lost)
+	incomplete := roundset.New(uncertain.First, uncertain.Last).Union(lost.Bids).Union(discarded)
+	m.incomplete.Store(new(m.incomplete.Load().Union(incomplete)))
+	return nil, errors.Join(err, addRoundSet(batch, prefixIncomplete, incomplete))
+}
+
+// discardSegments returns the settled rounds that read as empty from now on.
+func (m *Machine) discardSegments(batch *pebble.Batch, lost bidstore.Rounds) (roundset.Set, error) {
+	dropped, settled, err := m.store.Discard(lost)
+	for _, id := range dropped {
+		if id.Kind == bidstore.KindBids {
+			delete(m.openRounds, id.Round)
+		}
+		err = errors.Join(err, batch.Delete(makeRoundKey(extentPrefixes[id.Kind], id.Round), nil))
+	}
+	if len(lost.Archive) > 0 {
+		// Without their cursors, the keypers are asked for every attestation that the archive lacks.
+		err = errors.Join(err, batch.DeleteRange([]byte{prefixKeyper}, []byte{prefixKeyper + 1}, nil))
+	}
+	return settled, errors.Join(err, addRoundSet(batch, prefixDiscarded, settled))
 }
 
 // GetIncompleteRounds returns the rounds that may lack acknowledged bids. It covers every rebuild

@@ -116,6 +116,9 @@ func (s *Store) ReadArchive(ctx context.Context, first network.Round, count int,
 
 func (s *Store) readSettlement(ctx context.Context, round network.Round) (settlement, error) {
 	before := s.getSegmentView(GetBidsID(round))
+	if before.Discarded.Contains(round) {
+		return settlement{}, nil
+	}
 	records, err := s.ReadArchive(ctx, round, 1, recordSettlement)
 	switch {
 	case err != nil:
@@ -181,7 +184,7 @@ func (s *Store) findEmptyRounds(ctx context.Context, round network.Round) (empty
 				occupied = append(occupied, found.round)
 			}
 		}
-		empty = settled.Subtract(roundset.CollectRounds(occupied))
+		empty = settled.Subtract(roundset.CollectRounds(occupied).Subtract(s.getSegmentView(id).Discarded))
 		return nil
 	})
 	return empty, err

@@ -19,7 +19,9 @@ type View struct {
 	OpenedThrough, SettledThrough, ExpiredThrough network.Round
 	// Extents holds the archive segments and the unsettled rounds, unless they are empty.
 	Extents map[SegmentID]Extent
-	Fork    Fork
+	// Discarded holds the settled rounds that read as empty, whatever the archive says; see Store.Discard.
+	Discarded roundset.Set
+	Fork      Fork
 }
 
 // Rounds is a set of segments.

@@ -85,6 +85,9 @@ func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fet
 	if err := s.setAsideDivergedRounds(view.Fork); err != nil || view.checkRetained(id) != nil {
 		return err
 	}
+	if view.isSettled(id) && view.Discarded.Contains(id.Round) {
+		return nil
+	}
 	extents := view.Extents
 	if archive := GetArchiveID(id.Round); view.isSettled(id) {
 		extents, err = s.readSettledExtents(archive, view.Extents[archive])
@@ -113,7 +116,7 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 			return err
 		}
 		fetchedEnd, err = s.fetchRange(ctx, id, verified.Size, extent.Size, fetch)
-		if err != nil && verified.Size > 0 && id.Kind == KindArchive && s.GetInventory().ForkID != 0 {
+		if err != nil && verified.Size > 0 && s.GetInventory().ForkID != 0 {
 			// Intact records from before a rebuild may end at an offset at which no record of the group starts.
 			return s.replaceSegment(ctx, id, extent, fetch)
 		} else if err != nil {

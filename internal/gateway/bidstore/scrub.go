@@ -38,7 +38,7 @@ func (s *Store) verifyView(view View, skipped Rounds, report func(id SegmentID, 
 			}
 		}
 		for id, extent := range rounds {
-			if !verifyBids(id, extent) {
+			if !view.Discarded.Contains(id.Round) && !verifyBids(id, extent) {
 				return
 			}
 		}

@@ -1,6 +1,7 @@
 package replicaadmin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ const (
 // Rebuilder is a state machine's part in the rebuild of its group.
 type Rebuilder interface {
 	// PrepareRebuild returns the command that tells the state machine that committed commands may be lost.
-	PrepareRebuild(ctx context.Context, ignoreUnreachable bool) ([]byte, error)
+	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error)
 	// ReportRebuild describes the outcome once that command is applied. It returns nil while work remains.
 	ReportRebuild() *tuvalov1.RecoverGroupResponse
 }
@@ -132,29 +133,34 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 	return nil
 }
 
-func (s *recoveryService) rebuildGroup(ctx context.Context, ignoreUnreachable bool) (survivingEntryCount uint64, err error) {
+func (s *recoveryService) rebuildGroup(ctx context.Context, request *tuvalov1.RecoverGroupRequest) (survivingEntryCount uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	command, err := s.rebuilder.PrepareRebuild(ctx, ignoreUnreachable)
-	if err != nil {
+	check := func(survey replication.Survey) error {
+		survivingEntryCount = survey.NewestIndex
+		return s.checkRebuild(survey, request.GetIgnoreUnreachable())
+	}
+	// The preparation can take long, so the survey is checked before it and again after it.
+	survey, err := s.group.SurveyReplicas(ctx)
+	if err = cmp.Or(err, check(survey)); err != nil {
 		return 0, err
 	}
-	err = s.group.Rebuild(ctx, command, func(survey replication.Survey) error {
-		survivingEntryCount = survey.NewestIndex
-		return s.checkRebuild(survey, ignoreUnreachable)
-	})
+	command, err := s.rebuilder.PrepareRebuild(ctx, request)
+	if err == nil {
+		err = s.group.Rebuild(ctx, command, check)
+	}
 	return survivingEntryCount, err
 }
 
 func (s *recoveryService) RecoverGroup(
 	ctx context.Context, request *connect.Request[tuvalov1.RecoverGroupRequest],
 ) (*connect.Response[tuvalov1.RecoverGroupResponse], error) {
-	entryCount, err := s.rebuildGroup(ctx, request.Msg.GetIgnoreUnreachable())
+	entryCount, err := s.rebuildGroup(ctx, request.Msg)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("nothing was changed: %w", err))
 	}
 	s.runtime.Log.Warn("an operator rebuilds the group from this replica",
-		"surviving_entry_count", entryCount, "ignore_unreachable", request.Msg.GetIgnoreUnreachable())
+		"surviving_entry_count", entryCount, "options", request.Msg)
 	for wakeup.Sleep(ctx, pollInterval) {
 		if status := s.group.GetStatus(); s.group.IsRebuilding() || !status.CaughtUp || status.Leader == (network.Identity{}) {
 			continue

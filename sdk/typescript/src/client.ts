@@ -154,20 +154,28 @@ export class Client {
     });
   }
 
-  /** Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid. */
-  async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CallOptions): Promise<Inclusion> {
+  /**
+   * Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid.
+   * After a recovery of the gateways, a round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
+   */
+  async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CallOptions & { acceptIncomplete?: boolean }): Promise<Inclusion> {
     const { round } = subject;
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
+    const headers = options?.acceptIncomplete ? { "Tuvalo-Accept-Incomplete": "true" } : undefined;
     const fetchInclusion = async (scope: Scope) => {
       const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
-        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal });
+        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal, headers });
         const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
         // A gateway that has changed the round would call it unanchored.
         const message = answer.anchor ?? (await fetchAnchor(this.#nodes, signal, entry, round));
-        const anchor = message && (await verifyAnchor(this.#nodes.chain, entry, inclusion.root, message));
+        const { mayBeIncomplete, root } = inclusion.root;
+        if (mayBeIncomplete && !headers) throw new VerificationError(`round ${round} is marked as incomplete, but acceptIncomplete is not set`);
+        // The anchor of bids that a recovery has lost leaves the round unanchored.
+        const isLost = mayBeIncomplete && encodeHex(message?.bidSet?.root ?? new Uint8Array()) !== root;
+        const anchor = message && !isLost ? await verifyAnchor(this.#nodes.chain, entry, inclusion.root, message) : undefined;
         const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
         return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchor !== undefined, anchor, schedule };
       });

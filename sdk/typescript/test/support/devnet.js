@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
-const BINARY = fileURLToPath(new URL("../../../../bin/tuvalo", import.meta.url));
+export const BINARY = fileURLToPath(new URL("../../../../bin/tuvalo", import.meta.url));
 const WAIT_TIMEOUT_MS = 120_000;
 
 export const runCommand = promisify(execFile);

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/recovery.proto.
  */
 export const file_tuvalo_v1_recovery: GenFile = /*@__PURE__*/
-  fileDesc("Chh0dXZhbG8vdjEvcmVjb3ZlcnkucHJvdG8SCXR1dmFsby52MSIxChNSZWNvdmVyR3JvdXBSZXF1ZXN0EhoKEmlnbm9yZV91bnJlYWNoYWJsZRgBIAEoCCKZAQoUUmVjb3Zlckdyb3VwUmVzcG9uc2USDAoEcm9sZRgBIAEoCRIdChVzdXJ2aXZpbmdfZW50cnlfY291bnQYAiABKAQSNgoRaW5jb21wbGV0ZV9yb3VuZHMYAyADKAsyGy50dXZhbG8udjEuSW5jb21wbGV0ZVJvdW5kcxIcChRsYXN0X3NjaGVkdWxlZF9yb3VuZBgEIAEoBCI7ChBJbmNvbXBsZXRlUm91bmRzEhMKC2ZpcnN0X3JvdW5kGAEgASgEEhIKCmxhc3Rfcm91bmQYAiABKAQyYgoPUmVjb3ZlcnlTZXJ2aWNlEk8KDFJlY292ZXJHcm91cBIeLnR1dmFsby52MS5SZWNvdmVyR3JvdXBSZXF1ZXN0Gh8udHV2YWxvLnYxLlJlY292ZXJHcm91cFJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM");
+  fileDesc("Chh0dXZhbG8vdjEvcmVjb3ZlcnkucHJvdG8SCXR1dmFsby52MSJOChNSZWNvdmVyR3JvdXBSZXF1ZXN0EhoKEmlnbm9yZV91bnJlYWNoYWJsZRgBIAEoCBIbChNkaXNjYXJkX2xvc3Rfcm91bmRzGAIgASgIIpkBChRSZWNvdmVyR3JvdXBSZXNwb25zZRIMCgRyb2xlGAEgASgJEh0KFXN1cnZpdmluZ19lbnRyeV9jb3VudBgCIAEoBBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgDIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAQgASgEIjsKEEluY29tcGxldGVSb3VuZHMSEwoLZmlyc3Rfcm91bmQYASABKAQSEgoKbGFzdF9yb3VuZBgCIAEoBDJiCg9SZWNvdmVyeVNlcnZpY2USTwoMUmVjb3Zlckdyb3VwEh4udHV2YWxvLnYxLlJlY292ZXJHcm91cFJlcXVlc3QaHy50dXZhbG8udjEuUmVjb3Zlckdyb3VwUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
 
 /**
  * @generated from message tuvalo.v1.RecoverGroupRequest
@@ -24,6 +24,13 @@ export type RecoverGroupRequest = Message<"tuvalo.v1.RecoverGroupRequest"> & {
    * @generated from field: bool ignore_unreachable = 1;
    */
   ignoreUnreachable: boolean;
+
+  /**
+   * Give up the rounds of which no reachable gateway has a whole copy. They become empty and incomplete.
+   *
+   * @generated from field: bool discard_lost_rounds = 2;
+   */
+  discardLostRounds: boolean;
 };
 
 /**

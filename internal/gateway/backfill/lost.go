@@ -1,0 +1,57 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+)
+
+// FindLost returns the segments of this gateway's state of which the reachable members together have no whole copy.
+// It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
+func (s *Service) FindLost(ctx context.Context) (lost bidstore.Rounds, err error) {
+	var view bidstore.View
+	err = s.group.View(func(state pebble.Reader) (err error) {
+		view, err = bidlog.ReadView(state)
+		return err
+	})
+	missing := s.store.GetMissing()
+	if err != nil || missing.IsEmpty() {
+		return lost, err
+	}
+	unclaimed := s.findScarce(ctx, view, missing, s.group.ListReplicas()[1:], 1)
+	if lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}); err != nil {
+		return lost, err
+	}
+	withoutExtent := lost.Archive.Intersect(roundset.New(1, view.SettledThrough))
+	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)})
+	return lost, err
+}
+
+// findIrreparable returns the rounds of those segments for which no member supplies some record.
+func (s *Service) findIrreparable(ctx context.Context, segments bidstore.Rounds) (roundset.Set, error) {
+	var mutex sync.Mutex
+	var rounds roundset.Set
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(prefetchWorkerCount)
+	for id := range segments.All() {
+		workers.Go(func() error {
+			err := s.repairSegment(ctx, id, s.newFetch(id))
+			if _, hasNoCopy := errors.AsType[*noCopyError](err); !hasNoCopy {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			rounds = rounds.Union(roundset.Set{id.GetRounds()})
+			return nil
+		})
+	}
+	err := workers.Wait()
+	return rounds, err
+}
