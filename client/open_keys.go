@@ -12,13 +12,16 @@ import (
 )
 
 const (
-	// A worker gets about partsPerWorker parts of a round, so that all end within a few percent of
-	// each other. A part has at least one batch for each of 8 cores, and its upper limit bounds what a stall costs.
-	partsPerWorker = 16
-	minPartKeys    = 8 * bid.BatchSize
-	maxPartKeys    = 1024
+	// A part is 1/partsPerWorker of a worker's share of the keys that remain. The first parts are
+	// large, which saves packets, and the last ones small, so that all workers end together.
+	partsPerWorker = 3
+	// A part has at least one batch for each of 8 cores, and its upper limit bounds what a stall costs.
+	minPartKeys = 8 * bid.BatchSize
+	maxPartKeys = 1024
 	// maxKeyRequests of a round wait at one worker. Five gateways can so hold the largest round.
 	maxKeyRequests = 256
+	// stagingLead before the trigger time, the keys of a round that is still open are requested as if it had closed.
+	stagingLead = 50 * time.Millisecond
 	// keyMinGain is about the jitter between a worker's answers.
 	keyMinGain = 2 * time.Millisecond
 	// lyingWorkerSuspension is how long a worker gets no part after a wrong key, which the client had to recompute.
@@ -54,15 +57,18 @@ func (d *deriver) handleRoundKey() error {
 	return nil
 }
 
-// addParts requests the keys of the fetched bids. A part's size depends only on its position,
-// so that all clients of a round cut the same parts and the gateways can share their keys.
+// addParts requests the keys of the fetched bids. In a round that closes ahead of its trigger, a part's size
+// depends on no timing, so that all its clients cut the same parts and the gateways can share their keys.
 func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 	o := d.opening
+	isDue := hasAllBids || o.roundKey.Get() != nil || time.Until(o.triggerTime) <= stagingLead
 	// Once the key is out, a partial part waits only for bids that are on their way.
 	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
+	unfetchedCount := int(o.fetcher.bidCount) - len(o.table.bids)
 	for remaining := o.table.leaders[d.requestedCount:]; len(remaining) > 0; remaining = o.table.leaders[d.requestedCount:] {
-		size := min((d.requestedCount/(partsPerWorker*len(d.workers))/minPartKeys+1)*minPartKeys, maxPartKeys)
-		if len(remaining) < size && !mayBePartial {
+		share := (len(remaining) + unfetchedCount) / (partsPerWorker * len(d.workers))
+		size := min(max(share/minPartKeys, 1)*minPartKeys, maxPartKeys)
+		if (size < maxPartKeys && !isDue) || (len(remaining) < size && !mayBePartial) {
 			return
 		}
 		bids := remaining[:min(size, len(remaining))]

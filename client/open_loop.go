@@ -18,6 +18,8 @@ const (
 	// A round is urgent until urgentDuration after its trigger time. Its keys then go before
 	// those of other rounds, and small gains justify requesting a part twice.
 	urgentDuration = 5 * time.Second
+	// leafBatchSize hashes at a time enter the Merkle tree before the close, which leaves only its inner nodes for after it.
+	leafBatchSize = 1 << 16
 	// overdueInterval is how often a round that is past its trigger time follows roster changes and reports its errors.
 	overdueInterval = 2 * time.Second
 )
@@ -137,6 +139,17 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 		o.deriver.addParts(ctx, hasAllBids)
 	}
 	timeout := min(o.deriver.job.sendRequests(), o.fetcher.job.sendRequests())
+	if untilStaging := time.Until(o.triggerTime) - stagingLead; untilStaging > 0 {
+		timeout = min(timeout, untilStaging)
+	}
+	if !hasAllBids && !o.isChecking && len(o.table.hashes)-o.table.leafCount >= leafBatchSize {
+		o.isChecking = true
+		hashes := o.table.takeHashes()
+		o.tasks.Go(func() {
+			o.table.tree.AddHashes(hashes)
+			o.sendEvent(ctx, func() error { o.isChecking = false; return nil })
+		})
+	}
 	if hasAllBids && !o.isChecking {
 		o.isChecking = true
 		o.fetcher.job.scheduler.Finish()

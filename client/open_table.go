@@ -53,8 +53,11 @@ func (b *heldBid) getEncapsulation() encapsulation {
 // bidTable holds a prefix of a round's bids, in commit order.
 type bidTable struct {
 	bids    []*heldBid
-	hashes  []network.Hash
 	leaders []*heldBid
+	// hashes holds the hash of each bid. The first leafCount of them have been taken for tree.
+	hashes    []network.Hash
+	leafCount int
+	tree      proof.BidTreeBuilder
 	// leaderIndexes maps the hash of an encapsulation to an index of bids. Whole keys would take five times the memory.
 	leaderIndexes map[uint64]uint32
 	seed          maphash.Seed
@@ -79,11 +82,18 @@ func (t *bidTable) appendRange(added bidRange) {
 	}
 }
 
+// takeHashes returns the hashes that tree lacks, for the caller to add.
+func (t *bidTable) takeHashes() (taken []network.Hash) {
+	taken, t.leafCount = t.hashes[t.leafCount:], len(t.hashes)
+	return taken
+}
+
 // seal ends the appending. It returns the table's bid set, and its bids without their payloads.
 func (t *bidTable) seal(round network.Round) (proof.BidSet, []OpenedBid) {
+	t.tree.AddHashes(t.takeHashes())
 	hashes := t.hashes
 	t.hashes, t.leaderIndexes = nil, nil
-	set, opened := proof.ComputeBidSet(round, hashes), make([]OpenedBid, len(t.bids))
+	set, opened := t.tree.BuildTree().ComputeBidSet(round), make([]OpenedBid, len(t.bids))
 	filterInParallel(t.bids, func(held *heldBid) bool {
 		opened[held.index] = OpenedBid{Trader: held.buffer.GetTrader(), ID: held.buffer.GetID(), Hash: hashes[held.index]}
 		return false

@@ -60,9 +60,10 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 		session := &openerSession{opening: o, endpoint: opener}
 		workers = append(workers, keyWorker{opener.member.URL, getProfile(opener.member.URL, initialRemoteSpeed), session.deriveKeys})
 	}
-	// The program's cores are worth taking for a live round's latency, but for a replay only as a last resort.
+	// The program's cores are worth taking for a live round's latency. In a replay, or if they
+	// have to keep up with the answers of openers, they are only a last resort.
 	isAvailable := func(worker keyWorker) bool { return worker.profile.IsAvailable(time.Now()) }
-	if !o.isLive && slices.ContainsFunc(workers, isAvailable) {
+	if (!o.isLive || len(o.exchange.openers) > 0) && slices.ContainsFunc(workers, isAvailable) {
 		return workers
 	}
 	speed := kernelCoreSpeed

@@ -16,11 +16,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// An opener's live heap is a few megabytes, so by default it would collect several times per round.
-const (
-	openerGarbagePercent = 2000
-	openerMemoryLimit    = 512 << 20
-)
+// An opener's live heap is a few megabytes, so by default it would collect every thousand keys.
+// A far higher value is slower again, because it keeps allocating pages that are not resident.
+const openerGarbagePercent = 400
 
 // NewOpenerCommand returns the command opener, with the subcommand run.
 func NewOpenerCommand() *cobra.Command {
@@ -58,9 +56,8 @@ func NewOpenerCommand() *cobra.Command {
 			}
 			defer config.AdminListener.Close()
 		}
-		if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(openerGarbagePercent)
-			debug.SetMemoryLimit(openerMemoryLimit)
 		}
 		config.ThreadCount = keypool.ReserveCores()
 		config.Logger.Info("starting", "listen", config.Listener.Addr().String(), "identity", network.GetIdentity(config.Key),

@@ -13,9 +13,13 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
+
+// minRoundTrip is presumed even if a worker's delay is 0, as is that of one which starts before the client does.
+const minRoundTrip = 5 * time.Millisecond
 
 // Config describes the workers of a job.
 type Config struct {
@@ -177,9 +181,10 @@ func (s *Scheduler) movePart(now time.Time, minGain time.Duration) (moved Assign
 	if !found || latestEnd.Sub(s.predictAnswer(now, moved)) <= minGain {
 		return moved, false
 	}
-	// Predictions improve with every answer, so a move waits until its target has one part of work left.
+	// Predictions improve with every answer, so a move waits
+	// until its target would have one part of work left at its arrival.
 	target := &s.workers[moved.Worker]
-	if target.predictEnd(now, s.startedAt).Sub(now) > 2*target.delay+target.getWorkTime(s.parts[moved.Part].size) {
+	if target.predictEnd(now, s.startedAt).Sub(now) > max(2*target.delay, minRoundTrip)+target.getWorkTime(s.parts[moved.Part].size) {
 		return moved, false
 	}
 	slowest.setMoved(index, true)
@@ -228,10 +233,6 @@ func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {
 // predictAnswer returns when a would be answered if it were requested now.
 func (s *Scheduler) predictAnswer(now time.Time, a Assignment) time.Time {
 	w := &s.workers[a.Worker]
-	// A request that precedes the start waits at its worker, so only its answer has to travel.
-	startedAt, travelTime := now, w.delay
-	if !s.startedAt.IsZero() {
-		startedAt, travelTime = s.startedAt, 2*w.delay
-	}
-	return getLater(w.predictEnd(now, startedAt), now.Add(travelTime)).Add(w.getWorkTime(s.parts[a.Part].size))
+	startedAt := cmp.Or(s.startedAt, now)
+	return getLater(w.predictEnd(now, startedAt), now.Add(w.delay)).Add(w.getWorkTime(s.parts[a.Part].size))
 }

@@ -81,10 +81,13 @@ func (w *worker) predictEnd(now, startedAt time.Time) time.Time {
 // preceding one measures the speed, and any other measures the delay.
 func (w *worker) recordAnswer(now, startedAt time.Time, r request) {
 	readyAt := getLater(startedAt, r.sentAt)
-	if readyAt.Add(w.delay).Before(w.lastAnswerAt) {
+	switch delay := now.Sub(readyAt) - w.getWorkTime(r.size); {
+	case readyAt.Add(w.delay).Before(w.lastAnswerAt):
 		w.profile.addSpeedSample(r.size, now.Sub(w.lastAnswerAt))
-	} else {
-		w.profile.addDelaySample(now.Sub(readyAt) - w.getWorkTime(r.size))
+	case !readyAt.Before(w.lastAnswerAt) || delay < w.delay:
+		// An answer that may have queued only lowers the delay. A longer delay makes
+		// parts move earlier, so that they queue for longer, and it would grow without end.
+		w.profile.addDelaySample(delay)
 	}
 	w.profile.resetRetryDelay()
 	w.lastAnswerAt = now
