@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -177,4 +178,26 @@ func TestRoundIsArchivedOnceAThresholdHasNoEarlierHole(t *testing.T) {
 			}
 		}
 	})
+}
+
+// BenchmarkVerifyBacklog times the verification that the proofs of a ten-minute outage wait for, at 64 keypers.
+func BenchmarkVerifyBacklog(b *testing.B) {
+	fixture := networktest.New(b, networktest.Options{Keypers: 64})
+	backlog := make([]pendingRound, 600)
+	for i := range backlog {
+		pending := &backlog[i]
+		pending.release, pending.committee = network.Release{Round: network.Round(i + 1)}, &fixture.Genesis.Roster
+		for index, keyper := range fixture.Keypers {
+			attestation := network.Attest(keyper.Key, network.KeyperIndex(index), fixture.Chain.ID, &pending.release, 1)
+			pending.queued = append(pending.queued, attestation)
+		}
+	}
+	for b.Loop() {
+		var rounds []*pendingRound
+		for _, pending := range backlog {
+			rounds = append(rounds, &pending)
+		}
+		v := &verifier{networkID: fixture.Chain.ID}
+		require.Len(b, v.verifyRounds(rounds, func(committee *network.Roster) int { return committee.Threshold }), 600*43)
+	}
 }
