@@ -203,13 +203,9 @@ func TestRegistryRestoredFromBackupContradictsNoAssignment(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
 	registry := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleRegistry][0]
-	registry.Stop()
-	require.NoError(t, os.CopyFS(registry.join("backup"), os.DirFS(registry.join("data"))))
-	d.startNodes(registry)
+	restoreBackup := d.backUpNodes(registry)
 	d.runCommand("round get +20 %s", networkFlags)
-	d.wipeNodes(registry)
-	require.NoError(t, os.Rename(registry.join("backup"), registry.join("data")))
-	d.startNodes(registry)
+	restoreBackup()
 	d.runCommand("round get +32 %s", networkFlags)
 	require.Contains(t, registry.ReadLogTail(1000), "the schedule is restored")
 }
@@ -267,4 +263,36 @@ func (d *deployment) waitForCompleteHistories(gatewayCount int) {
 	wait.Until(d, wait.NewCheck("complete histories", func() bool {
 		return strings.Count(string(d.runCommand("status --json --network network.json")), `"history_complete":true`) == gatewayCount
 	}))
+}
+
+func TestGatewaysRestoredFromBackupsMarkWhatTheyLack(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateways := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 2})[network.RoleGateway]
+	keptRound := d.submitBid("kept")
+	d.runCommand("round open %d --key exchange.key %s", keptRound+2, networkFlags)
+	restoreBackups := d.backUpNodes(gateways...)
+	lostRound := d.submitBid("lost")
+	d.runCommand("round get %d %s", lostRound+20, networkFlags)
+	restoreBackups()
+	d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
+	d.requireBid(keptRound, "kept", "")
+	d.requireBid(d.submitBid("new"), "new", "--accept-incomplete")
+	d.waitForCompleteHistories(len(gateways))
+}
+
+// backUpNodes restarts nodes to copy their data. The result restarts them from those copies.
+func (d *deployment) backUpNodes(nodes ...*operatedNode) (restoreBackups func()) {
+	for _, node := range nodes {
+		node.Stop()
+		require.NoError(d, os.CopyFS(node.join("backup"), os.DirFS(node.join("data"))))
+	}
+	d.startNodes(nodes...)
+	return func() {
+		d.wipeNodes(nodes...)
+		for _, node := range nodes {
+			require.NoError(d, os.Rename(node.join("backup"), node.join("data")))
+		}
+		d.startNodes(nodes...)
+	}
 }

@@ -25,6 +25,7 @@ type rebuilder struct {
 
 func (g *gateway) registerRecovery(history *backfill.Service) {
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history})
+	g.runtime.Go("closed round reports", g.runClosedRoundReports)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 

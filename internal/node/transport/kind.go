@@ -84,6 +84,7 @@ const (
 const (
 	KindRegistryFounding Kind = 58 + iota
 	KindGatewayFounding
+	KindClosedRound
 )
 
 // Releases and range sync: 64 to 95.
@@ -141,6 +142,7 @@ var kindSpecs = [256]kindSpec{
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8},
 	KindGatewayFounding:  {"gateway founding", Live, gateways, 8},
+	KindClosedRound:      {"closed round", Live, gateways, 8},
 
 	// Releases and range sync.
 	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10},
