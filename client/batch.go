@@ -23,8 +23,9 @@ import (
 // A bid is sent at once unless a request left less than batchSpacing ago or
 // maxActiveBatches are in flight. Otherwise it joins the next batch.
 const (
-	// batchSpacing trades under a millisecond per bid for far fewer probes and Raft messages. See journal/gateway-latency.md.
-	batchSpacing     = 900 * time.Microsecond
+	// batchSpacing trades up to this delay for fewer requests, each of which costs a gateway as much as
+	// several bids. See journal/intake-speed.md.
+	batchSpacing     = 3 * time.Millisecond
 	maxActiveBatches = 64
 	// With distant gateways the spacing grows, up to maxBatchSpacing, so that about pacedBatchCount
 	// requests are in flight. Otherwise maxActiveBatches would leave at once, and then none for a round trip.
