@@ -16,7 +16,7 @@ otherwise no gateway could ever join again. The round stays missing and fails to
 
 `replication.TestHistoryUnderRandomFaults` runs Raft, the bid log, the store and the backfill with power losses, wipes, partitions, damage and
 replaced members. Its checks search power-loss images of the disks for each acknowledged bid. 200 seeds pass. All 11 planted bugs were found
-within the first 9 seeds; the two that weaken the majority rule took longest.
+within the first 34 seeds; the two that weaken the majority rule took longest.
 
 ## The budget
 
