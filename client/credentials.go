@@ -33,7 +33,13 @@ const credentialBlockType = "TUVALO CREDENTIAL"
 
 // IssueCredential returns a new key to which rootKey delegates scopes for at most 366 days.
 // It contacts no node, so the root key can stay on an offline machine.
-func IssueCredential(genesis *network.Genesis, rootKey ed25519.PrivateKey, name string, lifetime time.Duration, scopes ...Scope) (Credential, error) {
+func IssueCredential(
+	genesis *network.Genesis,
+	rootKey ed25519.PrivateKey,
+	name string,
+	lifetime time.Duration,
+	scopes ...Scope,
+) (Credential, error) {
 	if err := checkKey(rootKey); err != nil {
 		return Credential{}, err
 	}
@@ -49,7 +55,14 @@ func SaveCredential(path string, issued Credential) error {
 func LoadCredential(path string) (Credential, error) {
 	key, keyErr := keyfile.Load(path)
 	if errors.Is(keyErr, keyfile.ErrOtherBlockType) {
-		if loaded, err := keyfile.LoadPEM(path, credentialBlockType, credential.Parse); !errors.Is(err, keyfile.ErrOtherBlockType) {
+		if loaded, err := keyfile.LoadPEM(
+			path,
+			credentialBlockType,
+			credential.Parse,
+		); !errors.Is(
+			err,
+			keyfile.ErrOtherBlockType,
+		) {
 			return loaded, err
 		}
 	}

@@ -32,17 +32,20 @@ func (c *Client) GetStatus(ctx context.Context) []NodeReport {
 	return c.fillReports(ctx, reports)
 }
 
-// GetStatusOfRemovedKeypers is GetStatus for the keypers that a roster from firstVersion on lists, but the latest does not.
-func (c *Client) GetStatusOfRemovedKeypers(ctx context.Context, firstVersion uint64) []NodeReport {
+// GetStatusOfRemovedNodes is GetStatus for the keypers and registry nodes that a roster from firstVersion
+// on lists, but the latest does not. They release and anchor the rounds of their last epochs.
+func (c *Client) GetStatusOfRemovedNodes(ctx context.Context, firstVersion uint64) []NodeReport {
 	chain, isListed := c.GetChain(), map[network.Identity]bool{}
 	var reports []NodeReport
 	for count := chain.GetLatestRoster().Version + 1; count > firstVersion; count-- {
 		roster, _ := chain.GetRoster(count - 1)
-		for _, member := range roster.Keypers {
-			if roster != chain.GetLatestRoster() && !isListed[member.Identity] {
-				reports = append(reports, NodeReport{Role: network.RoleKeyper, Member: member})
+		for _, role := range []network.Role{network.RoleRegistry, network.RoleKeyper} {
+			for _, member := range roster.GetMembers(role) {
+				if roster != chain.GetLatestRoster() && !isListed[member.Identity] {
+					reports = append(reports, NodeReport{Role: role, Member: member})
+				}
+				isListed[member.Identity] = true
 			}
-			isListed[member.Identity] = true
 		}
 	}
 	return c.fillReports(ctx, reports)

@@ -15,7 +15,12 @@ import (
 
 // issueCredential writes NAME.credential and returns its ID.
 func (d *deployment) issueCredential(name, scope, rootKeyFile string) string {
-	output := d.runCommand("credential issue %[1]s -o %[1]s.credential --scope %s --key %s --network network.json --json", name, scope, rootKeyFile)
+	output := d.runCommand(
+		"credential issue %[1]s -o %[1]s.credential --scope %s --key %s --network network.json --json",
+		name,
+		scope,
+		rootKeyFile,
+	)
 	return decodeLines[struct{ ID string }](d, output)[0].ID
 }
 
@@ -57,7 +62,15 @@ func TestLeakedCredential(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
 	gateways := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 2})[network.RoleGateway]
-	readerID, deskID := d.issueCredential("settlement", "read-bids", "exchange.key"), d.issueCredential("desk", "manage-traders", "exchange.key")
+	readerID, deskID := d.issueCredential(
+		"settlement",
+		"read-bids",
+		"exchange.key",
+	), d.issueCredential(
+		"desk",
+		"manage-traders",
+		"exchange.key",
+	)
 	d.issueCredential("on-call", "revoke-credentials", "exchange.key")
 	trader := strings.TrimSpace(string(d.runCommand("key generate second.key")))
 
@@ -65,7 +78,12 @@ func TestLeakedCredential(t *testing.T) {
 	d.waitForLogLine(gateways, "administrative act", "EnrollTraders", `"credential":"desk"`, deskID, trader)
 	d.requireFailure(`needs the scope "manage-traders"`, "trader revoke %s --key settlement.credential %s", trader, networkFlags)
 	d.requireFailure(`needs the scope "read-bids"`, "round open latest --key desk.credential %s", networkFlags)
-	d.requireFailure(`needs the scope "revoke-credentials"`, "credential revoke %s --key desk.credential %s", readerID, networkFlags)
+	d.requireFailure(
+		`needs the scope "revoke-credentials"`,
+		"credential revoke %s --key desk.credential %s",
+		readerID,
+		networkFlags,
+	)
 	d.requireFailure("needs the exchange's root key", "cutoff set 100ms --key desk.credential %s", networkFlags)
 	d.requireFailure("at most 24h", "token --lifetime 87600h --key exchange.key --network network.json")
 
@@ -103,12 +121,25 @@ func TestStolenRootKey(t *testing.T) {
 
 	// The keypers return control, and the thief cannot drop their proposal with a change of its own.
 	owner := d.runCommand("key generate owner.key")
-	require.Contains(t, string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[0], networkFlags)), "pending")
+	require.Contains(
+		t,
+		string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[0], networkFlags)),
+		"pending",
+	)
 	d.requireFailure("cannot change the roster alone", "committee propose %s --key thief.key %s", addGateway, networkFlags)
 	waitForFailure = d.startStream("thief.key")
-	require.Contains(t, string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[1], networkFlags)), "committed")
+	require.Contains(
+		t,
+		string(d.runCommand("credential rotate-root %s --key %s %s", owner, keyDirectories[1], networkFlags)),
+		"committed",
+	)
 	require.Contains(t, waitForFailure(), "unauthenticated")
-	d.requireFailure("former key", "credential rotate-root %s --key owner.key %s", d.runCommand("key show thief.key"), networkFlags)
+	d.requireFailure(
+		"former key",
+		"credential rotate-root %s --key owner.key %s",
+		d.runCommand("key show thief.key"),
+		networkFlags,
+	)
 
 	d.changeRoster(addGateway, "owner.key")
 	d.waitForLogLine(nodes[network.RoleRegistry], "administrative act", strings.TrimSpace(string(owner)))

@@ -13,8 +13,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// Like the other tests that check the release deadline, this one does not share the machine with parallel networks.
 func TestDuplicateKeysAndWrongAddressAreNamed(t *testing.T) {
-	t.Parallel()
 	d := newDeployment(t)
 	keyper := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleKeyper][0]
 	duplicate := d.createNode(network.RoleKeyper, "duplicate", "")
@@ -29,7 +29,14 @@ func TestDuplicateKeysAndWrongAddressAreNamed(t *testing.T) {
 	added, unused := d.createNode(network.RoleGateway, "added", "--non-voting"), d.createNode(network.RoleGateway, "unused", "")
 	original := d.readFile(added.join("descriptor.json"))
 	setPeerAddress := func(address string) {
-		require.NoError(t, os.WriteFile(added.join("descriptor.json"), bytes.ReplaceAll(original, []byte(added.PeerAddress), []byte(address)), 0o600))
+		require.NoError(
+			t,
+			os.WriteFile(
+				added.join("descriptor.json"),
+				bytes.ReplaceAll(original, []byte(added.PeerAddress), []byte(address)),
+				0o600,
+			),
+		)
 	}
 	change := formatReplacement(nil, []*operatedNode{added})
 	setPeerAddress("127.0.0.1:0")

@@ -115,7 +115,10 @@ func TestRecoverGatewaysFromMinority(t *testing.T) {
 		d.requireBid(pendingRound, "pending", "--accept-incomplete")
 		d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
 		d.requireFailure("may be incomplete", "bid inclusion %d %064x %s", lostRound, 1, networkFlags)
-		line := d.runCommand("round stream --from %d --count 1 --accept-incomplete --key exchange.key --json --network network.json", lostRound)
+		line := d.runCommand(
+			"round stream --from %d --count 1 --accept-incomplete --key exchange.key --json --network network.json",
+			lostRound,
+		)
 		require.Contains(t, string(line), `"may_be_incomplete":true`)
 		require.NotContains(t, string(line), hex.EncodeToString([]byte("lost")))
 		d.runCommand("proof export %d %d --output after.json %s", settledRound, lostRound, networkFlags)
@@ -261,7 +264,10 @@ func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
 func (d *deployment) waitForCompleteHistories(gatewayCount int) {
 	d.Helper()
 	wait.Until(d, wait.NewCheck("complete histories", func() bool {
-		return strings.Count(string(d.runCommand("status --json --network network.json")), `"history_complete":true`) == gatewayCount
+		return strings.Count(
+			string(d.runCommand("status --json --network network.json")),
+			`"history_complete":true`,
+		) == gatewayCount
 	}))
 }
 

@@ -24,7 +24,9 @@ func newCredentialCommand() *cobra.Command {
 
 func newCredentialIssueCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "issue NAME", Short: "Write a credential that --key accepts in place of the root key; works offline", Args: cobra.ExactArgs(1),
+		Use:     "issue NAME",
+		Short:   "Write a credential that --key accepts in place of the root key; works offline",
+		Args:    cobra.ExactArgs(1),
 		Example: "  tuvalo credential issue settlement --scope read-bids --key exchange.key --network network.json -o settlement.credential",
 	}
 	networkPath := addNetworkFlag(command)
@@ -42,7 +44,10 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		scopes := convert.Map(*scopeNames, func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) })
+		scopes := convert.Map(
+			*scopeNames,
+			func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) },
+		)
 		issued, err := client.IssueCredential(genesis, rootKey, arguments[0], *lifetime, scopes...)
 		if err == nil {
 			err = client.SaveCredential(*outputPath, issued)
@@ -51,7 +56,11 @@ func newCredentialIssueCommand() *cobra.Command {
 			return err
 		}
 		if root := network.GetIdentity(rootKey); root != genesis.Exchange {
-			printNote(command, "%s is not the network's first root key; the credential works only while it is the current one", root)
+			printNote(
+				command,
+				"%s is not the network's first root key; the credential works only while it is the current one",
+				root,
+			)
 		}
 		return printCredential(command, issued)
 	}
@@ -104,38 +113,48 @@ func newCredentialRevokeCommand() *cobra.Command {
 		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.\n" +
 			"Credentials are issued offline, so the gateways cannot tell a mistyped ID from a real one.",
 	}
-	return attachSession(command, sessionFlags{key: exchangeKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
-		id, err := resolveCredentialID(arguments[0])
-		if err != nil {
-			return err
-		}
-		exchange, err := s.client.NewExchangeWithCredential(s.credential)
-		if err == nil {
-			err = exchange.RevokeCredential(s.ctx, id)
-		}
-		if err != nil {
-			return err
-		}
-		return printResult(command, map[string]any{"revoked": id}, "the gateways refuse credential ID %s from now on", id)
-	})
+	return attachSession(
+		command,
+		sessionFlags{key: exchangeKey, timeout: defaultTimeout},
+		func(s *session, arguments []string) error {
+			id, err := resolveCredentialID(arguments[0])
+			if err != nil {
+				return err
+			}
+			exchange, err := s.client.NewExchangeWithCredential(s.credential)
+			if err == nil {
+				err = exchange.RevokeCredential(s.ctx, id)
+			}
+			if err != nil {
+				return err
+			}
+			return printResult(command, map[string]any{"revoked": id}, "the gateways refuse credential ID %s from now on", id)
+		},
+	)
 }
 
 func newRotateRootCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "rotate-root NEW_IDENTITY", Short: "Replace the exchange's root key, which ends all its credentials and tokens", Args: cobra.ExactArgs(1),
+		Use:   "rotate-root NEW_IDENTITY",
+		Short: "Replace the exchange's root key, which ends all its credentials and tokens",
+		Args:  cobra.ExactArgs(1),
 		Long: "With the current root key as --key, the change takes effect at once. If that key is lost or a thief has\n" +
 			"replaced it, a threshold of the keypers' operators run this command, each with its own key directory.\n" +
 			"Clients of the first release cannot follow a network whose root key was replaced.",
 	}
-	return attachSession(command, sessionFlags{key: approverKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
-		var next network.Identity
-		if err := next.UnmarshalText([]byte(arguments[0])); err != nil {
-			return fmt.Errorf(`expected the identity that "tuvalo key generate" printed: %w`, err)
-		}
-		proposal, err := s.client.RotateRootKey(s.ctx, s.key, next)
-		if err != nil {
-			return err
-		}
-		return printProposal(s, proposal)
-	})
+	return attachSession(
+		command,
+		sessionFlags{key: approverKey, timeout: defaultTimeout},
+		func(s *session, arguments []string) error {
+			var next network.Identity
+			if err := next.UnmarshalText([]byte(arguments[0])); err != nil {
+				return fmt.Errorf(`expected the identity that "tuvalo key generate" printed: %w`, err)
+			}
+			proposal, err := s.client.RotateRootKey(s.ctx, s.key, next)
+			if err != nil {
+				return err
+			}
+			return printProposal(s, proposal)
+		},
+	)
 }

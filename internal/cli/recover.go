@@ -34,7 +34,10 @@ func readRoundRanges(messages []*tuvalov1.IncompleteRounds) roundRanges {
 }
 
 func (r roundRanges) String() string {
-	return strings.Join(convert.Map(r, func(span roundRange) string { return fmt.Sprintf("%d to %d", span.First, span.Last) }), ", ")
+	return strings.Join(
+		convert.Map(r, func(span roundRange) string { return fmt.Sprintf("%d to %d", span.First, span.Last) }),
+		", ",
+	)
 }
 
 func warnIfIncomplete(command *cobra.Command, root proof.BidRoot) {
@@ -50,10 +53,14 @@ func newRecoverCommand() *cobra.Command {
 			"\"tuvalo status\" names. The registry restores its schedule from the other nodes' copies. The gateways\n" +
 			"keep every bid that survived, and mark the rounds that may lack acknowledged bids.",
 	}
-	ignoreUnreachable := command.Flags().Bool("ignore-unreachable", false, "go ahead without the nodes that do not answer, and lose what only they hold")
-	discardLost := command.Flags().Bool("discard-lost-rounds", false, "give up the rounds of which no reachable gateway has a whole copy")
+	ignoreUnreachable := command.Flags().
+		Bool("ignore-unreachable", false, "go ahead without the nodes that do not answer, and lose what only they hold")
+	discardLost := command.Flags().
+		Bool("discard-lost-rounds", false, "give up the rounds of which no reachable gateway has a whole copy")
 	return attachAdmin(command, recoverTimeout, func(ctx context.Context, url string, _ []string) error {
-		request := connect.NewRequest(&tuvalov1.RecoverGroupRequest{IgnoreUnreachable: *ignoreUnreachable, DiscardLostRounds: *discardLost})
+		request := connect.NewRequest(
+			&tuvalov1.RecoverGroupRequest{IgnoreUnreachable: *ignoreUnreachable, DiscardLostRounds: *discardLost},
+		)
 		response, err := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, url).RecoverGroup(ctx, request)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w; a rebuild that has begun continues, see \"tuvalo status\"", context.Cause(ctx))
@@ -71,10 +78,20 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 		IncompleteRounds    roundRanges `json:"incomplete_rounds,omitempty"`
 		LastScheduledRound  uint64      `json:"last_scheduled_round,omitzero"`
 	}{report.GetRole(), report.GetSurvivingEntryCount(), readRoundRanges(report.GetIncompleteRounds()), report.GetLastScheduledRound()}
-	advice := fmt.Sprintf("the schedule reaches round %d\nrepeat the roster proposals that were pending", output.LastScheduledRound)
+	advice := fmt.Sprintf(
+		"the schedule reaches round %d\nrepeat the roster proposals that were pending",
+		output.LastScheduledRound,
+	)
 	if output.Role == string(network.RoleGateway) {
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
 			"recent administrative acts may be lost: check \"trader list\" and the cutoff, and revoke recently revoked credentials again", output.IncompleteRounds)
 	}
-	return printResult(command, output, "rebuilt the %s group from %d surviving log entries\n%s", output.Role, output.SurvivingEntryCount, advice)
+	return printResult(
+		command,
+		output,
+		"rebuilt the %s group from %d surviving log entries\n%s",
+		output.Role,
+		output.SurvivingEntryCount,
+		advice,
+	)
 }

@@ -39,7 +39,7 @@ type nodeOutput struct {
 	// HistoryComplete is set by gateways only.
 	HistoryComplete *bool    `json:"history_complete,omitempty"`
 	Warnings        []string `json:"warnings,omitempty"`
-	// IsRemoved marks a keyper that the latest roster lacks, and that is not retired yet.
+	// IsRemoved marks a node that the latest roster lacks, and that is not retired yet.
 	IsRemoved bool `json:"removed,omitempty"`
 }
 
@@ -86,7 +86,7 @@ func newStatusCommand() *cobra.Command {
 		}
 		ctx, cancel := withTimeout(s.ctx, *nodeTimeout)
 		defer cancel()
-		servingVersion, removed := fetchRemovedKeypers(ctx, s, reports)
+		servingVersion, removed := fetchRemovedNodes(ctx, s, reports)
 		return printStatus(command, summarizeStatus(s.client.GetChain(), servingVersion, append(reports, removed...)))
 	})
 }

@@ -25,19 +25,33 @@ func (c committeeOutput) String() string {
 	if c.IsServing {
 		duty = "releases now"
 	}
-	return fmt.Sprintf("roster version %d %s: %d keypers, threshold %d, %d spare", c.RosterVersion, duty, c.KeyperCount, c.Threshold, c.SpareKeyperCount)
+	return fmt.Sprintf(
+		"roster version %d %s: %d keypers, threshold %d, %d spare",
+		c.RosterVersion,
+		duty,
+		c.KeyperCount,
+		c.Threshold,
+		c.SpareKeyperCount,
+	)
 }
 
-// fetchRemovedKeypers returns the roster version of the current round's committee, and the
-// reports of the keypers that the latest roster lacks although they are not retired yet.
-func fetchRemovedKeypers(ctx context.Context, s *session, reports []client.NodeReport) (servingVersion uint64, removed []client.NodeReport) {
+// fetchRemovedNodes returns the roster version of the current round's committee, and the
+// reports of the nodes that the latest roster lacks although they are not retired yet.
+func fetchRemovedNodes(
+	ctx context.Context,
+	s *session,
+	reports []client.NodeReport,
+) (servingVersion uint64, removed []client.NodeReport) {
 	servingVersion = s.client.GetChain().GetLatestRoster().Version
 	var round uint64
 	var oldestVersions []uint64
 	for _, report := range reports {
 		// Keypers may lie, so they supply no figure of the whole network.
 		if status := report.Status; status != nil && report.Role != network.RoleKeyper {
-			round = max(round, min(max(status.GetTriggeredRound(), status.GetFirstScheduledRound()), status.GetLastScheduledRound()))
+			round = max(
+				round,
+				min(max(status.GetTriggeredRound(), status.GetFirstScheduledRound()), status.GetLastScheduledRound()),
+			)
 			if status.OldestRosterVersion != nil {
 				oldestVersions = append(oldestVersions, status.GetOldestRosterVersion())
 			}
@@ -55,7 +69,7 @@ func fetchRemovedKeypers(ctx context.Context, s *session, reports []client.NodeR
 	if len(oldestVersions) > 0 {
 		oldestVersion = min(servingVersion, slices.Max(oldestVersions))
 	}
-	return servingVersion, s.client.GetStatusOfRemovedKeypers(ctx, oldestVersion)
+	return servingVersion, s.client.GetStatusOfRemovedNodes(ctx, oldestVersion)
 }
 
 // listCommittees describes the distinct committees of the rosters from servingVersion on.

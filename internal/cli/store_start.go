@@ -25,7 +25,12 @@ var nodeSetups = map[network.Role]func(*node.Runtime) error{
 
 // simulateStart runs a node's real setup on overlay and stops before its first task, so that the two
 // can never check different things. It returns the damage that the setup logs, or the error that ends it.
-func simulateStart(ctx context.Context, role network.Role, config node.Config, overlay vfs.FS) (damages []datadir.Damage, err error) {
+func simulateStart(
+	ctx context.Context,
+	role network.Role,
+	config node.Config,
+	overlay vfs.FS,
+) (damages []datadir.Damage, err error) {
 	// The configured addresses may belong to another machine. Nothing accepts a connection on these.
 	const anyPort = "127.0.0.1:0"
 	config.PeerListen, config.PublicListen, config.AdminListen, config.LogLevel = anyPort, anyPort, anyPort, slog.LevelError

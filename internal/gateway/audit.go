@@ -33,7 +33,8 @@ func newAuditLog(log *slog.Logger) auditLog {
 
 // isAdministrative reports whether an authenticated procedure may change anything. A new one counts until it is classified.
 func isAdministrative(procedure string) bool {
-	return procedureScopes[procedure] != credential.ScopeReadBids && procedure != tuvalov1connect.ExchangeServiceListTradersProcedure
+	return procedureScopes[procedure] != credential.ScopeReadBids &&
+		procedure != tuvalov1connect.ExchangeServiceListTradersProcedure
 }
 
 func (a auditLog) describeCall(grant credential.Grant, procedure, address string) *slog.Logger {

@@ -58,7 +58,13 @@ func (g *gateway) authorizeRequest(request *http.Request) (grant credential.Gran
 	err = errors.New(`this call needs the header "Authorization: Bearer" with the exchange's token`)
 	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
 		chain := g.follower.GetChain()
-		grant, err = credential.Authenticate(strings.TrimSpace(token), chain.GetExchange(), chain.ID, g.runtime.Self, g.runtime.Env.Now())
+		grant, err = credential.Authenticate(
+			strings.TrimSpace(token),
+			chain.GetExchange(),
+			chain.ID,
+			g.runtime.Self,
+			g.runtime.Env.Now(),
+		)
 	}
 	if err != nil {
 		return grant, connect.NewError(connect.CodeUnauthenticated, err)
@@ -80,8 +86,16 @@ func (g *gateway) checkAccess(grant credential.Grant, procedure string, scope cr
 	if scope != "" {
 		requirement = fmt.Sprintf("the scope %q", scope)
 	}
-	return connect.NewError(connect.CodePermissionDenied,
-		fmt.Errorf("%s needs %s, but credential %q has the scopes %q", path.Base(procedure), requirement, grant.Name, grant.Scopes))
+	return connect.NewError(
+		connect.CodePermissionDenied,
+		fmt.Errorf(
+			"%s needs %s, but credential %q has the scopes %q",
+			path.Base(procedure),
+			requirement,
+			grant.Name,
+			grant.Scopes,
+		),
+	)
 }
 
 // checkGrantInForce is repeated before every response, so a call that waits for a round cannot outlive its credential.
@@ -117,7 +131,10 @@ func (s credentialService) RevokeCredential(
 	case reader.Err != nil:
 		return nil, newArgumentError("%w", reader.Err)
 	case id == grant.Issuer:
-		return nil, newArgumentError(`%s is the root key, which cannot be revoked; replace it with "tuvalo credential rotate-root"`, id)
+		return nil, newArgumentError(
+			`%s is the root key, which cannot be revoked; replace it with "tuvalo credential rotate-root"`,
+			id,
+		)
 	case id != grant.ID:
 		if err := s.checkAccess(grant, request.Spec().Procedure, credential.ScopeRevokeCredentials); err != nil {
 			return nil, err

@@ -37,8 +37,12 @@ func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.Recover
 		return nil, err
 	}
 	if rounds := lost.Bids.Union(lost.Archive); len(rounds) > 0 && !request.GetDiscardLostRounds() {
-		return nil, fmt.Errorf("no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
-			rounds.Count(), rounds[0].First, rounds.GetHighest())
+		return nil, fmt.Errorf(
+			"no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
+			rounds.Count(),
+			rounds[0].First,
+			rounds.GetHighest(),
+		)
 	}
 	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
 	defer cancel()

@@ -25,7 +25,12 @@ func (g *gateway) runClosedRoundReports(ctx context.Context) error {
 	for wakeup.Sleep(ctx, closedRoundInterval) {
 		if g.group.IsLeader() {
 			callContext, cancel := context.WithTimeout(ctx, keyperSurveyTimeout)
-			founding.ExchangeClosedRound(callContext, g.runtime.Mesh, g.follower.GetChain().GetLatestRoster(), g.log.GetProgress().ClosedThrough)
+			founding.ExchangeClosedRound(
+				callContext,
+				g.runtime.Mesh,
+				g.follower.GetChain().GetLatestRoster(),
+				g.log.GetProgress().ClosedThrough,
+			)
 			cancel()
 		}
 	}
@@ -58,7 +63,8 @@ func (g *gateway) markIfLost(ctx context.Context, remembered network.Round) erro
 		return err
 	}
 	progress := g.log.GetProgress()
-	if progress.ClosedThrough >= remembered || g.log.GetIncompleteRounds().Contains(remembered) || progress.Format < bidlog.SegmentFormat {
+	if progress.ClosedThrough >= remembered || g.log.GetIncompleteRounds().Contains(remembered) ||
+		progress.Format < bidlog.SegmentFormat {
 		return nil
 	}
 	surveyContext, cancelSurvey := context.WithTimeout(ctx, keyperSurveyTimeout)
@@ -68,7 +74,11 @@ func (g *gateway) markIfLost(ctx context.Context, remembered network.Round) erro
 	}
 	_, last := g.follower.GetScheduledRange()
 	uncertain := roundset.Range{First: progress.ClosedThrough + 1, Last: max(last, remembered)}
-	g.runtime.Log.Error("the gateways' data is older than what they have told the keypers; marking rounds as incomplete", "rounds", uncertain.String())
+	g.runtime.Log.Error(
+		"the gateways' data is older than what they have told the keypers; marking rounds as incomplete",
+		"rounds",
+		uncertain.String(),
+	)
 	command, err := bidlog.EncodeLoss(uncertain, bidstore.Rounds{})
 	if err == nil {
 		_, err = g.group.Propose(ctx, command)

@@ -16,7 +16,10 @@ func (r *Runtime) registerMeshDiagnosis() {
 	fillStatus := func(status *tuvalov1.NodeStatus) {
 		status.Warnings = append(status.Warnings, r.Mesh.ListWarnings()...)
 		if r.Mesh.IsDuplicate() {
-			status.Problems = append(status.Problems, transport.ErrDuplicate.Error()+"; this process stays disconnected until one of them stops")
+			status.Problems = append(
+				status.Problems,
+				transport.ErrDuplicate.Error()+"; this process stays disconnected until one of them stops",
+			)
 		}
 	}
 	r.OnStatus(fillStatus)

@@ -72,7 +72,10 @@ func newRestoreCommand(restore *peerpb.RegistryRestore) *peerpb.RegistryCommand 
 // importPublished commits the next roster that the state lacks or, after the last, the next entries.
 func (s *server) importPublished(ctx context.Context) error {
 	if s.group.GetActiveFormat() < 2 {
-		return fmt.Errorf("the log lacks published assignments or rosters, and format %d cannot restore them: upgrade every registry node", s.group.GetActiveFormat())
+		return fmt.Errorf(
+			"the log lacks published assignments or rosters, and format %d cannot restore them: upgrade every registry node",
+			s.group.GetActiveFormat(),
+		)
 	}
 	update, entryCount := &peerpb.ScheduleUpdate{}, readState(s.machine, (*schedule.State).GetEntryCount)
 	rosterVersion := readState(s.machine, (*schedule.State).GetChain).GetLatestRoster().Version
@@ -111,8 +114,10 @@ func (s *server) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGr
 		return nil, err
 	}
 	if len(silentNames) > 0 && !request.GetIgnoreUnreachable() {
-		return nil, fmt.Errorf("no answer from %s, which may hold the only copy of an assignment; start them, or pass --ignore-unreachable",
-			strings.Join(silentNames, ", "))
+		return nil, fmt.Errorf(
+			"no answer from %s, which may hold the only copy of an assignment; start them, or pass --ignore-unreachable",
+			strings.Join(silentNames, ", "),
+		)
 	}
 	return proto.Marshal(newRestoreCommand(&peerpb.RegistryRestore{}))
 }

@@ -95,7 +95,10 @@ func (g *Group) storeRebuild(generation uint64, command []byte) error {
 	var entries []*raftpb.Entry
 	appendEntry := func(kind raftpb.EntryType, data []byte) {
 		metadata.Commit = last.Index + uint64(len(entries)) + 1
-		entries = append(entries, &raftpb.Entry{Term: new(metadata.Term), Index: new(metadata.Commit), Type: kind.Enum(), Data: data})
+		entries = append(
+			entries,
+			&raftpb.Entry{Term: new(metadata.Term), Index: new(metadata.Commit), Type: kind.Enum(), Data: data},
+		)
 	}
 	desired, _ := g.getDesiredMembers()
 	membership, groupID := previous, newRandomID()

@@ -11,7 +11,12 @@ import (
 func TestCheckAddresses(t *testing.T) {
 	// An address that is already in the roster is not checked again.
 	current := &network.Roster{Registries: []network.Member{
-		{Name: "old", PeerAddress: "a.example:7400", URL: "https://a.example"}, {Name: "wrong", PeerAddress: "0.0.0.0:1", URL: "https://c.example"},
+		{
+			Name:        "old",
+			PeerAddress: "a.example:7400",
+			URL:         "https://a.example",
+		},
+		{Name: "wrong", PeerAddress: "0.0.0.0:1", URL: "https://c.example"},
 	}}
 	for _, test := range []struct{ peerAddress, url, expected string }{
 		{"b.example:7400", "https://b.example/tuvalo", ""},
@@ -32,7 +37,10 @@ func TestCheckAddresses(t *testing.T) {
 		{"A.example.:07400", "https://b.example", `each of ["old" "new"]`},
 		{"127.0.0.1:7400", "https://b.example", `"old" at a.example:7400 cannot dial it`},
 	} {
-		next := &network.Roster{Registries: current.Registries, Gateways: []network.Member{{Name: "new", PeerAddress: test.peerAddress, URL: test.url}}}
+		next := &network.Roster{
+			Registries: current.Registries,
+			Gateways:   []network.Member{{Name: "new", PeerAddress: test.peerAddress, URL: test.url}},
+		}
 		if err := CheckAddresses(current, next); test.expected == "" {
 			require.NoError(t, err)
 		} else {

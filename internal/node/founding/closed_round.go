@@ -34,7 +34,12 @@ func serveClosedRound(mesh *transport.Mesh) {
 
 // ExchangeClosedRound tells the keypers of roster that the close of round is committed. It returns the highest
 // such round that more of them remember than may be lying, and whether a threshold has answered.
-func ExchangeClosedRound(ctx context.Context, mesh *transport.Mesh, roster *network.Roster, round network.Round) (remembered network.Round, hasThreshold bool) {
+func ExchangeClosedRound(
+	ctx context.Context,
+	mesh *transport.Mesh,
+	roster *network.Roster,
+	round network.Round,
+) (remembered network.Round, hasThreshold bool) {
 	var mutex sync.Mutex
 	var answers []network.Round
 	var calls sync.WaitGroup

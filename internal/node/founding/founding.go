@@ -107,7 +107,13 @@ func (r *record) serveClaim(_ context.Context, _ network.Identity, request []byt
 
 // SendClaim sends claim for the group of role to keypers. It returns the number of them whose record
 // now equals claim, and the number whose record names another founder.
-func SendClaim(ctx context.Context, mesh *transport.Mesh, role network.Role, keypers []network.Identity, claim Claim) (equalCount, otherCount int) {
+func SendClaim(
+	ctx context.Context,
+	mesh *transport.Mesh,
+	role network.Role,
+	keypers []network.Identity,
+	claim Claim,
+) (equalCount, otherCount int) {
 	var calls sync.WaitGroup
 	var equal, other atomic.Int64
 	for _, keyper := range keypers {

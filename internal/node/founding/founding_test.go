@@ -15,8 +15,14 @@ import (
 func TestKeyperAcceptsOneClaim(t *testing.T) {
 	_, gatewayKey, _ := ed25519.GenerateKey(nil)
 	_, keyperKey, _ := ed25519.GenerateKey(nil)
-	meshes := transporttest.NewCluster(t,
-		transporttest.Node{Key: gatewayKey, Role: network.RoleGateway}, transporttest.Node{Key: keyperKey, Role: network.RoleKeyper}).Meshes
+	meshes := transporttest.NewCluster(
+		t,
+		transporttest.Node{
+			Key:  gatewayKey,
+			Role: network.RoleGateway,
+		},
+		transporttest.Node{Key: keyperKey, Role: network.RoleKeyper},
+	).Meshes
 	keypers := []network.Identity{meshes[1].GetSelf()}
 	startKeyper := func(disk *faultfs.CrashFS, hasSchedule bool) {
 		directory, err := datadir.Open(disk, "/data", network.Hash{1}, network.RoleKeyper, keypers[0])

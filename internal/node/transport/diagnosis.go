@@ -107,10 +107,16 @@ func (m *Mesh) ListWarnings() (warnings []string) {
 			warnings = append(warnings, fmt.Sprintf("a second process, at %s, runs with this node's keys; stop it", host))
 		}
 		if _, found := p.symptoms.replacement.findRecent(minReplacementCount); found {
-			warnings = append(warnings, fmt.Sprintf("%s keeps replacing its own connection; two processes probably run with its keys", p.Name))
+			warnings = append(
+				warnings,
+				fmt.Sprintf("%s keeps replacing its own connection; two processes probably run with its keys", p.Name),
+			)
 		}
 		if cause, found := p.symptoms.oneWay.findRecent(minOneWayCount); found && p.session.Load() == nil {
-			warnings = append(warnings, fmt.Sprintf("%s is running, but cannot be dialled at its peer address %s: %s", p.Name, p.Address, cause))
+			warnings = append(
+				warnings,
+				fmt.Sprintf("%s is running, but cannot be dialled at its peer address %s: %s", p.Name, p.Address, cause),
+			)
 		}
 	}
 	slices.Sort(warnings)

@@ -20,8 +20,14 @@ import (
 func TestPeerNamesDuplicateUntilItDisconnectsItself(t *testing.T) {
 	_, observerKey, _ := ed25519.GenerateKey(nil)
 	_, sharedKey, _ := ed25519.GenerateKey(nil)
-	cluster := transporttest.NewCluster(t,
-		transporttest.Node{Key: observerKey, Role: network.RoleKeyper}, transporttest.Node{Key: sharedKey, Role: network.RoleKeyper})
+	cluster := transporttest.NewCluster(
+		t,
+		transporttest.Node{
+			Key:  observerKey,
+			Role: network.RoleKeyper,
+		},
+		transporttest.Node{Key: sharedKey, Role: network.RoleKeyper},
+	)
 	observer, original := cluster.Meshes[0], cluster.Meshes[1]
 	require.Empty(t, observer.ListWarnings())
 

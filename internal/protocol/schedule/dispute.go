@@ -22,8 +22,11 @@ func (s *State) recordDispute(keyper network.Identity) {
 
 func (s *State) checkUndisputed(current *network.Roster) error {
 	if count := len(s.header.GetDisputingKeypers()); count > len(current.Keypers)-current.Threshold {
-		return fmt.Errorf("%w: %d keypers have approved a replacement of the exchange's key, so it cannot change the roster alone",
-			ErrUnauthorized, count)
+		return fmt.Errorf(
+			"%w: %d keypers have approved a replacement of the exchange's key, so it cannot change the roster alone",
+			ErrUnauthorized,
+			count,
+		)
 	}
 	return nil
 }

@@ -103,7 +103,8 @@ func (s *State) importEntry(changes *transaction, entry *peerpb.ScheduleEntry) {
 	assignment := entry.GetAssignment()
 	epoch := network.Epoch(assignment.GetEpoch())
 	if board := s.getUnscheduled(); board != nil && board.GetSession().GetEpoch() <= epoch {
-		if _, hash, _ := board.GetRecord(); board.GetPhase() != dkg.PhaseActive || !slices.Equal(hash[:], assignment.GetEpochHash()) {
+		if _, hash, _ := board.GetRecord(); board.GetPhase() != dkg.PhaseActive ||
+			!slices.Equal(hash[:], assignment.GetEpochHash()) {
 			s.pruneUnscheduled(changes)
 		}
 	}

@@ -88,7 +88,11 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 	case survey.VoterCount == 0 && s.wasFounded.Load():
 		situation = fmt.Sprintf("the %s group was founded before, but no reachable member has its data", s.runtime.Role)
 	case survey.IsMajorityLost():
-		situation = fmt.Sprintf("the %s group has no majority: %s lost their data", s.runtime.Role, s.formatNames(survey.Wiped...))
+		situation = fmt.Sprintf(
+			"the %s group has no majority: %s lost their data",
+			s.runtime.Role,
+			s.formatNames(survey.Wiped...),
+		)
 		target = s.formatNames(survey.Newest)
 	default:
 		return ""
@@ -118,7 +122,9 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 	case survey.HasLeader:
 		return errors.New("the group has a leader, so it needs no recovery")
 	case survey.HasIntactMajority():
-		return errors.New(`a majority of the voters runs with its data; if it waits for others, start them or run "tuvalo admin declare-lost"`)
+		return errors.New(
+			`a majority of the voters runs with its data; if it waits for others, start them or run "tuvalo admin declare-lost"`,
+		)
 	case !survey.HasDesiredMajority:
 		return fmt.Errorf("fewer than a majority of the voters run; start %s, if necessary with an empty data directory",
 			s.formatNames(survey.Unreachable...))
@@ -133,7 +139,10 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 	return nil
 }
 
-func (s *recoveryService) rebuildGroup(ctx context.Context, request *tuvalov1.RecoverGroupRequest) (survivingEntryCount uint64, err error) {
+func (s *recoveryService) rebuildGroup(
+	ctx context.Context,
+	request *tuvalov1.RecoverGroupRequest,
+) (survivingEntryCount uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	check := func(survey replication.Survey) error {

@@ -108,7 +108,13 @@ func VerifyGrant(signed string, root network.Identity, networkID network.Hash, n
 }
 
 // Authenticate checks a bearer token at gateway and returns what its signer may do. The caller checks for a revocation.
-func Authenticate(bearer string, root network.Identity, networkID network.Hash, gateway network.Identity, now time.Time) (Grant, error) {
+func Authenticate(
+	bearer string,
+	root network.Identity,
+	networkID network.Hash,
+	gateway network.Identity,
+	now time.Time,
+) (Grant, error) {
 	signedGrant, token, isDelegated := strings.Cut(bearer, grantSeparator)
 	if isDelegated {
 		grant, err := VerifyGrant(signedGrant, root, networkID, now)
@@ -125,7 +131,9 @@ func Authenticate(bearer string, root network.Identity, networkID network.Hash, 
 }
 
 // ErrRootTokenTooLong refuses a token that could not be revoked for longer than MaxRootTokenLifetime.
-var ErrRootTokenTooLong = errors.New(`a token of the exchange's root key lasts at most 24h; for longer, use "tuvalo credential issue"`)
+var ErrRootTokenTooLong = errors.New(
+	`a token of the exchange's root key lasts at most 24h; for longer, use "tuvalo credential issue"`,
+)
 
 // Credential is a private key that acts for the exchange: the root key, or a key with the root's grant.
 type Credential struct {
@@ -135,7 +143,13 @@ type Credential struct {
 }
 
 // Issue returns a new key with root's grant of scopes. It contacts no node.
-func Issue(root ed25519.PrivateKey, networkID network.Hash, name string, lifetime time.Duration, scopes ...Scope) (Credential, error) {
+func Issue(
+	root ed25519.PrivateKey,
+	networkID network.Hash,
+	name string,
+	lifetime time.Duration,
+	scopes ...Scope,
+) (Credential, error) {
 	if lifetime < time.Second || lifetime > MaxGrantLifetime {
 		return Credential{}, fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
 	}
@@ -146,7 +160,8 @@ func Issue(root ed25519.PrivateKey, networkID network.Hash, name string, lifetim
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, grantClaims{Name: name, Scopes: scopes, RegisteredClaims: jwt.RegisteredClaims{
 		Issuer: network.GetIdentity(root).String(), Subject: network.GetIdentity(key).String(),
 		Audience: jwt.ClaimStrings{formatGrantAudience(networkID)}, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
-	}}).SignedString(root)
+	}}).
+		SignedString(root)
 	return Credential{key, signed}, err
 }
 
