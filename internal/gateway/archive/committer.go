@@ -86,7 +86,9 @@ func (a *Archive) loadRound(ctx context.Context, round network.Round, queued map
 
 // commitRounds brings each round up to the count that getTarget returns. One command
 // is in flight while the next is verified, so that the commands keep their order.
-func (a *Archive) commitRounds(ctx context.Context, v *verifier, rounds []*pendingRound, getTarget func(*network.Roster) int) error {
+func (a *Archive) commitRounds(ctx context.Context, v *verifier, rounds []*pendingRound,
+	getTarget func(*network.Roster) int,
+) error {
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(1)
 	for len(rounds) > 0 && a.IsLeader() && ctx.Err() == nil {

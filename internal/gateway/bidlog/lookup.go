@@ -25,7 +25,8 @@ type PeerLookup func(ctx context.Context, names []bidstore.BidName, minSequence 
 func (l *Log) SetPeerLookup(lookup PeerLookup) { l.peerLookup = lookup }
 
 // FindLocalBids looks names up in this replica's segments, once they have reached minSequence.
-func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSequence uint64) (findings bidstore.Findings, err error) {
+func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSequence uint64,
+) (findings bidstore.Findings, err error) {
 	if l.machine.store.GetSequence() < minSequence {
 		if err := l.WaitCurrent(ctx); err != nil {
 			return findings, err
@@ -42,7 +43,8 @@ func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSe
 
 // findBids returns the record of each name. A bid without one was not stored up to
 // findings.Sequence, which includes the close of progress, or has expired in progress.
-func (l *Log) findBids(ctx context.Context, names []bidstore.BidName) (findings bidstore.Findings, progress Progress, err error) {
+func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
+) (findings bidstore.Findings, progress Progress, err error) {
 	findings.Records = make([]Record, len(names))
 	// The state is read first, because the migration deletes a bid from it only after the store has the bid.
 	err = l.readHistory(func(state pebble.Reader, stored *Progress) (_ bool, err error) {

@@ -52,7 +52,8 @@ func (p Progress) IsMigrating() bool { return p.LegacyThrough > 0 || p.LegacyAtt
 
 // CanMigrate reports whether Migrate would make progress. Open rounds have to close first, and copied ones to settle.
 func (p Progress) CanMigrate(mayCopy bool) bool {
-	canPurge := p.LegacyThrough > 0 && (p.PurgeRound <= max(p.ExpiredThrough, p.SettledThrough) || p.LegacyThrough <= p.SettledThrough)
+	canPurge := p.LegacyThrough > 0 &&
+		(p.PurgeRound <= max(p.ExpiredThrough, p.SettledThrough) || p.LegacyThrough <= p.SettledThrough)
 	return canPurge || mayCopy && (p.LegacyAttestationsFrom > 0 || p.CopiedThrough < min(p.ClosedThrough, p.LegacyThrough))
 }
 
@@ -92,7 +93,8 @@ func (m *Machine) copyBids(batch *pebble.Batch) error {
 			return err
 		}
 		id := bidstore.GetBidsID(round)
-		if err := errors.Join(m.copyRound(legacyRound{batch, round, bidCount}, &remainingBytes), m.saveExtent(batch, id)); err != nil {
+		err = m.copyRound(legacyRound{batch, round, bidCount}, &remainingBytes)
+		if err := errors.Join(err, m.saveExtent(batch, id)); err != nil {
 			return err
 		}
 		if m.store.GetExtent(id).Count < bidCount {

@@ -9,8 +9,8 @@
 //
 // An entry of an inner page holds the last key of a child and, as the offset, the child's index.
 //
-// Keys sort by the start of the bid ID. All new time-ordered IDs therefore follow one cached path
-// through each run, and their lookups read nothing. Any other ID costs about one read for each run.
+// Keys sort by the start of the bid ID. All new time-ordered IDs therefore fall into one remembered gap
+// of each run, and their lookups read nothing. Any other ID costs about one read for each run.
 // Neither memory nor the time of Open depends on the number of entries.
 package idindex
 
@@ -141,7 +141,7 @@ func (x *Index) Find(key Key) (locations []Location, err error) {
 		case r.isDropped.Load():
 		case r.isDamaged.Load():
 			return nil, fmt.Errorf("read %s: %w", r.getName(), datadir.ErrCorrupt)
-		default:
+		case !r.isInGap(key):
 			if locations, err = r.find(x.cache, r.PageCount-1, key, locations); err != nil {
 				return nil, err
 			}

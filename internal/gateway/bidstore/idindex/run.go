@@ -59,6 +59,29 @@ type run struct {
 	isDamaged atomic.Bool
 	// isDropped is set once Freeze has reported the damage.
 	isDropped atomic.Bool
+	// gap is where lookups have lately found nothing. New time-ordered IDs fall into the same one for minutes.
+	gap atomic.Pointer[keyGap]
+}
+
+// keyGap is an open interval in which a run has no key.
+type keyGap struct{ below, above Key }
+
+func (r *run) isInGap(key Key) bool {
+	gap := r.gap.Load()
+	return gap != nil && gap.below.isBelow(key) && key.isBelow(gap.above)
+}
+
+// rememberGap records the interval before the entry at index, unless a child of p may have keys in it.
+func (r *run) rememberGap(p *page, index int) {
+	above := Key{math.MaxUint64, math.MaxUint32}
+	switch {
+	case index == p.getCount(): // A search passes the end of no page but the root.
+	case index > 0 && p.isLeaf():
+		above = decodeKey(p.getEntry(index))
+	default:
+		return
+	}
+	r.gap.Store(&keyGap{decodeKey(p.getEntry(index - 1)), above})
 }
 
 func openRun(directory *datadir.Directory, summary runSummary) (*run, error) {
@@ -114,8 +137,8 @@ func (r *run) searchPage(cache *pageCache, pageIndex uint64, key Key, matches []
 	slot := &cache[pageID%cacheSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	p := &slot.page
-	if slot.pageID != pageID {
+	p, isCached := &slot.page, slot.pageID == pageID
+	if !isCached {
 		slot.pageID = 0
 		_, err := r.file.ReadAt(p[:], int64(pageIndex)*pageSize)
 		if err := r.checkPage(p, pageIndex, err); err != nil {
@@ -124,6 +147,9 @@ func (r *run) searchPage(cache *pageCache, pageIndex uint64, key Key, matches []
 		slot.pageID = pageID
 	}
 	first := sort.Search(p.getCount(), func(i int) bool { return !decodeKey(p.getEntry(i)).isBelow(key) })
+	if isCached { // A random ID rarely finds its leaf cached, so it leaves the gap alone.
+		r.rememberGap(p, first)
+	}
 	for i := first; i < p.getCount(); i++ {
 		found := decodeEntry(p.getEntry(i))
 		if !p.isLeaf() || found.getKey() == key {
