@@ -61,6 +61,8 @@ type run struct {
 	isDropped atomic.Bool
 	// gap is where lookups have lately found nothing. New time-ordered IDs fall into the same one for minutes.
 	gap atomic.Pointer[keyGap]
+	// lastPageIndex is the page at which the latest search ended.
+	lastPageIndex atomic.Uint64
 }
 
 // keyGap is an open interval in which a run has no key.
@@ -72,7 +74,7 @@ func (r *run) isInGap(key Key) bool {
 }
 
 // rememberGap records the interval before the entry at index, unless a child of p may have keys in it.
-func (r *run) rememberGap(p *page, index int) {
+func (r *run) rememberGap(p *page, pageIndex uint64, index int) {
 	above := Key{math.MaxUint64, math.MaxUint32}
 	switch {
 	case index == p.getCount(): // A search passes the end of no page but the root.
@@ -81,7 +83,10 @@ func (r *run) rememberGap(p *page, index int) {
 	default:
 		return
 	}
-	r.gap.Store(&keyGap{decodeKey(p.getEntry(index - 1)), above})
+	// Two random IDs rarely end at the same page, so they leave the gap of the time-ordered ones alone.
+	if r.lastPageIndex.Swap(pageIndex) == pageIndex {
+		r.gap.Store(&keyGap{decodeKey(p.getEntry(index - 1)), above})
+	}
 }
 
 func openRun(directory *datadir.Directory, summary runSummary) (*run, error) {
@@ -137,8 +142,8 @@ func (r *run) searchPage(cache *pageCache, pageIndex uint64, key Key, matches []
 	slot := &cache[pageID%cacheSlotCount]
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	p, isCached := &slot.page, slot.pageID == pageID
-	if !isCached {
+	p := &slot.page
+	if slot.pageID != pageID {
 		slot.pageID = 0
 		_, err := r.file.ReadAt(p[:], int64(pageIndex)*pageSize)
 		if err := r.checkPage(p, pageIndex, err); err != nil {
@@ -147,9 +152,7 @@ func (r *run) searchPage(cache *pageCache, pageIndex uint64, key Key, matches []
 		slot.pageID = pageID
 	}
 	first := sort.Search(p.getCount(), func(i int) bool { return !decodeKey(p.getEntry(i)).isBelow(key) })
-	if isCached { // A random ID rarely finds its leaf cached, so it leaves the gap alone.
-		r.rememberGap(p, first)
-	}
+	r.rememberGap(p, pageIndex, first)
 	for i := first; i < p.getCount(); i++ {
 		found := decodeEntry(p.getEntry(i))
 		if !p.isLeaf() || found.getKey() == key {
