@@ -38,6 +38,7 @@ type StateMachine interface {
 // Mesh is the part of *transport.Mesh that a Group uses.
 type Mesh interface {
 	Send(to network.Identity, kind transport.Kind, payload []byte) bool
+	SendUrgent(to network.Identity, kind transport.Kind, payload []byte) bool
 	Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error)
 	Handle(kind transport.Kind, handler func(from network.Identity, payload []byte))
 	HandleCall(kind transport.Kind, handler func(ctx context.Context, from network.Identity, request []byte) ([]byte, error))

@@ -181,6 +181,10 @@ func (m *testMesh) Send(to network.Identity, kind transport.Kind, payload []byte
 	return true
 }
 
+func (m *testMesh) SendUrgent(to network.Identity, kind transport.Kind, payload []byte) bool {
+	return m.Send(to, kind, payload)
+}
+
 func (m *testMesh) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
 	remote := m.findRemote(to)
 	if remote == nil {

@@ -35,6 +35,8 @@ type peer struct {
 	fenceRequestedAt time.Time
 	// roundTrips holds recent samples. Their minimum excludes pauses.
 	roundTrips []time.Duration
+	// largeAppendAt is when the peer was last sent an append of largeAppendSize or more.
+	largeAppendAt time.Time
 	// transfer is set while a snapshot is being sent to the peer.
 	transfer *snapshotTransfer
 }
@@ -100,13 +102,18 @@ func (g *Group) enqueueEnvelope(message envelope) {
 }
 
 func (r *replica) sendRaftMessage(message *raftpb.Message) {
-	p := r.findPeer(message.GetTo())
-	if message.GetType() == raftpb.MsgApp {
-		if p == nil || !r.sendAppend(p.identity, message) {
+	p, mesh := r.findPeer(message.GetTo()), r.group.config.Mesh
+	switch {
+	case message.GetType() == raftpb.MsgApp:
+		if p == nil || !r.sendAppend(p, message) {
 			r.node.ReportUnreachable(message.GetTo())
 		}
-	} else if p != nil {
-		r.group.config.Mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
+	case p == nil:
+	case message.GetType() == raftpb.MsgAppResp:
+		mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
+	default:
+		// Behind a burst of commands, heartbeats would look like a silent leader and votes would prolong an election.
+		mesh.SendUrgent(p.identity, transport.KindRaftMessage, marshalMessage(message))
 	}
 }
 

@@ -85,10 +85,14 @@ func (g *Group) handleCommandRequest(from network.Identity, payload []byte) {
 }
 
 // sendAppend sends a MsgApp in its compact form if possible, and reports whether it is queued.
-func (r *replica) sendAppend(to network.Identity, message *raftpb.Message) bool {
-	mesh := r.group.config.Mesh
+func (r *replica) sendAppend(p *peer, message *raftpb.Message) bool {
+	mesh, to := r.group.config.Mesh, p.identity
 	if compact := r.compactor.Compact(time.Now(), message); compact != nil && mesh.GetWireLevel(to) >= relayWireLevel {
 		return mesh.Send(to, transport.KindCompactAppend, marshalMessage(compact))
 	}
-	return mesh.Send(to, transport.KindRaftMessage, marshalMessage(message))
+	payload := marshalMessage(message)
+	if len(payload) >= largeAppendSize {
+		p.largeAppendAt = time.Now()
+	}
+	return mesh.Send(to, transport.KindRaftMessage, payload)
 }

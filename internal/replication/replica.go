@@ -289,7 +289,15 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 		return
 	}
 	switch message.GetType() {
+	case raftpb.MsgHeartbeatResp:
+		if r.isProbeInFlight(p) {
+			return
+		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		// Heartbeats have their own connection. Statuses share that of the appends, and show that it works too.
+		if message.GetType() == raftpb.MsgHeartbeat && time.Since(p.receivedAt) > peerTimeout {
+			return
+		}
 		if message.GetTerm() >= r.term && message.GetFrom() == r.leaderID {
 			r.election.RecordLeaderContact()
 		}

@@ -66,7 +66,7 @@ func (s *inbound) admitFrame(header frame, size int) error {
 	if header.frameType != frameMessage && header.frameType != frameRequest {
 		return admitControl(header, size)
 	}
-	if kindSpecs[header.kind].lane != s.lane && (header.kind != KindSnapshotChunk || s.lane < laneCount) {
+	if !header.kind.isAllowedOn(s.lane) && (header.kind != KindSnapshotChunk || s.lane < laneCount) {
 		return fmt.Errorf("%s may not be sent on lane %d", header.kind, s.lane)
 	}
 	return header.kind.check(s.peer.Role, s.peer.mesh.config.Role, size)

@@ -158,6 +158,11 @@ var kindSpecs = [256]kindSpec{
 	//
 }
 
+func (k Kind) isAllowedOn(lane Lane) bool {
+	isUrgent := k == KindRaftMessage && lane == Live
+	return lane == kindSpecs[k].lane || isUrgent
+}
+
 func (k Kind) String() string {
 	if name := kindSpecs[k].name; name != "" {
 		return name

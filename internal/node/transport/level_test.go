@@ -36,3 +36,17 @@ func TestUnknownKindKeepsTheConnection(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, connectionCount, cluster.CountConnections(0, 1))
 }
+
+func TestUrgentMessageOvertakesABlockedLane(t *testing.T) {
+	meshes := startCluster(t, network.RoleGateway, network.RoleGateway).Meshes
+	received := make(chan struct{})
+	meshes[1].Handle(transport.KindRaftMessage, func(_ network.Identity, payload []byte) {
+		if string(payload) == "heartbeat" {
+			close(received)
+		}
+		<-received
+	})
+	require.True(t, meshes[0].Send(meshes[1].GetSelf(), transport.KindRaftMessage, []byte("append")))
+	require.True(t, meshes[0].SendUrgent(meshes[1].GetSelf(), transport.KindRaftMessage, []byte("heartbeat")))
+	<-received
+}

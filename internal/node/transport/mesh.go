@@ -211,6 +211,19 @@ func (m *Mesh) IsConnected(identity network.Identity) bool { return m.getSession
 // Send queues a message without blocking and reports whether it did. The caller
 // must not modify payload afterwards.
 func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
+	return m.sendOnLane(to, kindSpecs[kind].lane, kind, payload)
+}
+
+// SendUrgent is Send for a small message that may overtake earlier ones of its kind.
+func (m *Mesh) SendUrgent(to network.Identity, kind Kind, payload []byte) bool {
+	// At wire level 1, a kind is accepted only on its own lane.
+	if kind.isAllowedOn(Live) && m.GetWireLevel(to) > 1 {
+		return m.sendOnLane(to, Live, kind, payload)
+	}
+	return m.Send(to, kind, payload)
+}
+
+func (m *Mesh) sendOnLane(to network.Identity, lane Lane, kind Kind, payload []byte) bool {
 	if err := kind.checkOutgoing(m.config.Role, len(payload)); err != nil {
 		m.config.Log.Error("message not sent", "error", err)
 		return false
@@ -219,7 +232,7 @@ func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
 	if current == nil || !kind.isKnownAt(current.level) {
 		return false
 	}
-	queued := current.getLink(kindSpecs[kind].lane).queue.push(frame{frameType: frameMessage, kind: kind, payload: payload})
+	queued := current.getLink(lane).queue.push(frame{frameType: frameMessage, kind: kind, payload: payload})
 	if !queued {
 		m.droppedFrames.WithLabelValues("queue_full").Inc()
 	}
