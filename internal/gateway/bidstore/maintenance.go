@@ -35,6 +35,7 @@ func (s *Store) Run(ctx context.Context) error {
 		})
 	}
 	repeat(nil, syncInterval, s.Sync)
+	repeat(s.writeDue, maintenanceInterval, s.writeLongTails)
 	repeat(s.writebackDue, maintenanceInterval, s.writeBack)
 	repeat(s.flushDue, maintenanceInterval, s.flushIDsIfDue)
 	repeat(s.indexingDue, maintenanceInterval, func() error { return s.IndexRounds(ctx) })

@@ -69,13 +69,14 @@ type Store struct {
 
 	missingChanged wakeup.Broadcast
 	// These wake the goroutines of Run.
-	writebackDue, flushDue, indexingDue chan struct{}
+	writeDue, writebackDue, flushDue, indexingDue chan struct{}
 }
 
 // Open opens or creates the history of directory. It reads no segment.
 func Open(directory *datadir.Directory, log *slog.Logger) (*Store, error) {
 	s := &Store{
 		directory: directory, log: log, view: View{Extents: map[SegmentID]Extent{}}, tails: map[SegmentID]*tail{},
+		writeDue:     make(chan struct{}, 1),
 		writebackDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
 	}
 	if err := s.openFiles(); err != nil {

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// A segment's appends are written in pieces of this size.
-	tailSize = 256 << 10
+	// Run writes a segment's appends once they reach writeSize, because the one goroutine that applies all
+	// bids would spend half of its time on that. It has to write them itself only at tailSize.
+	writeSize = 256 << 10
+	tailSize  = 4 << 20
 	// Run writes a segment back once this much of it is unsynced. A larger burst would delay the Raft log's fsyncs.
 	writebackSize = 4 << 20
 	// Concurrent fsyncs share the file system's journal commits, which matters if bids span many future rounds.
@@ -85,6 +87,9 @@ func (s *Store) appendPayload(id SegmentID, prefix, body []byte, hash network.Ha
 	extent.addRecord(len(prefix)+len(body), hash)
 	s.view.Extents[id] = extent
 	s.advanceInventories()
+	if len(buffered.data) >= writeSize {
+		wakeup.Signal(s.writeDue)
+	}
 	isFull := len(buffered.data) >= tailSize
 	s.mutex.Unlock()
 	if isFull {
@@ -114,6 +119,23 @@ func (s *Store) Expire(through network.Round) {
 	defer s.mutex.Unlock()
 	s.view.ExpiredThrough = max(s.view.ExpiredThrough, through)
 	s.advanceInventories()
+}
+
+func (s *Store) writeLongTails() error {
+	s.mutex.Lock()
+	tails := map[SegmentID]*tail{}
+	for id, buffered := range s.tails {
+		if len(buffered.data) >= writeSize {
+			tails[id] = buffered
+		}
+	}
+	s.mutex.Unlock()
+	for id, buffered := range tails {
+		if err := s.writeTail(id, buffered); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeTail moves a segment's buffer to its file. Readers use the buffer until the write has returned.
@@ -163,7 +185,7 @@ func (s *Store) writeBack() error {
 	var ids []SegmentID
 	s.mutex.Lock()
 	for id, buffered := range s.tails {
-		if buffered.unsyncedBytes >= 2*tailSize {
+		if buffered.unsyncedBytes >= 2*writeSize {
 			ids, buffered.unsyncedBytes = append(ids, id), 0
 		}
 	}
