@@ -76,6 +76,8 @@ type batch struct {
 	cancel       context.CancelFunc
 	waitingCount atomic.Int32
 	lastError    atomic.Pointer[error]
+	// answeredBy is nil unless a gateway has answered. Only the sending goroutine uses it.
+	answeredBy *endpoint
 }
 
 // add takes a submission unless its submitter has left.
@@ -170,6 +172,9 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 			sender.sendBids(next, next.submissions)
 			next.cancel()
 			<-slots
+			if next.answeredBy != nil {
+				sender.latency.sampleRoundTrip(ctx, next.answeredBy)
+			}
 		})
 		if len(c.submissions) < fullBatchBids {
 			wakeup.Sleep(ctx, min(max(batchSpacing, sender.latency.getMean()/pacedBatchCount), maxBatchSpacing))
@@ -237,6 +242,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			outcome.verdict = result.verdicts[index]
 		}
 		item.outcome <- outcome
+	}
+	if err == nil {
+		b.answeredBy = result.gateway
 	}
 }
 

@@ -2,14 +2,19 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 )
 
 const (
-	// A gateway is near if its recent minimum latency is within nearMargin, or an eighth, of the lowest.
+	// A gateway is near if its cost is within nearMargin, or an eighth, of the lowest.
 	// A mean would measure queues too, and under load send all bids to the gateways whose queues happen to be short.
 	nearMargin = 25 * time.Millisecond
 	// resampleInterval is how often one request measures a gateway that is not near.
@@ -29,9 +34,16 @@ type gatewayLatency struct {
 	// minimum covers the samples since windowStartedAt, and previousMinimum those of the window before.
 	minimum, previousMinimum  time.Duration
 	windowStartedAt, chosenAt time.Time
+	// roundTrip is the fastest status call, or 0 before the first.
+	roundTrip          time.Duration
+	roundTripSampledAt time.Time
 }
 
-func (g gatewayLatency) getMinimum() time.Duration { return min(g.minimum, g.previousMinimum) }
+// getCost counts the distance twice. A remote leader answers as fast as a local follower that
+// forwards to it, but only bids at the follower make the leadership move to the client's region.
+func (g gatewayLatency) getCost() time.Duration {
+	return min(g.minimum, g.previousMinimum) + g.roundTrip
+}
 
 func (l *submitLatencies) getMean() time.Duration {
 	l.mutex.Lock()
@@ -55,6 +67,34 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
+// sampleRoundTrip times a status call to gateway, if one is due and the latency suggests several regions.
+func (l *submitLatencies) sampleRoundTrip(ctx context.Context, gateway *endpoint) {
+	l.mutex.Lock()
+	latency, start := l.gateways[gateway], time.Now()
+	isDue := latency.minimum > 2*nearMargin && start.Sub(latency.roundTripSampledAt) >= resampleInterval
+	if isDue {
+		latency.roundTripSampledAt = start
+		l.gateways[gateway] = latency
+	}
+	l.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, latency.minimum)
+	defer cancel()
+	if _, err := gateway.node.GetStatus(ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})); err == nil {
+		l.addRoundTrip(gateway, time.Since(start))
+	}
+}
+
+func (l *submitLatencies) addRoundTrip(gateway *endpoint, sample time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	latency := l.gateways[gateway]
+	latency.roundTrip = min(cmp.Or(latency.roundTrip, sample), sample)
+	l.gateways[gateway] = latency
+}
+
 // preferNear moves to the front the healthy gateway with the fewest pending bids among those that
 // are near, have no sample yet or are due for one. The other candidates keep their order.
 func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
@@ -63,12 +103,12 @@ func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 	lowest, now := attemptTimeout, time.Now()
 	for _, gateway := range candidates {
 		if latency, found := l.gateways[gateway]; found && gateway.isHealthy() {
-			lowest = min(lowest, latency.getMinimum())
+			lowest = min(lowest, latency.getCost())
 		}
 	}
 	eligible := slices.DeleteFunc(slices.Clone(candidates), func(gateway *endpoint) bool {
 		latency := l.gateways[gateway]
-		return !gateway.isHealthy() || (latency.getMinimum() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
+		return !gateway.isHealthy() || (latency.getCost() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
 	})
 	if len(eligible) == 0 {
 		return candidates

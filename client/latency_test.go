@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestSubmissionsPreferNearGateways(t *testing.T) {
@@ -40,6 +42,19 @@ func TestSubmissionsPreferNearGateways(t *testing.T) {
 			t.Errorf("request counts are %v, expected all at the only healthy gateway 0", counts)
 		}
 	})
+}
+
+func TestLocalFollowerIsPreferredToAnEquallyFastRemoteLeader(t *testing.T) {
+	follower, leader := &endpoint{}, &endpoint{}
+	latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
+	latencies.addSample(follower, 250*time.Millisecond)
+	latencies.addSample(leader, 245*time.Millisecond)
+	latencies.addRoundTrip(follower, 2*time.Millisecond)
+	latencies.addRoundTrip(follower, 200*time.Millisecond)
+	latencies.addRoundTrip(leader, 80*time.Millisecond)
+	for range 100 {
+		require.Same(t, follower, latencies.preferNear([]*endpoint{leader, follower})[0])
+	}
 }
 
 func TestQueuesDoNotMakeAGatewayFar(t *testing.T) {
