@@ -59,7 +59,6 @@ type limitedRequest struct {
 type limitedRequestKey struct{}
 
 func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	growStack(0)
 	defer l.handlerCount.Add(-1)
 	if l.handlerCount.Add(1) > maxOpenRequests+maxUnleasedRequests {
 		panic(http.ErrAbortHandler)
@@ -98,16 +97,6 @@ func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Req
 		request.Body.Close()
 		_ = limited.controller.Flush()
 	}
-}
-
-// growStack gives a request's new goroutine its final stack size while the stack is still shallow.
-// The runtime would otherwise copy it several times, deep in the handler.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [12 << 10]byte
-	frame[index] = 1
-	return frame[index/2]
 }
 
 func isStream(request *http.Request) bool {

@@ -10,7 +10,7 @@ import (
 // coefficientSize random bytes let a false claim pass a batch with probability 2^-128.
 const coefficientSize = 16
 
-// VerifyBatch returns the result of Verify for each claim. If all are true, it takes under half of the time.
+// VerifyBatch returns the result of Verify for each claim. If all are true, it takes about half of the time.
 func VerifyBatch(claims []Claim) []bool {
 	if len(claims) > 1 && verifyCombination(claims) {
 		return slices.Repeat([]bool{true}, len(claims))
