@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -35,7 +34,7 @@ type deriver struct {
 	workers []keyWorker
 	// requestedCount of the table's leaders are in parts.
 	requestedCount int
-	decryptions    sync.WaitGroup
+	decryptions    []*keypool.Job
 }
 
 func newDeriver(o *opening) *deriver {
@@ -78,9 +77,18 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 			if err == nil && len(keys) != len(bids)*keypool.KeySize {
 				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), len(bids)))
 			}
-			return func() { d.decryptions.Go(func() { decryptLeaders(bids, keys, worker) }) }, err
+			return func() { d.startDecryption(ctx, bids, keys, worker) }, err
 		})
 	}
+}
+
+// startDecryption uses the pool, ahead of its pairings. With a goroutine per part, a large round's
+// decryptions would keep the next answers from being read, and their workers would look slow.
+func (d *deriver) startDecryption(ctx context.Context, bids []*heldBid, keys []byte, worker int) {
+	priority := keypool.NewPriority(d.opening.target.Round, true, len(bids), time.Time{})
+	d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) {
+		decryptLeaders(bids, keys, worker)
+	}))
 }
 
 func (d *deriver) handleError(worker int, err error) error {

@@ -177,7 +177,11 @@ func (o *opening) checkBids(ctx context.Context) {
 }
 
 func (o *opening) finishDecryption(ctx context.Context) {
-	o.deriver.decryptions.Wait()
+	for _, decryption := range o.deriver.decryptions {
+		if decryption.Wait() != nil {
+			return
+		}
+	}
 	failed := o.table.collectPayloads(o.bids)
 	// A trader can cause many second checks, so they do not go before the next round's keys.
 	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())

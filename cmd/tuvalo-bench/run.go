@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -75,7 +74,7 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 	if err := f.selectNetwork(isTemporary); err != nil {
 		return err
 	}
-	debug.SetGCPercent(generatorGCPercent)
+	defer limitGarbage()()
 	output := &printer{output: command.OutOrStdout(), asJSON: f.asJSON}
 	f.options.OnEvent = output.printEvent
 	report, err := scenario.Run(command.Context(), file, f.options)

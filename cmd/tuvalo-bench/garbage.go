@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
+
+const (
+	maxGarbageBytes = 256 << 20
+	// minGCPercent is that of "tuvalo round stream".
+	minGCPercent = 10
+)
+
+// limitGarbage applies generatorGCPercent, but lowers it as the heap grows, until stop is called. With four times
+// a large round as its allowance, the process would decrypt that round into new pages, and measure page faults.
+func limitGarbage() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var task sync.WaitGroup
+	task.Go(func() {
+		live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+		for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, time.Second) {
+			metrics.Read(live)
+			debug.SetGCPercent(int(min(max(100*maxGarbageBytes/(live[0].Value.Uint64()+1), minGCPercent), generatorGCPercent)))
+		}
+	})
+	return func() {
+		cancel()
+		task.Wait()
+	}
+}
