@@ -76,7 +76,7 @@ func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round netw
 }
 
 // encapsulationCache lets a trader's bids for one round share an encapsulation, and so one pairing at the opening.
-// That reveals nothing: a bid names its trader and round in the clear, each has its own nonce, and the round key
+// That exposes no payload: a bid names its trader and round in the clear, each has its own nonce, and the round key
 // opens refused and unsent bids in any case.
 type encapsulationCache struct {
 	mutex   sync.Mutex
