@@ -15,8 +15,8 @@ The likely cause is that the kernel charges a whole large folio for each small o
 
 ## Small changes first
 
-3 million bids with half of them retained, on a loop device of its own, on a machine with other load. One run each: the byte counts
-repeat, and the CPU times are good to about 15%. "Format 1" is the current code without the activation, so it no longer has the change log.
+3 million bids with half of them retained, on a loop device of its own, on a machine with other load. One run each, so
+the CPU times are rough. "Format 1" is the current code without the activation, so it no longer has the change log.
 
 | | Written / bid byte | CPU, µs / bid | Heap, MiB |
 |---|---|---|---|
