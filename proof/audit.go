@@ -51,7 +51,7 @@ func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
 }
 
 // AuditRound verifies the output of ExportRound offline: the proof, the anchor, every trader's signature
-// and the bid set. It fails if a bid was added, dropped, reordered or changed.
+// and the bid set. It fails if a bid was added, repeated, dropped, reordered or changed.
 //
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
@@ -89,6 +89,10 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 	tree := NewBidTree(hashes)
 	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
 		return nil, fmt.Errorf("the export was altered: %w", err)
+	}
+	// A copy of a bid has a valid signature, but its trader has not ordered twice.
+	if bidHash, found := tree.leaves.findRepeatedHash(); found {
+		return nil, fmt.Errorf("round %d holds the bid with hash %s more than once", audit.Round, bidHash)
 	}
 	audit.tree = tree
 	return audit, nil

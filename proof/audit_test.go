@@ -145,6 +145,14 @@ func TestAuditRefusesEveryChangeOfAnAnchoredRound(t *testing.T) {
 	}
 }
 
+// Registry nodes countersign a bid set without seeing its bids.
+func TestAuditRefusesABidThatTheGatewaysRepeatedBeforeTheAnchor(t *testing.T) {
+	a := newAuction(t, 3)
+	bids := append(slices.Clone(a.bids), a.bids[0])
+	_, _, err := a.auditText(t, a.exportBids(t, bids, a.signAnchor(bids, 0, 1, 2, 3)))
+	require.ErrorContains(t, err, a.bids[0].ComputeHash().String()+" more than once")
+}
+
 func TestAuditRefusesABidThatItsTraderDidNotSign(t *testing.T) {
 	a := newAuction(t, 2)
 	data := bytes.Clone(a.bids[1].Bytes())

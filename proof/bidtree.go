@@ -102,6 +102,18 @@ func (s *sortedLeaves) findHash(bidHash network.Hash) (index int, found bool) {
 	return s.starts[bidHash[0]] + index, found
 }
 
+// findRepeatedHash returns a hash that more than one leaf has.
+func (s *sortedLeaves) findRepeatedHash() (bidHash network.Hash, found bool) {
+	for _, leaves := range s.buckets {
+		for index := 1; index < len(leaves); index++ {
+			if leaves[index].bidHash == leaves[index-1].bidHash {
+				return leaves[index].bidHash, true
+			}
+		}
+	}
+	return bidHash, false
+}
+
 // getRun returns the leaves from index to the end of its bucket.
 func (s *sortedLeaves) getRun(index int) []treeLeaf {
 	bucket := sort.SearchInts(s.starts[1:], index+1)
