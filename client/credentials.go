@@ -16,6 +16,8 @@ import (
 type (
 	// Credential is a private key that acts for the exchange: the root key, or a key with the root's grant.
 	Credential = credential.Credential
+	// CredentialID identifies a credential. Its text form has a checksum, which UnmarshalText verifies.
+	CredentialID = credential.ID
 	// Grant describes a credential: its name, ID, scopes, expiry and issuer.
 	Grant = credential.Grant
 	// Scope names a set of calls that the root key can delegate.
@@ -71,7 +73,7 @@ func LoadCredential(path string) (Credential, error) {
 
 // RevokeCredential ends the credential with id, and its tokens and waiting calls, for good.
 // It needs ScopeRevokeCredentials, unless id is that of the caller's own credential.
-func (e *Exchange) RevokeCredential(ctx context.Context, id network.Identity) error {
+func (e *Exchange) RevokeCredential(ctx context.Context, id CredentialID) error {
 	plan := callPlan{listNodes: e.client.nodes.listGateways}
 	_, err := callNodes(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (any, error) {
 		request, err := newAuthorizedRequest(e, gateway, &tuvalov1.RevokeCredentialRequest{Id: id[:]})

@@ -3,24 +3,67 @@ package operationstest_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func TestIdleConnectionsNeitherStopAGatewayNorLockOutClients(t *testing.T) {
+func startWithFewDescriptors(t *testing.T) *devnet.Cluster {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	cluster := devnettest.Start(t, devnet.Options{
+	return devnettest.Start(t, devnet.Options{
 		RegistryCount: 1, GatewayCount: 1, Command: []string{"sh", "-c", `ulimit -n 256 && exec "$0" "$@"`, executable},
 	})
+}
+
+// A revoked credential may repeat its own revocation, which must not exempt its connections from the limit.
+func TestRevokedCredentialCannotExhaustDescriptors(t *testing.T) {
+	cluster, ctx := startWithFewDescriptors(t), devnettest.NewContext(t)
+	gateway := cluster.GetNodes(network.RoleGateway)[0]
+	_, exchange := devnettest.Connect(t, cluster)
+	revoked, err := client.IssueCredential(cluster.Genesis, cluster.ExchangeKey, "leaked", time.Hour, client.ScopeReadBids)
+	require.NoError(t, err)
+	grant, err := revoked.ReadGrant()
+	require.NoError(t, err)
+	require.NoError(t, exchange.RevokeCredential(ctx, grant.ID))
+	token, err := credential.IssueToken(revoked.Key, cluster.Genesis.ComputeID(), time.Hour)
+	require.NoError(t, err)
+
+	body := fmt.Sprintf(`{"id":%q}`, base64.StdEncoding.EncodeToString(grant.ID[:]))
+	url := "http://" + gateway.Config.PublicListen + tuvalov1connect.CredentialServiceRevokeCredentialProcedure
+	for range 300 {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + revoked.AttachGrant(token)}, "Content-Type": {"application/json"}}
+		transport := &http.Transport{ResponseHeaderTimeout: 30 * time.Second}
+		defer transport.CloseIdleConnections()
+		response, err := transport.RoundTrip(request)
+		require.NoError(t, err)
+		_, err = io.Copy(io.Discard, response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+	}
+	require.NotContains(t, gateway.ReadLogTail(1000), "too many open files")
+}
+
+func TestIdleConnectionsNeitherStopAGatewayNorLockOutClients(t *testing.T) {
+	cluster := startWithFewDescriptors(t)
 	gateway := cluster.GetNodes(network.RoleGateway)[0]
 	for _, address := range []string{gateway.Config.PublicListen, gateway.Config.AdminListen, gateway.Config.PeerListen} {
 		for range 300 {

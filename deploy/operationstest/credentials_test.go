@@ -87,6 +87,11 @@ func TestLeakedCredential(t *testing.T) {
 	d.requireFailure("needs the exchange's root key", "cutoff set 100ms --key desk.credential %s", networkFlags)
 	d.requireFailure("at most 24h", "token --lifetime 87600h --key exchange.key --network network.json")
 
+	mistypedID := []byte(readerID)
+	mistypedID[7] = "10"[strings.Count(readerID[7:8], "1")]
+	d.requireFailure("is mistyped", "credential revoke %s --key on-call.credential %s", mistypedID, networkFlags)
+	d.requireFailure("expected 72", "credential revoke %s --key on-call.credential %s", trader, networkFlags)
+
 	waitForFailure := d.startStream("settlement.credential")
 	d.runCommand("credential revoke %s --key on-call.credential %s", readerID, networkFlags)
 	require.Contains(t, waitForFailure(), "is revoked")
@@ -101,6 +106,34 @@ func TestLeakedCredential(t *testing.T) {
 	d.startNodes(gateways...)
 	d.requireFailure("is revoked", "round open latest --key settlement.credential %s", networkFlags)
 	d.requireFailure("is revoked", "trader revoke %s --key desk.credential %s", trader, networkFlags)
+}
+
+func TestLostRevocationRevivesNoCredential(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateway := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleGateway][0]
+	revokeNewCredential := func(name string) {
+		id := d.issueCredential(name, "manage-traders", "exchange.key")
+		d.runCommand("trader list --key %s.credential %s", name, networkFlags)
+		d.runCommand("credential revoke %s --key exchange.key %s", id, networkFlags)
+	}
+
+	restoreBackups := d.backUpNodes(gateway)
+	revokeNewCredential("first")
+	d.runCommand("round get +26 %s", networkFlags) // The keypers learn of a later close meanwhile.
+	restoreBackups()
+	d.requireFailure("issue a new one", "trader list --key first.credential %s", networkFlags)
+
+	revokeNewCredential("second")
+	d.wipeNodes(gateway)
+	d.startNodes(gateway)
+	d.waitForStatus(`needs_recovery`)
+	d.recoverGroup(gateway, "")
+	d.requireFailure("issue a new one", "trader list --key second.credential %s", networkFlags)
+	gateway.Stop()
+	d.startNodes(gateway)
+	d.requireFailure("issue a new one", "trader list --key second.credential %s", networkFlags)
+	revokeNewCredential("third")
 }
 
 func TestStolenRootKey(t *testing.T) {

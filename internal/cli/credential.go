@@ -93,16 +93,15 @@ func newCredentialShowCommand() *cobra.Command {
 }
 
 // resolveCredentialID accepts an ID or the path of a credential.
-func resolveCredentialID(argument string) (id network.Identity, err error) {
+func resolveCredentialID(argument string) (id client.CredentialID, err error) {
 	holder, err := client.LoadCredential(argument)
 	if err == nil {
-		return network.GetIdentity(holder.Key), nil
+		return client.CredentialID(network.GetIdentity(holder.Key)), nil
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = id.UnmarshalText([]byte(argument)); err != nil {
 			return id, fmt.Errorf("%.80q is neither a file nor a credential's ID: %w", argument, err)
 		}
-		err = id.Validate()
 	}
 	return id, err
 }
@@ -110,8 +109,7 @@ func resolveCredentialID(argument string) (id network.Identity, err error) {
 func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ID|FILE", Short: "End a credential and its tokens for good", Args: cobra.ExactArgs(1),
-		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.\n" +
-			"Credentials are issued offline, so the gateways cannot tell a mistyped ID from a real one.",
+		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.",
 	}
 	return attachSession(
 		command,

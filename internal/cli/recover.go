@@ -84,7 +84,8 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 	)
 	if output.Role == string(network.RoleGateway) {
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
-			"recent administrative acts may be lost: check \"trader list\" and the cutoff, and revoke recently revoked credentials again", output.IncompleteRounds)
+			"recent administrative acts may be lost: check \"trader list\" and the cutoff\n"+
+			"all delegated credentials have ended: issue new ones", output.IncompleteRounds)
 	}
 	return printResult(
 		command,

@@ -66,7 +66,9 @@ func listSubjects(message any) []string {
 	case *tuvalov1.RevokeTradersRequest:
 		return convert.Map(request.GetIdentities(), formatIdentity)
 	case *tuvalov1.RevokeCredentialRequest:
-		return []string{formatIdentity(request.GetId())}
+		var id credential.ID
+		copy(id[:], request.GetId())
+		return []string{id.String()}
 	}
 	return []string{fmt.Sprintf("%.256v", message)}
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -48,7 +49,10 @@ func (g *gateway) requireToken(prefix string, next http.Handler) (string, http.H
 			_ = errorWriter.Write(writer, request, err) // The caller may be gone.
 			return
 		}
-		node.ExemptFromEviction(request.Context())
+		// A revoked credential gets this far with a call of RevokeCredential.
+		if g.checkGrantInForce(grant) == nil {
+			node.ExemptFromEviction(request.Context())
+		}
 		ctx := context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, grantKey{}, grant)))
 	})
@@ -101,17 +105,20 @@ func (g *gateway) checkAccess(grant credential.Grant, procedure string, scope cr
 // checkGrantInForce is repeated before every response, so a call that waits for a round cannot outlive its credential.
 func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 	var err error
-	switch {
+	switch recoveredAt := g.log.GetRecoveryTime(grant.Issuer); {
 	case grant.Issuer != g.follower.GetChain().GetExchange():
 		err = fmt.Errorf("the exchange's key %s has been replaced", grant.Issuer)
 	case grant.IsRoot():
 		return nil
-	case !g.group.GetStatus().CaughtUp:
+	case !g.group.GetStatus().CaughtUp || !g.hasCheckedRollback.Load():
 		return convertError(errors.New("this gateway has not caught up, so it may not know of every revocation"))
 	case g.log.GetProgress().Format < bidlog.SegmentFormat:
 		err = bidlog.ErrNoRevocations
 	case g.log.IsCredentialRevoked(grant.ID):
 		err = fmt.Errorf("credential %q with ID %s is revoked", grant.Name, grant.ID)
+	case !grant.IssuedAt.After(recoveredAt):
+		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
+			grant.Name, grant.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
 	case g.runtime.Env.Now().After(grant.ExpiresAt):
 		err = fmt.Errorf("credential %q has expired", grant.Name)
 	default:
@@ -126,14 +133,14 @@ func (s credentialService) RevokeCredential(
 	ctx context.Context, request *connect.Request[tuvalov1.RevokeCredentialRequest],
 ) (*connect.Response[tuvalov1.RevokeCredentialResponse], error) {
 	var reader convert.Reader
-	id := convert.ReadFixed[network.Identity](&reader, "id", request.Msg.GetId())
+	id := credential.ID(convert.ReadFixed[network.Identity](&reader, "id", request.Msg.GetId()))
 	switch grant, _ := getGrant(ctx); {
 	case reader.Err != nil:
 		return nil, newArgumentError("%w", reader.Err)
-	case id == grant.Issuer:
+	case id == credential.ID(grant.Issuer):
 		return nil, newArgumentError(
 			`%s is the root key, which cannot be revoked; replace it with "tuvalo credential rotate-root"`,
-			id,
+			grant.Issuer,
 		)
 	case id != grant.ID:
 		if err := s.checkAccess(grant, request.Spec().Procedure, credential.ScopeRevokeCredentials); err != nil {

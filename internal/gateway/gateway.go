@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +57,9 @@ type gateway struct {
 	anchors   *anchoring.Service
 	metrics   *metrics
 	audit     auditLog
+
+	// hasCheckedRollback is set once the gateway has compared its log with what the keypers remember.
+	hasCheckedRollback atomic.Bool
 }
 
 // Setup makes nodeRuntime a gateway.

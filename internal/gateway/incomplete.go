@@ -51,7 +51,12 @@ func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.Recover
 		return nil, err
 	}
 	first, last := g.follower.GetScheduledRange()
-	return bidlog.EncodeLoss(roundset.Range{First: max(first, g.log.GetProgress().ClosedThrough+1), Last: last}, lost)
+	uncertain := roundset.Range{First: max(first, g.log.GetProgress().ClosedThrough+1), Last: last}
+	return bidlog.EncodeLoss(g.newRecoveryMark(), uncertain, lost)
+}
+
+func (g *gateway) newRecoveryMark() bidlog.RecoveryMark {
+	return bidlog.RecoveryMark{RootKey: g.follower.GetChain().GetExchange(), UnixMillis: g.runtime.Env.Now().UnixMilli()}
 }
 
 // ReportRebuild implements replicaadmin.Rebuilder.

@@ -43,6 +43,7 @@ func (g *gateway) checkRollback(ctx context.Context) {
 	remembered := g.fetchRememberedRound(ctx)
 	for g.markIfLost(ctx, remembered) != nil && wakeup.Sleep(ctx, rollbackRetryDelay) {
 	}
+	g.hasCheckedRollback.Store(ctx.Err() == nil)
 }
 
 func (g *gateway) fetchRememberedRound(ctx context.Context) (highest network.Round) {
@@ -79,7 +80,7 @@ func (g *gateway) markIfLost(ctx context.Context, remembered network.Round) erro
 		"rounds",
 		uncertain.String(),
 	)
-	command, err := bidlog.EncodeLoss(uncertain, bidstore.Rounds{})
+	command, err := bidlog.EncodeLoss(g.newRecoveryMark(), uncertain, bidstore.Rounds{})
 	if err == nil {
 		_, err = g.group.Propose(ctx, command)
 	}

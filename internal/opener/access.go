@@ -1,7 +1,9 @@
 package opener
 
 import (
+	"context"
 	"crypto/tls"
+	"net/http"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -10,7 +12,7 @@ import (
 )
 
 // newTLSConfig accepts the exchange's root key, and a key whose certificate carries the root's grant to
-// read bids. An opener knows no revocations, but it holds nothing that a client has not sent it.
+// read bids. An opener knows no revocations, so it answers each client only from what that client has sent.
 func newTLSConfig(certificate tls.Certificate, root network.Identity, networkID network.Hash) *tls.Config {
 	isRoot := func(identity network.Identity) bool { return identity == root }
 	config := pinnedtls.CreateConfig(certificate, "the exchange of this opener, or a credential of it that reads bids", isRoot)
@@ -22,11 +24,26 @@ func newTLSConfig(certificate tls.Certificate, root network.Identity, networkID 
 		}
 		for _, signed := range state.PeerCertificates[0].Subject.OrganizationalUnit {
 			grant, err := credential.VerifyGrant(signed, root, networkID, time.Now())
-			if err == nil && grant.ID == identity && grant.Allows(credential.ScopeReadBids) {
+			if err == nil && grant.ID == credential.ID(identity) && grant.Allows(credential.ScopeReadBids) {
 				return nil
 			}
 		}
 		return verifyRoot(state)
 	}
 	return config
+}
+
+type callerKey struct{}
+
+// identifyCallers puts the key that the client has proved in the handshake into each request's context.
+func identifyCallers(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, _ := pinnedtls.GetRemoteIdentity(request.TLS) // The handshake has made the same call.
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+	})
+}
+
+func getCaller(ctx context.Context) network.Identity {
+	caller, _ := ctx.Value(callerKey{}).(network.Identity)
+	return caller
 }

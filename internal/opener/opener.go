@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	pool, registry, mux := keypool.New(config.ThreadCount), prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(newService(config.Genesis, pool, registry), node.BulkHandlerOptions))
 	server := &http.Server{
-		Handler:           mux,
+		Handler:           identifyCallers(mux),
 		TLSConfig:         newTLSConfig(certificate, config.Exchange, config.Genesis.ComputeID()),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: silenceTimeout,

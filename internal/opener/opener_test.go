@@ -144,3 +144,21 @@ func TestACredentialIsServedOnlyIfItReadsBids(t *testing.T) {
 	require.Error(t, deriveKeys(issue(credential.ScopeManageTraders)))
 	require.Error(t, deriveKeys(credential.Credential{Key: f.DeriveKey("trader"), SignedGrant: reader.SignedGrant}))
 }
+
+// An opener knows no revocations, so a leaked credential can still call it.
+func TestOneClientsRoundKeyDoesNotReachAnother(t *testing.T) {
+	f := startOpener(t)
+	leaked, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), "leaked", time.Hour, credential.ScopeReadBids)
+	require.NoError(t, err)
+	certificate, err := pinnedtls.CreateCertificate(leaked.Key, leaked.SignedGrant)
+	require.NoError(t, err)
+	falseRound, otherKey := proto.CloneOf(f.request.Round), f.ComputeRelease(3).Key
+	falseRound.RoundKey = otherKey[:]
+	_, err = f.connect(t, certificate).SetRoundKey(t.Context(), connect.NewRequest(&tuvalov1.SetRoundKeyRequest{Round: falseRound}))
+	require.NoError(t, err)
+
+	response, err := f.connect(t, createCertificate(t, f.ExchangeKey)).DeriveBidKeys(t.Context(), connect.NewRequest(f.request))
+	require.NoError(t, err)
+	_, err = f.sealed.Decrypt(bid.Key(response.Msg.GetKeys()))
+	require.NoError(t, err)
+}

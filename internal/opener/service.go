@@ -19,7 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxRoundCount rounds are remembered, which covers the lookahead of several clients. A request
+// maxRoundCount rounds are remembered per key, which covers the lookahead of several clients. A request
 // that waits for the key of a forgotten round stays silent, so its client asks another worker.
 const maxRoundCount = 128
 
@@ -37,13 +37,17 @@ type service struct {
 	pool      *keypool.Pool
 	keyCount  prometheus.Counter
 
-	mutex  sync.Mutex
-	rounds []*roundEntry // The newest is last.
+	mutex sync.Mutex
+	// rounds holds each caller's rounds, the newest last. Only the root key can add a caller.
+	rounds map[network.Identity][]*roundEntry
 }
 
 func newService(genesis *network.Genesis, pool *keypool.Pool, registry prometheus.Registerer) *service {
 	keyCount := promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "tuvalo_opener_keys_total", Help: "Bid keys returned."})
-	return &service{genesis: genesis, networkID: genesis.ComputeID(), pool: pool, keyCount: keyCount}
+	return &service{
+		genesis: genesis, networkID: genesis.ComputeID(), pool: pool, keyCount: keyCount,
+		rounds: map[network.Identity][]*roundEntry{},
+	}
 }
 
 func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tuvalov1.DeriveBidKeysRequest],
@@ -54,7 +58,7 @@ func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tu
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("encapsulations has %d bytes, expected at most %d times %d",
 			len(encapsulations), keypool.MaxRequestKeys, keypool.EncapsulationSize))
 	}
-	entry, err := s.addRound(request.Msg.GetRound())
+	entry, err := s.addRound(getCaller(ctx), request.Msg.GetRound())
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -67,11 +71,11 @@ func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tu
 	return connect.NewResponse(&tuvalov1.DeriveBidKeysResponse{Keys: keys}), nil
 }
 
-func (s *service) SetRoundKey(_ context.Context, request *connect.Request[tuvalov1.SetRoundKeyRequest],
+func (s *service) SetRoundKey(ctx context.Context, request *connect.Request[tuvalov1.SetRoundKeyRequest],
 ) (*connect.Response[tuvalov1.SetRoundKeyResponse], error) {
 	err := errors.New("round_key is missing")
 	if round := request.Msg.GetRound(); len(round.GetRoundKey()) > 0 {
-		_, err = s.addRound(round)
+		_, err = s.addRound(getCaller(ctx), round)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -80,8 +84,8 @@ func (s *service) SetRoundKey(_ context.Context, request *connect.Request[tuvalo
 }
 
 // addRound validates message and returns its entry, with the round key if message has one.
-// The key is not verified: the exchange has done that, and nobody else can call.
-func (s *service) addRound(message *tuvalov1.OpenerRound) (*roundEntry, error) {
+// The key is not verified: a wrong one affects only the caller that has sent it.
+func (s *service) addRound(caller network.Identity, message *tuvalov1.OpenerRound) (*roundEntry, error) {
 	var reader convert.Reader
 	target := bid.Target{
 		NetworkID: convert.ReadFixed[network.Hash](&reader, "network_id", message.GetNetworkId()),
@@ -94,7 +98,7 @@ func (s *service) addRound(message *tuvalov1.OpenerRound) (*roundEntry, error) {
 	if target.NetworkID != s.networkID {
 		return nil, fmt.Errorf("request is for network %s, but the opener's network file defines %s", target.NetworkID, s.networkID)
 	}
-	entry := s.findEntry(target)
+	entry := s.findEntry(caller, target)
 	if len(message.GetRoundKey()) == 0 {
 		return entry, nil
 	}
@@ -105,19 +109,21 @@ func (s *service) addRound(message *tuvalov1.OpenerRound) (*roundEntry, error) {
 	return entry, entry.setKey(key)
 }
 
-func (s *service) findEntry(target bid.Target) *roundEntry {
+func (s *service) findEntry(caller network.Identity, target bid.Target) *roundEntry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, entry := range slices.Backward(s.rounds) {
+	rounds := s.rounds[caller]
+	for _, entry := range slices.Backward(rounds) {
 		if entry.target == target {
 			return entry
 		}
 	}
-	if len(s.rounds) == maxRoundCount {
-		s.rounds = slices.Delete(s.rounds, 0, 1)
+	if len(rounds) == maxRoundCount {
+		rounds = slices.Delete(rounds, 0, 1)
 	}
-	s.rounds = append(s.rounds, &roundEntry{target: target, key: keypool.NewKeyFuture()})
-	return s.rounds[len(s.rounds)-1]
+	entry := &roundEntry{target: target, key: keypool.NewKeyFuture()}
+	s.rounds[caller] = append(rounds, entry)
+	return entry
 }
 
 func (e *roundEntry) setKey(key network.G2) error {

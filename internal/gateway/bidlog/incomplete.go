@@ -16,7 +16,7 @@ import (
 //	'n' first last   incomplete rounds; no value
 //	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
-	commandMarkIncomplete byte = 30 // lossItem
+	commandMarkIncomplete byte = 30 // One RecoveryMark, then lossItem
 	prefixIncomplete      byte = 'n'
 	prefixDiscarded       byte = 'N'
 )
@@ -54,7 +54,7 @@ func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err err
 
 // EncodeLoss returns the command with which a rebuilt group starts. The lost log may have
 // acknowledged bids for the rounds of uncertain, and no gateway holds the segments of lost.
-func EncodeLoss(uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
+func EncodeLoss(mark RecoveryMark, uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
 	items := []lossItem{{Rounds: uncertain}}
 	for _, span := range lost.Bids {
 		items = append(items, lossItem{false, span})
@@ -62,13 +62,21 @@ func EncodeLoss(uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) 
 	for _, span := range lost.Archive {
 		items = append(items, lossItem{true, span})
 	}
-	return binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, items)
+	command, err := binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, mark)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(command, binary.BigEndian, items)
 }
 
 func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte, error) {
-	items := decodeItems[lossItem](body)
+	markSize := min(binary.Size(RecoveryMark{}), len(body))
+	marks, items := decodeItems[RecoveryMark](body[:markSize]), decodeItems[lossItem](body[markSize:])
 	if len(items) == 0 {
 		return nil, nil
+	}
+	if err := m.applyRecoveryMark(batch, marks[0]); err != nil {
+		return nil, err
 	}
 	var lost bidstore.Rounds
 	for _, item := range items[1:] {

@@ -2,46 +2,84 @@ package bidlog
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Revoked credentials are kept for good:
 //
 //	'R' credential   no value
+//	'T' root key     Unix milliseconds (8) of the last recovery under that key
 const (
-	commandRevokeCredential byte = 31 // network.Identity
+	commandRevokeCredential byte = 31 // credential.ID
 	prefixRevocation        byte = 'R'
+	prefixRecoveryTime      byte = 'T'
 )
 
-// revocationSet copies the stored keys, so that authenticating a request reads no database.
+// RecoveryMark ends the credentials that RootKey issued before a recovery, because the lost log may have revoked
+// any of them. It names the key so that a rotation undoes a mark that a fast clock has put in the future.
+type RecoveryMark struct {
+	RootKey    network.Identity
+	UnixMillis int64
+}
+
+// revocationSet copies the stored entries, so that authenticating a request reads no database.
+// It maps a credential.ID to true, and a root key's network.Identity to the time of the last recovery.
 type revocationSet struct{ atomic.Pointer[sync.Map] }
 
 func (r *revocationSet) load(state pebble.Reader) error {
 	revoked := &sync.Map{}
 	err := scanRange(state, []byte{prefixRevocation}, []byte{prefixRevocation + 1}, func(key, _ []byte) (bool, error) {
-		revoked.Store(network.Identity(key[1:]), true)
+		revoked.Store(credential.ID(key[1:]), true)
+		return true, nil
+	})
+	markErr := scanRange(state, []byte{prefixRecoveryTime}, []byte{prefixRecoveryTime + 1}, func(key, value []byte) (bool, error) {
+		revoked.Store(network.Identity(key[1:]), time.UnixMilli(int64(binary.BigEndian.Uint64(value))))
 		return true, nil
 	})
 	r.Store(revoked)
-	return err
+	return errors.Join(err, markErr)
 }
 
-func (m *Machine) applyRevokeCredential(batch *pebble.Batch, id network.Identity) error {
+func (r *revocationSet) getRecoveryTime(rootKey network.Identity) time.Time {
+	value, _ := r.Load().Load(rootKey)
+	recoveredAt, _ := value.(time.Time)
+	return recoveredAt.UTC()
+}
+
+func (m *Machine) applyRecoveryMark(batch *pebble.Batch, mark RecoveryMark) error {
+	recoveredAt := time.UnixMilli(mark.UnixMillis)
+	if !recoveredAt.After(m.revocations.getRecoveryTime(mark.RootKey)) {
+		return nil
+	}
+	m.revocations.Load().Store(mark.RootKey, recoveredAt)
+	value := binary.BigEndian.AppendUint64(nil, uint64(mark.UnixMillis))
+	return batch.Set(makeIdentityKey(prefixRecoveryTime, mark.RootKey), value, nil)
+}
+
+// GetRecoveryTime returns the time of the last RecoveryMark of rootKey, or the zero time.
+func (l *Log) GetRecoveryTime(rootKey network.Identity) time.Time {
+	return l.machine.revocations.getRecoveryTime(rootKey)
+}
+
+func (m *Machine) applyRevokeCredential(batch *pebble.Batch, id credential.ID) error {
 	m.revocations.Load().Store(id, true)
-	return batch.Set(makeIdentityKey(prefixRevocation, id), nil, nil)
+	return batch.Set(makeIdentityKey(prefixRevocation, network.Identity(id)), nil, nil)
 }
 
 // ErrNoRevocations marks a group in which some gateway could not enforce a revocation.
 var ErrNoRevocations = errors.New("delegated credentials need every gateway to be upgraded")
 
 // RevokeCredential records that the credential with id is revoked.
-func (l *Log) RevokeCredential(ctx context.Context, id network.Identity) error {
+func (l *Log) RevokeCredential(ctx context.Context, id credential.ID) error {
 	if l.GetProgress().Format < SegmentFormat {
 		return ErrNoRevocations
 	}
@@ -49,7 +87,7 @@ func (l *Log) RevokeCredential(ctx context.Context, id network.Identity) error {
 }
 
 // IsCredentialRevoked reports whether this replica, which may lag, knows of a revocation of id.
-func (l *Log) IsCredentialRevoked(id network.Identity) bool {
+func (l *Log) IsCredentialRevoked(id credential.ID) bool {
 	_, isRevoked := l.machine.revocations.Load().Load(id)
 	return isRevoked
 }

@@ -47,15 +47,16 @@ type Grant struct {
 	// Name appears in the gateways' logs. It need not be unique.
 	Name string `json:"name"`
 	// ID is the holder's public key, by which the credential is revoked.
-	ID        network.Identity `json:"id"`
-	Scopes    []Scope          `json:"scopes"`
-	ExpiresAt time.Time        `json:"expires_at"`
+	ID        ID        `json:"id"`
+	Scopes    []Scope   `json:"scopes"`
+	IssuedAt  time.Time `json:"issued_at"`
+	ExpiresAt time.Time `json:"expires_at"`
 	// Issuer is the root key's identity.
 	Issuer network.Identity `json:"issuer"`
 }
 
 // IsRoot reports whether the holder is the root key itself.
-func (g Grant) IsRoot() bool { return g.ID == g.Issuer }
+func (g Grant) IsRoot() bool { return g.ID == ID(g.Issuer) }
 
 // Allows reports whether the holder may make the calls of scope.
 func (g Grant) Allows(scope Scope) bool { return g.IsRoot() || slices.Contains(g.Scopes, scope) }
@@ -74,14 +75,20 @@ type grantClaims struct {
 	jwt.RegisteredClaims
 	Name   string  `json:"name"`
 	Scopes []Scope `json:"scopes"`
+	// IssuedAtMillis is finer than the claim "iat", so a credential can be issued right after a recovery.
+	IssuedAtMillis int64 `json:"iat_ms"`
 }
 
 func (c *grantClaims) readGrant() (Grant, error) {
 	if c.ExpiresAt == nil {
 		return Grant{}, errors.New("the grant has no expiry")
 	}
-	grant := Grant{Name: c.Name, Scopes: c.Scopes, ExpiresAt: c.ExpiresAt.UTC()}
-	err := errors.Join(grant.ID.UnmarshalText([]byte(c.Subject)), grant.Issuer.UnmarshalText([]byte(c.Issuer)), grant.validate())
+	grant := Grant{Name: c.Name, Scopes: c.Scopes, IssuedAt: time.UnixMilli(c.IssuedAtMillis).UTC(), ExpiresAt: c.ExpiresAt.UTC()}
+	err := errors.Join(
+		(*network.Identity)(&grant.ID).UnmarshalText([]byte(c.Subject)),
+		grant.Issuer.UnmarshalText([]byte(c.Issuer)),
+		grant.validate(),
+	)
 	if err == nil && grant.IsRoot() {
 		err = errors.New("the grant's subject is its issuer")
 	}
@@ -119,7 +126,7 @@ func Authenticate(
 	if isDelegated {
 		grant, err := VerifyGrant(signedGrant, root, networkID, now)
 		if err == nil {
-			_, err = verifyToken(token, grant.ID, networkID, gateway, now)
+			_, err = verifyToken(token, network.Identity(grant.ID), networkID, gateway, now)
 		}
 		return grant, err
 	}
@@ -127,7 +134,7 @@ func Authenticate(
 	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
 		err = fmt.Errorf("the token expires at %s: %w", expiry.UTC().Format(time.RFC3339), ErrRootTokenTooLong)
 	}
-	return Grant{Name: RootName, ID: root, Issuer: root}, err
+	return Grant{Name: RootName, ID: ID(root), Issuer: root}, err
 }
 
 // ErrRootTokenTooLong refuses a token that could not be revoked for longer than MaxRootTokenLifetime.
@@ -157,11 +164,11 @@ func Issue(
 	if err = errors.Join(err, Grant{Name: name, Scopes: scopes}.validate()); err != nil {
 		return Credential{}, err
 	}
-	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, grantClaims{Name: name, Scopes: scopes, RegisteredClaims: jwt.RegisteredClaims{
-		Issuer: network.GetIdentity(root).String(), Subject: network.GetIdentity(key).String(),
-		Audience: jwt.ClaimStrings{formatGrantAudience(networkID)}, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
-	}}).
-		SignedString(root)
+	now := time.Now()
+	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli()}
+	claims.Issuer, claims.Subject = network.GetIdentity(root).String(), network.GetIdentity(key).String()
+	claims.Audience, claims.ExpiresAt = jwt.ClaimStrings{formatGrantAudience(networkID)}, jwt.NewNumericDate(now.Add(lifetime))
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(root)
 	return Credential{key, signed}, err
 }
 
@@ -169,15 +176,15 @@ func Issue(
 func (c Credential) ReadGrant() (Grant, error) {
 	identity := network.GetIdentity(c.Key)
 	if c.SignedGrant == "" {
-		return Grant{Name: RootName, ID: identity, Issuer: identity}, nil
+		return Grant{Name: RootName, ID: ID(identity), Issuer: identity}, nil
 	}
 	var claims grantClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(c.SignedGrant, &claims); err != nil {
 		return Grant{}, fmt.Errorf("read the credential's grant: %w", err)
 	}
 	grant, err := claims.readGrant()
-	if err == nil && grant.ID != identity {
-		err = fmt.Errorf("the grant is for key %s, but the credential has key %s", grant.ID, identity)
+	if err == nil && grant.ID != ID(identity) {
+		err = fmt.Errorf("the grant is for key %s, but the credential has key %s", network.Identity(grant.ID), identity)
 	}
 	return grant, err
 }

@@ -73,3 +73,13 @@ func FuzzParseAndAuthenticate(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseID(f *testing.F) {
+	f.Add([]byte(ID{1}.String()))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var id ID
+		if id.UnmarshalText(text) == nil {
+			require.Equal(t, string(bytes.ToLower(bytes.TrimSpace(text))), id.String())
+		}
+	})
+}
