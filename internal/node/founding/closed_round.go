@@ -18,7 +18,9 @@ import (
 
 const roundSize = 8
 
-func serveClosedRound(mesh *transport.Mesh) {
+// ServeClosedRound makes a keyper answer ExchangeClosedRound. It remembers no round beyond the result of
+// getTriggeredRound: one false report would otherwise make every later start of a gateway look like a rollback.
+func ServeClosedRound(mesh *transport.Mesh, getTriggeredRound func() network.Round) {
 	var mutex sync.Mutex
 	var highest uint64
 	mesh.HandleCall(transport.KindClosedRound, func(_ context.Context, _ network.Identity, request []byte) ([]byte, error) {
@@ -27,7 +29,7 @@ func serveClosedRound(mesh *transport.Mesh) {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		highest = max(highest, binary.BigEndian.Uint64(request))
+		highest = max(highest, min(binary.BigEndian.Uint64(request), uint64(getTriggeredRound())))
 		return binary.BigEndian.AppendUint64(nil, highest), nil
 	})
 }

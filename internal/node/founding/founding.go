@@ -62,7 +62,6 @@ type record struct {
 // If so, a missing record is damaged or was never written by an older version, and the group counts
 // as founded: a wrong refusal costs an explicit recovery, but a wrong consent hides a loss.
 func ServeRecords(directory *datadir.Directory, mesh *transport.Mesh, hasSchedule bool) error {
-	serveClosedRound(mesh)
 	for role, kind := range claimKinds {
 		r := &record{directory: directory, fileName: Subdirectory + "/" + string(role)}
 		if err := r.load(hasSchedule); err != nil {

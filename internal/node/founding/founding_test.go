@@ -2,20 +2,24 @@ package founding
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport/transporttest"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func TestKeyperAcceptsOneClaim(t *testing.T) {
+// connectMeshes returns the meshes of a gateway and a keyper.
+func connectMeshes(t testing.TB) []*transport.Mesh {
 	_, gatewayKey, _ := ed25519.GenerateKey(nil)
 	_, keyperKey, _ := ed25519.GenerateKey(nil)
-	meshes := transporttest.NewCluster(
+	return transporttest.NewCluster(
 		t,
 		transporttest.Node{
 			Key:  gatewayKey,
@@ -23,6 +27,44 @@ func TestKeyperAcceptsOneClaim(t *testing.T) {
 		},
 		transporttest.Node{Key: keyperKey, Role: network.RoleKeyper},
 	).Meshes
+}
+
+func TestKeyperRemembersNoClosedRoundBeyondItsTrigger(t *testing.T) {
+	meshes := connectMeshes(t)
+	ServeClosedRound(meshes[1], func() network.Round { return 100 })
+	roster := &network.Roster{Threshold: 1, Keypers: []network.Member{{Identity: meshes[1].GetSelf()}}}
+	for _, step := range []struct{ reported, expected network.Round }{{90, 90}, {0, 90}, {math.MaxUint64, 100}, {0, 100}} {
+		remembered, hasThreshold := ExchangeClosedRound(t.Context(), meshes[0], roster, step.reported)
+		require.True(t, hasThreshold)
+		require.Equal(t, step.expected, remembered)
+	}
+}
+
+func FuzzServeRequests(f *testing.F) {
+	meshes := connectMeshes(f)
+	directory, err := datadir.Open(faultfs.NewCrashFS(1), "/data", network.Hash{1}, network.RoleKeyper, meshes[1].GetSelf())
+	require.NoError(f, err)
+	require.NoError(f, ServeRecords(directory, meshes[1], true))
+	ServeClosedRound(meshes[1], func() network.Round { return 100 })
+	f.Add(Claim(11).encode())
+	f.Add([]byte{1})
+	f.Fuzz(func(t *testing.T, request []byte) {
+		record, claimErr := meshes[0].Call(t.Context(), meshes[1].GetSelf(), transport.KindGatewayFounding, request)
+		round, roundErr := meshes[0].Call(t.Context(), meshes[1].GetSelf(), transport.KindClosedRound, request)
+		if len(request) != claimSize {
+			require.Error(t, claimErr)
+			require.Error(t, roundErr)
+			return
+		}
+		require.NoError(t, claimErr)
+		require.NoError(t, roundErr)
+		require.Equal(t, unknownFounder.encode(), record)
+		require.LessOrEqual(t, binary.BigEndian.Uint64(round), uint64(100))
+	})
+}
+
+func TestKeyperAcceptsOneClaim(t *testing.T) {
+	meshes := connectMeshes(t)
 	keypers := []network.Identity{meshes[1].GetSelf()}
 	startKeyper := func(disk *faultfs.CrashFS, hasSchedule bool) {
 		directory, err := datadir.Open(disk, "/data", network.Hash{1}, network.RoleKeyper, keypers[0])
