@@ -32,6 +32,7 @@ func (r *replica) checkLeaderTimeout() {
 	}
 	if silence, hasFailed := r.election.CheckLeader(incarnation, isConnected); hasFailed {
 		r.log.Warn("leader is not responding", "silence", silence, "is_disconnected", !isConnected)
+		r.placement.RecordLeaderFailure()
 		r.forgetLeader()
 	}
 }

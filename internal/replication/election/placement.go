@@ -113,3 +113,7 @@ func (p *Placement) GetSuccessor(now time.Time) uint64 {
 
 // RecordTransfer reports an attempt to hand over.
 func (p *Placement) RecordTransfer(now time.Time) { p.attemptedAt = now }
+
+// RecordLeaderFailure allows another transfer at once. The election ignores the traffic,
+// so correcting its result is no oscillation.
+func (p *Placement) RecordLeaderFailure() { p.attemptedAt = time.Time{} }

@@ -44,6 +44,10 @@ func TestPlacementHysteresis(t *testing.T) {
 	require.Zero(t, compareFor(minTransferInterval-TickInterval, candidates))
 	require.EqualValues(t, 2, compareFor(TickInterval, candidates))
 
+	placement.RecordTransfer(now)
+	placement.RecordLeaderFailure()
+	require.EqualValues(t, 2, compareFor(TickInterval, candidates), "after a failover")
+
 	own = Estimate{8 * millisecond, 1000}
 	require.Zero(t, compareFor(time.Minute, map[uint64]Estimate{1: {millisecond, 1000}}), "one site")
 }
