@@ -232,5 +232,22 @@ Every transfer came from another region, and none started over. Times are from t
   kept the wrong process ID and retried every second, so that keyper ran undisturbed for the last 4 minutes.
 - **The first four or five rounds of each run had no bids**, and the generator's own lag reached 4 to 6 s. This was not investigated.
 
-The long run was repeated at 2b01268; docs/promises.md has its plot. Gateway memory, which was still rising at the end of the first one, stayed at 760 MiB for the last 30 minutes. A gateway's open files rose from 250 to 299 as its state grew.
+The long run was repeated at 2b01268; the next section has its plot. Gateway memory, which was still rising at the end of the first one, stayed at 760 MiB for the last 30 minutes. A gateway's open files rose from 250 to 299 as its state grew.
 The true ten-minute outage [meets promise 3 with two cores per keyper](scale-on-separate-machines.md#the-true-ten-minute-outage).
+
+## A long run
+
+One `tuvalo devnet` of commit 2b01268, at the default settings, ran for 68 minutes on an 8-core AMD EPYC virtual machine, with 300 bids/s from `tuvalo-bench`. All 1,233,712 acknowledged
+bids opened, and no check failed. The key changed after 66 minutes, because the first epoch is extended by one step while the second DKG runs. 42ac1e7 differs only in the wait after a committee change.
+
+![Memory, disk and goroutines of each role over 68 minutes](soak.png)
+
+The table has each role's median node.
+
+| | Keyper | Registry node | Gateway |
+|---|---|---|---|
+| Memory | 56 to 64 MiB, with 24 MiB of heap ballast | 62 MiB, and 67 after the next DKG | Rises to 760 MiB in 35 minutes and stays there, under its limit of 800 |
+| Disk | 0.6 KB a round. Half of it is key shares, which are deleted when their epoch is erased | 0.9 MiB of Raft log for each DKG, until the log is compacted | 1.2 KB a bid, until the retention ends |
+| Goroutines | 418 throughout | 551, and 567 after the next DKG | 585 to 586 |
+
+One key change cannot show whether anything grows with each epoch.
