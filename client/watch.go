@@ -28,6 +28,8 @@ const (
 	chunkSize = 6
 	// After minSilentStreams streams in a row have delivered nothing, a proxy may be buffering them.
 	minSilentStreams = 2
+	// maxPrefetchedRounds keeps the prefetched schedule entries within the cache.
+	maxPrefetchedRounds = 900
 )
 
 var errStreamStalled = errors.New("stream stalled")
@@ -78,6 +80,7 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 	for index := range min(releaseWidth, len(c.listReleaseNodes(next))) {
 		streams.Go(func() { watch.maintainStream(ctx, index == 0 && c.pinned == nil) })
 	}
+	streams.Go(func() { watch.prefetchEntries(ctx) })
 	var pending []*releaseBatch
 	for {
 		// Fetching the entry before the wait keeps a key change off the live path.
@@ -101,6 +104,22 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 				next++
 				watch.next.Store(uint64(next))
 			}
+		}
+	}
+}
+
+// prefetchEntries fetches the schedule entries of overdue rounds while the watch is stalled. An outage
+// with short epochs has hundreds, which would otherwise be fetched one by one as its releases arrive.
+func (w *releaseWatch) prefetchEntries(ctx context.Context) {
+	genesis := w.client.genesis
+	for previous := w.next.Load(); wakeup.Sleep(ctx, genesis.GetPeriod()+time.Second); previous = w.next.Load() {
+		last := min(genesis.GetDueRound(time.Now()), network.Round(previous)+maxPrefetchedRounds)
+		for round := network.Round(previous); round <= last && w.next.Load() == previous; {
+			entry, err := w.client.fetchScheduleEntry(ctx, round)
+			if err != nil {
+				break // The watch reports the errors of the entries that it needs.
+			}
+			round = entry.Assignment.LastRound + 1
 		}
 	}
 }

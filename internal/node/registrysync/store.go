@@ -27,6 +27,9 @@ const (
 	stateFileName = Subdirectory + "/state"
 	// repairInterval is how soon a damaged file is replaced while the schedule does not change.
 	repairInterval = 2 * time.Second
+	// A node that lacks many entries may be the one that ends an outage, whose rounds are due within 3 s.
+	// It reads those entries from memory, and two fsyncs for each would take a third of its core meanwhile.
+	backfillDelay = 3 * time.Second
 )
 
 // store keeps a prefix of the schedule on disk, and some old entries in memory.
@@ -157,16 +160,22 @@ func (f *Follower) readView(loaded *view) (err error) {
 			return fmt.Errorf("read %s: %w: %w", formatEntryFileName(index), datadir.ErrCorrupt, err)
 		}
 	}
+	// Otherwise each request for a round that the node has missed would search the files.
+	_, lastRound := loaded.getRange()
+	f.store.unstoredRound.Store(uint64(lastRound) + 1)
 	return nil
 }
 
 // runStore writes new entries and fills the stored prefix behind them.
 func (f *Follower) runStore(ctx context.Context) error {
 	written := f.encodeState()
-	for ctx.Err() == nil {
+	for progressed := false; ctx.Err() == nil; {
+		if !progressed && f.GetEntryCount() > f.store.storedCount.Load()+recentEntryCount {
+			wakeup.Sleep(ctx, backfillDelay)
+		}
 		current := f.view.Load()
-		progressed, err := f.storeBatch(ctx, current)
-		if err != nil {
+		var err error
+		if progressed, err = f.storeBatch(ctx, current); err != nil {
 			return err
 		}
 		if state := f.encodeState(); !proto.Equal(state, written) {

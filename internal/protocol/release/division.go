@@ -20,6 +20,9 @@ const (
 	// number, at most once per escalationDelay.
 	eagerRanks      = 4
 	escalationDelay = 500 * time.Millisecond
+	// Members produce their shares oldest first, so a long run of rounds without a value points to a slow
+	// member and not to bad combiners. More requests would only slow it further.
+	maxEscalatedPosition = 16
 	// rankDelay is the wait before a combination for each doubling of the rank.
 	rankDelay = 100 * time.Millisecond
 	// Each key or release postpones the stall by progressCredit, to at most
@@ -27,6 +30,26 @@ const (
 	progressCredit = 4 * time.Millisecond
 	stallDelay     = 200 * time.Millisecond
 )
+
+// queuePositions counts, for each stage, the consecutive rounds up to last that lack its value.
+type queuePositions struct {
+	last   network.Round
+	counts [stageCount]int
+}
+
+// addRound takes the unfinished rounds in ascending order, and returns the count for the stage of each.
+func (q *queuePositions) addRound(state *roundState) int {
+	if state.round != q.last+1 {
+		clear(q.counts[:])
+	}
+	q.last = state.round
+	for stage := range stageCount {
+		if q.counts[stage]++; stage < state.getStage() {
+			q.counts[stage] = 0
+		}
+	}
+	return q.counts[state.getStage()]
+}
 
 // divideRound makes a confirmed round part of a backlog. Its members are ranked
 // by rendezvous hashing, which spreads the rounds evenly over any set of live

@@ -245,13 +245,14 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.verifyClaims(now, StageKey)
 	m.verifyClaims(now, StageSignature)
 	m.backlog.isBehind = !m.hasIdleWorker()
+	var queue queuePositions
 	for _, state := range m.rounds {
 		if state.round > m.trigger {
 			break
 		}
 		m.combineShares(now, state)
 		m.pushToSkipped(now, state)
-		m.requestShares(now, state)
+		m.requestShares(now, state, queue.addRound(state))
 	}
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()

@@ -24,7 +24,7 @@ func (m *Machine) getFirstRetransmitDelay() time.Duration {
 
 // requestShares asks the members for the shares that a confirmed round lacks.
 // Below the threshold it returns the round to scanBacklog instead.
-func (m *Machine) requestShares(now time.Time, state *roundState) {
+func (m *Machine) requestShares(now time.Time, state *roundState, queuePosition int) {
 	if !state.confirmed || state.hasClaims() || !m.isDue(now, state.requestAt) {
 		return
 	}
@@ -34,6 +34,9 @@ func (m *Machine) requestShares(now time.Time, state *roundState) {
 	}
 	if state.committee.countLive() < state.committee.threshold {
 		state.confirmed = false
+		return
+	}
+	if state.divided && state.requestCount > 0 && !state.requestedAll && queuePosition > maxEscalatedPosition {
 		return
 	}
 	delay := min(minRetransmitDelay<<min(state.requestCount, 8), maxRetransmitDelay)
