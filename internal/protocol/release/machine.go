@@ -257,8 +257,9 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()
 	m.flushSync(now)
-	m.flushOutboxes(now)
-	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
+	hasLargeBacklog := m.hasLargeBacklog()
+	m.flushOutboxes(now, hasLargeBacklog)
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced && hasLargeBacklog
 	output := m.output
 	m.output = Output{}
 	return output

@@ -9,7 +9,8 @@ import (
 const (
 	// maxLoadBatch bounds the key shares of one job, which share one fsync.
 	maxLoadBatch = 64
-	maxSignBatch = 16
+	// The shares of one job go to each requester in one message.
+	maxSignBatch = 64
 	// ownShareRetryDelay is the pause of a member that lacks its secret share.
 	ownShareRetryDelay = 200 * time.Millisecond
 )

@@ -28,6 +28,10 @@ const (
 	itemsPerSecond = 16 * backlogWindow
 	// messageCost is what a message counts in addition to its items.
 	messageCost = 8
+
+	// backlogValueInterval lets the values of a large backlog accumulate for each keyper. One message for
+	// each would cost the receiver more than their verification. It must stay below stallDelay.
+	backlogValueInterval = 150 * time.Millisecond
 )
 
 // peer is another keyper or gateway, or the node itself as a committee member.
@@ -207,7 +211,11 @@ func (m *Machine) flushHeartbeats(now time.Time) {
 	m.isDue(now, m.heartbeatAt)
 }
 
-func (m *Machine) flushOutboxes(now time.Time) {
+func (p *peer) hasOnlyValuesQueued() bool {
+	return len(p.outbox) == 1 && len(p.outbox[0].Values) > 0 && len(p.outbox[0].Values) == p.outbox[0].countItems()
+}
+
+func (m *Machine) flushOutboxes(now time.Time, hasLargeBacklog bool) {
 	advertised := m.held
 	if excess := len(advertised) - maxAdvertisedRanges; excess > 0 {
 		advertised = slices.Concat(advertised[:maxAdvertisedRanges/2], advertised[maxAdvertisedRanges/2+excess:])
@@ -216,6 +224,9 @@ func (m *Machine) flushOutboxes(now time.Time) {
 	for _, isKeyper := range []bool{false, true} {
 		for _, target := range m.peers {
 			if len(target.outbox) == 0 || target.isKeyper != isKeyper {
+				continue
+			}
+			if hasLargeBacklog && isKeyper && target.hasOnlyValuesQueued() && !m.isDue(now, target.sentAt.Add(backlogValueInterval)) {
 				continue
 			}
 			if target.connected {
