@@ -84,14 +84,14 @@ lint-typescript: $(NODE_MODULES)
 bench-typescript: build $(NODE_MODULES)
 	$(NPM) run bench
 
-# Runs SEEDS seeds of the simulation, or checks that it finds each planted bug. See docs/design/simulation.md.
+# Runs SEEDS seeds of the simulation, or checks that it finds each mutation. See docs/design/simulation.md.
 SEEDS ?= 10000
-.PHONY: simulate simulate-plants
+.PHONY: simulate simulate-mutations
 simulate:
 	go test ./internal/testing/simulation -timeout 0 -run TestSeeds -v -seed-count $(SEEDS)
 
-simulate-plants:
-	go test ./internal/testing/simulation -timeout 0 -run TestPlantedBugsAreFound -v -plants
+simulate-mutations:
+	go test ./internal/testing/simulation -timeout 0 -run TestMutationsAreFound -v -mutations
 
 # Runs every fuzz target of FUZZ_PACKAGES for FUZZ_TIME, one after another, and fails if any of them does.
 FUZZ_TIME ?= 30s
@@ -106,15 +106,15 @@ fuzz:
 		done; \
 	done; exit $$status
 
-# Checks that tuvalo-bench finds each planted bug. See docs/reference/scenarios.md.
-.PHONY: scenario-plants
-scenario-plants:
-	go test ./cmd/tuvalo-bench -timeout 0 -parallel 4 -run TestPlantedBugsAreFound -v -plants
+# Checks that tuvalo-bench finds each mutation. See docs/reference/scenarios.md.
+.PHONY: scenario-mutations
+scenario-mutations:
+	go test ./cmd/tuvalo-bench -timeout 0 -parallel 4 -run TestMutationsAreFound -v -mutations
 
-# Builds a sample of the planted bugs, and requires that the simulation and tuvalo-bench find them.
+# Builds a sample of the mutations, and requires that the simulation and tuvalo-bench find them.
 .PHONY: test-mutants
 test-mutants:
-	go test ./internal/testing/simulation ./internal/replication ./cmd/tuvalo-bench -run TestPlantedBugsAreFound -v -plants -plant-sample
+	go test ./internal/testing/simulation ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
 
 # The pairing kernel uses an experimental package, whose API differs between Go releases.
 .PHONY: test-next-go

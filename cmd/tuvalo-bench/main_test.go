@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 )
 
 func runFaultScenario(t *testing.T, binary string) ([]byte, error) {
@@ -33,10 +33,10 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 }
 
-func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "../..") }
+func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "../..") }
 
-func TestPlantedBugsAreFound(t *testing.T) {
-	planttest.Run(t, "../..", []string{"build"}, func(t *testing.T, binary, check string) {
+func TestMutationsAreFound(t *testing.T) {
+	mutationtest.Run(t, "../..", []string{"build"}, func(t *testing.T, binary, check string) {
 		if output, err := runFaultScenario(t, binary); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {
 			t.Errorf("the run did not fail with %s:\n%s", check, output)
 		}

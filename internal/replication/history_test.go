@@ -31,7 +31,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -478,10 +478,10 @@ func (h *historyTest) checkRecovery() {
 	})
 }
 
-func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "..") }
+func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "..") }
 
-func TestPlantedBugsAreFound(t *testing.T) {
-	planttest.Run(t, "..", []string{"test", "-c", "-vet=off"}, func(t *testing.T, binary, check string) {
+func TestMutationsAreFound(t *testing.T) {
+	mutationtest.Run(t, "..", []string{"test", "-c", "-vet=off"}, func(t *testing.T, binary, check string) {
 		const seedCount = 200
 		for seed := range seedCount {
 			pattern := fmt.Sprintf("-test.run=^TestHistoryUnderRandomFaults$/^%d$", seed)

@@ -19,7 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -307,10 +307,10 @@ func TestFirstAnchorIsKeptForGood(t *testing.T) {
 	require.Equal(t, []*proof.Anchor{nil, &first}, anchors)
 }
 
-func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "..") }
+func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "..") }
 
-func TestPlantedBugsAreFound(t *testing.T) {
-	planttest.Run(t, "..", []string{"test", "-c"}, func(t *testing.T, binary, check string) {
+func TestMutationsAreFound(t *testing.T) {
+	mutationtest.Run(t, "..", []string{"test", "-c"}, func(t *testing.T, binary, check string) {
 		output, err := exec.CommandContext(t.Context(), binary, "-test.run", "Model|PowerLoss|Migration", "-test.failfast").Output()
 		require.Error(t, err)
 		require.Regexp(t, check, string(output))

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-func TestEachAnchorCheckFindsItsPlantedBug(t *testing.T) {
+func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{Registries: 5})
 	signAnchor := func(signerCount int, hashes ...network.Hash) *proof.Anchor {
 		set := proof.ComputeBidSet(1, hashes)
@@ -22,7 +22,7 @@ func TestEachAnchorCheckFindsItsPlantedBug(t *testing.T) {
 		h.Bids = append(h.Bids, Bid{Trader: network.Identity{9}, Round: 1, Outcome: OutcomeTooLate, AnsweredAt: h.GetTriggerTime(1).Add(-beforeTrigger)})
 	}
 	hashes := []network.Hash{{}, {2}, {1}}
-	for expected, plant := range map[string]func(h *History){
+	for expected, mutation := range map[string]func(h *History){
 		"":                   func(h *History) { refuseBid(h, h.CutoffMargin) },
 		"wrong_refusal":      func(h *History) { refuseBid(h, 2*h.CutoffMargin) },
 		"invalid_anchor":     func(h *History) { h.Proofs[0].Anchor = signAnchor(3, hashes...) },
@@ -38,7 +38,7 @@ func TestEachAnchorCheckFindsItsPlantedBug(t *testing.T) {
 		}
 		history.Openings[0].Bids = append(history.Openings[0].Bids, OpenedBid{Hash: hashes[1]}, OpenedBid{Hash: hashes[2]})
 		history.Openings[0].Anchor, history.Proofs[0].Anchor = signAnchor(4, hashes...), signAnchor(5, hashes...)
-		plant(history)
+		mutation(history)
 		checks := ""
 		for _, violation := range Check(history) {
 			checks += violation.Check

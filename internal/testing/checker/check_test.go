@@ -42,14 +42,14 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	}
 }
 
-func TestEachCheckFindsItsPlantedBug(t *testing.T) {
+func TestEachCheckFindsItsMutation(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
 	outageOverRound3 := func(h *History) {
 		h.Outages = []Outage{{Start: h.GetTriggerTime(3) - 1, End: h.GetTriggerTime(9), BelowThreshold: true}}
 	}
 	for _, test := range []struct {
 		expected string
-		plant    func(h *History)
+		mutation func(h *History)
 	}{
 		{"invalid_share", func(h *History) { h.InvalidShareCount = 1 }},
 		{"crash", func(h *History) { h.Crashes = []string{"keyper-0 exited"} }},
@@ -109,7 +109,7 @@ func TestEachCheckFindsItsPlantedBug(t *testing.T) {
 		{"missing_attestation", func(h *History) { h.Proofs[0].Later = nil }},
 	} {
 		history := createHistory(fixture)
-		test.plant(history)
+		test.mutation(history)
 		violations := Check(history)
 		if !slices.ContainsFunc(violations, func(violation Violation) bool { return violation.Check == test.expected }) {
 			t.Errorf("violations are %v, expected %s", violations, test.expected)

@@ -75,12 +75,12 @@ func TestCorrectFollowUpsPass(t *testing.T) {
 	}
 }
 
-func TestEachFollowUpCheckFindsItsPlantedBug(t *testing.T) {
+func TestEachFollowUpCheckFindsItsMutation(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
 	for index, test := range []struct {
 		expected string
 		index    int
-		plant    func(h *History, f *FollowUp)
+		mutation func(h *History, f *FollowUp)
 	}{
 		{"not_idempotent", storedResubmission, func(_ *History, f *FollowUp) { f.Receipt, f.Refusal = nil, RefusalTooLate }},
 		{"wrong_refusal", storedResubmission, func(_ *History, f *FollowUp) {
@@ -107,7 +107,7 @@ func TestEachFollowUpCheckFindsItsPlantedBug(t *testing.T) {
 		{"early_expiry", storedLookup, func(h *History, f *FollowUp) { f.Expired, h.BidRetention = true, time.Hour }},
 	} {
 		history := createFollowUpHistory(fixture)
-		test.plant(history, &history.FollowUps[test.index])
+		test.mutation(history, &history.FollowUps[test.index])
 		violations := Check(history)
 		if !slices.ContainsFunc(violations, func(violation Violation) bool { return violation.Check == test.expected }) {
 			t.Errorf("case %d: violations are %v, expected %s", index, violations, test.expected)

@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/planttest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 )
 
-func TestPlantedBugEditsApply(t *testing.T) { planttest.RequireEditsApply(t, "../..") }
+func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "../..") }
 
-func TestPlantedBugsAreFound(t *testing.T) {
-	planttest.Run(t, "../..", []string{"test", "-c", "-vet=off"}, findViolation)
+func TestMutationsAreFound(t *testing.T) {
+	mutationtest.Run(t, "../..", []string{"test", "-c", "-vet=off"}, findViolation)
 }
 
 // findViolation runs the seeds 1 to 999 until one violates check.

@@ -1,6 +1,6 @@
-// Package planttest compiles a bug into the production code, so that a test can
+// Package mutationtest compiles a bug into the production code, so that a test can
 // show that a check finds it. It changes no source file.
-package planttest
+package mutationtest
 
 import (
 	"encoding/json"
@@ -18,15 +18,15 @@ import (
 )
 
 var (
-	runsPlants = flag.Bool("plants", false, "build and run the planted bugs")
-	runsSample = flag.Bool("plant-sample", false, "with -plants, run only the bugs that are marked as a sample")
+	runsMutations = flag.Bool("mutations", false, "build and run the mutations")
+	runsSample    = flag.Bool("mutation-sample", false, "with -mutations, run only the bugs that are marked as a sample")
 )
 
 // edit replaces the one occurrence of Old in File.
 type edit struct{ File, Old, New string }
 
-// plant is one bug, which must violate Check.
-type plant struct {
+// mutation is one bug, which must violate Check.
+type mutation struct {
 	Name, Check string
 	// Sample marks a bug that every run finds, and quickly.
 	Sample bool
@@ -34,30 +34,30 @@ type plant struct {
 	Also []edit
 }
 
-func loadPlants(t *testing.T) []plant {
-	var list struct{ Plant []plant }
-	require.NoError(t, node.LoadTOML("testdata/plants.toml", &list))
-	require.NotEmpty(t, list.Plant)
-	return list.Plant
+func loadMutations(t *testing.T) []mutation {
+	var list struct{ Mutation []mutation }
+	require.NoError(t, node.LoadTOML("testdata/mutations.toml", &list))
+	require.NotEmpty(t, list.Mutation)
+	return list.Mutation
 }
 
-// RequireEditsApply fails if the source text that a bug of testdata/plants.toml replaces has changed.
+// RequireEditsApply fails if the source text that a bug of testdata/mutations.toml replaces has changed.
 // It builds nothing. File names are relative to root.
 func RequireEditsApply(t *testing.T, root string) {
-	for _, bug := range loadPlants(t) {
+	for _, bug := range loadMutations(t) {
 		writeOverlay(t, root, append(bug.Also, bug.edit))
 	}
 }
 
-// Run calls findViolation for each bug of testdata/plants.toml with the path of
-// a binary that `go goCommand...` has built with that bug. Without -plants it skips the test.
+// Run calls findViolation for each bug of testdata/mutations.toml with the path of
+// a binary that `go goCommand...` has built with that bug. Without -mutations it skips the test.
 func Run(t *testing.T, root string, goCommand []string, findViolation func(t *testing.T, binary, check string)) {
-	if !*runsPlants {
-		t.Skip("pass -plants to build and run a binary for each planted bug")
+	if !*runsMutations {
+		t.Skip("pass -mutations to build and run a binary for each mutation")
 	}
-	plants := slices.DeleteFunc(loadPlants(t), func(bug plant) bool { return *runsSample && !bug.Sample })
-	require.NotEmpty(t, plants)
-	for _, bug := range plants {
+	mutations := slices.DeleteFunc(loadMutations(t), func(bug mutation) bool { return *runsSample && !bug.Sample })
+	require.NotEmpty(t, mutations)
+	for _, bug := range mutations {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, root, append(bug.Also, bug.edit))
