@@ -25,7 +25,10 @@ const prefetchWorkerCount = 32
 // two disks held the only copies.
 func (s *Service) PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error {
 	view, err := bidlog.ReadView(state)
-	if err = errors.Join(err, s.store.Sync()); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(s.store.SetAsideDivergedRounds(view), s.store.Sync()); err != nil {
 		return err
 	}
 	required := s.findRequired(ctx, view, voters)

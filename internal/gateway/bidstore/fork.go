@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -43,9 +44,10 @@ func (n *Inventory) followFork(fork Fork) {
 	}
 }
 
-// setAsideDivergedRounds runs before the first write for a rebuilt group. It moves away the rounds
+// SetAsideDivergedRounds runs before the first write for the view of a rebuilt group. It moves away the rounds
 // that were open at the fork, because this disk may have the only copy of some of their bids.
-func (s *Store) setAsideDivergedRounds(fork Fork) error {
+func (s *Store) SetAsideDivergedRounds(view View) error {
+	fork := view.Fork
 	if fork.ID == 0 {
 		return nil
 	}
@@ -54,8 +56,12 @@ func (s *Store) setAsideDivergedRounds(fork Fork) error {
 	s.mutex.Lock()
 	hasDiverged := s.held.ForkID < fork.ID && s.held.Sequence > fork.Sequence
 	if hasDiverged {
-		s.held.followFork(fork)
-		s.synced.followFork(fork)
+		// This includes the rounds that neither history has changed since the fork, which the sequence would claim.
+		moved := Inventory{}.FindMissing(view).Bids.Subtract(roundset.New(1, fork.SettledThrough))
+		for _, inventory := range []*Inventory{&s.held, &s.synced} {
+			inventory.followFork(fork)
+			inventory.Missing.Bids = inventory.Missing.Bids.Union(moved)
+		}
 	}
 	s.mutex.Unlock()
 	if !hasDiverged {

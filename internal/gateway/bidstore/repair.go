@@ -81,11 +81,9 @@ func (s *Store) finishRepair(id SegmentID, generation uint64, empty roundset.Set
 
 // Prefetch is Repair for a view that is not loaded yet, such as that of a received snapshot. A settled round
 // needs its archive segment first. It changes no inventory: after Load, Repair finds nothing to fetch.
+// SetAsideDivergedRounds must precede it.
 func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fetch) (err error) {
-	if err := s.setAsideDivergedRounds(view.Fork); err != nil || view.checkRetained(id) != nil {
-		return err
-	}
-	if view.isSettled(id) && view.Discarded.Contains(id.Round) {
+	if view.checkRetained(id) != nil || view.isSettled(id) && view.Discarded.Contains(id.Round) {
 		return nil
 	}
 	extents := view.Extents
@@ -110,6 +108,10 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 	for {
 		err := reader.verify(&verified, extent, nil)
 		switch {
+		case err == nil && extent.Size > 0:
+			// A killed process may have left the file in the page cache only.
+			s.markRepaired(id, 0)
+			return nil
 		case errors.Is(err, errHashMismatch):
 			return s.replaceSegment(ctx, id, extent, fetch)
 		case !datadir.IsLost(err), verified.Size < fetchedEnd: // In the latter case the disk does not keep what is written.
@@ -148,12 +150,17 @@ func (s *Store) fetchRange(ctx context.Context, id SegmentID, offset, end uint64
 	if err := s.writeRange(id, offset, data); err != nil {
 		return 0, err
 	}
+	s.markRepaired(id, len(data))
+	return offset + uint64(len(data)), nil
+}
+
+// markRepaired makes the next Sync cover a segment to which a repair has written byteCount bytes.
+func (s *Store) markRepaired(id SegmentID, byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.markDirty(id, len(data))
+	s.markDirty(id, byteCount)
 	if id.Kind == KindBids {
 		// If the round has expired meanwhile, its file has to be removed again.
 		s.removedThrough, s.removableThrough = min(s.removedThrough, id.Round-1), min(s.removableThrough, id.Round-1)
 	}
-	return offset + uint64(len(data)), nil
 }

@@ -124,7 +124,7 @@ func (s *Store) Load(view View) error {
 			return err
 		}
 	}
-	if err := s.setAsideDivergedRounds(view.Fork); err != nil {
+	if err := s.SetAsideDivergedRounds(view); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -151,6 +151,41 @@ func TestPrefetchedSegmentsNeedNoPeerAfterTheSnapshot(t *testing.T) {
 	requireBidCount(t, s, 9)
 }
 
+func TestRepairSyncsWhatAKilledProcessHasWritten(t *testing.T) {
+	disk, peer := faultfs.NewCrashFS(1), openStore(t, vfs.NewMem())
+	require.NoError(t, appendBids(peer, 0, 3))
+	killed := openStore(t, disk)
+	require.NoError(t, killed.Load(peer.view))
+	connectStore(killed, new(int), peer)
+	requireBidCount(t, killed, 3)
+
+	// The segment is only in the page cache, where the next process finds it whole.
+	restarted, err := Open(killed.directory, killed.log)
+	require.NoError(t, err)
+	require.NoError(t, restarted.Load(peer.view))
+	require.NoError(t, restarted.Repair(t.Context(), testID, nil))
+	require.NoError(t, restarted.Sync())
+	require.True(t, restarted.GetInventory().FindMissing(peer.view).IsEmpty())
+
+	recovered := openStore(t, disk.LosePowerKeeping(0))
+	require.NoError(t, recovered.Load(peer.view))
+	requireBidCount(t, recovered, 3)
+}
+
+func TestInventoryOmitsTheRoundsThatARebuildSetsAside(t *testing.T) {
+	survivor, ahead := openStore(t, vfs.NewMem()), openStore(t, vfs.NewMem())
+	require.NoError(t, appendBids(survivor, 0, 3))
+	require.NoError(t, appendBids(ahead, 0, 3))
+	require.NoError(t, ahead.AppendArchive(1, RecordAnchor, nil))
+	require.NoError(t, ahead.Sync())
+	survivor.StartFork(100)
+
+	// The open round is equal in both histories, but its file is set aside too.
+	require.NoError(t, ahead.Load(survivor.view))
+	require.True(t, ahead.GetInventory().FindMissing(survivor.view).Contains(testID))
+	require.True(t, ahead.GetMissing().Contains(testID))
+}
+
 func TestReadsSeeAPrefixDuringAppendsAndSyncs(t *testing.T) {
 	const bidCount = 3000
 	s := openStore(t, vfs.NewMem())
