@@ -30,6 +30,10 @@ func NewLog(machine *Machine, group Group) *Log { return &Log{machine: machine, 
 // GetProgress returns the watermarks. Later reads see a state that is at least as new.
 func (l *Log) GetProgress() Progress { return *l.machine.visibleProgress.Load() }
 
+// GetLoadCount changes whenever the state is replaced. After a rebuild of the group
+// the new state can contradict the old one, so a cache must not outlast the count.
+func (l *Log) GetLoadCount() uint64 { return l.machine.loadCount.Load() }
+
 // WatchProgress returns a channel that is closed when the watermarks next change.
 func (l *Log) WatchProgress() <-chan struct{} { return l.machine.progressChanged.GetChannel() }
 

@@ -40,6 +40,8 @@ type Cache struct {
 	mutex        sync.Mutex
 	entries      []*entry // The most recently used is last.
 	preparations map[network.Round]*preparation
+	// loadCount is that of the log when entries and preparations were read.
+	loadCount uint64
 }
 
 // NewCache returns an empty cache of the trees of log.
@@ -106,6 +108,7 @@ func (c *Cache) waitTree(ctx context.Context, round network.Round, public bool) 
 func (c *Cache) findEntry(round network.Round, create bool) *entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.clearIfStateReplaced()
 	var found *entry
 	if index := slices.IndexFunc(c.entries, func(cached *entry) bool { return cached.round == round }); index >= 0 {
 		found = c.entries[index]
@@ -118,6 +121,14 @@ func (c *Cache) findEntry(round network.Round, create bool) *entry {
 	}
 	c.entries = append(c.entries, found)
 	return found
+}
+
+// clearIfStateReplaced requires the mutex.
+func (c *Cache) clearIfStateReplaced() {
+	if loadCount := c.log.GetLoadCount(); loadCount != c.loadCount {
+		c.entries, c.loadCount = nil, loadCount
+		clear(c.preparations)
+	}
 }
 
 func (c *Cache) buildTree(built *entry) (*proof.BidTree, error) {

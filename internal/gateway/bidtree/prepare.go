@@ -42,6 +42,7 @@ func (c *Cache) prepareUntilClosed(ctx context.Context, round network.Round) {
 func (c *Cache) findPreparation(round network.Round) *preparation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.clearIfStateReplaced()
 	closed := c.log.GetProgress().ClosedThrough
 	// These were abandoned before their close.
 	maps.DeleteFunc(c.preparations, func(other network.Round, _ *preparation) bool { return other < closed })

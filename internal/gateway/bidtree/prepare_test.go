@@ -1,11 +1,13 @@
 package bidtree
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -30,5 +32,36 @@ func TestPreparedRootCoversLaterBids(t *testing.T) {
 	}
 	if cache.findPreparation(2); len(cache.preparations) != 0 {
 		t.Fatalf("%d preparations outlast their rounds", len(cache.preparations))
+	}
+}
+
+// A gateway that was cut off during a rebuild of the group rejoins without a restart.
+func TestCacheDropsTheBidsOfAReplacedHistory(t *testing.T) {
+	superseded, rebuilt := bidlogtest.NewCluster(t), bidlogtest.NewCluster(t)
+	for _, cluster := range []*bidlogtest.Cluster{superseded, rebuilt} {
+		for _, round := range []network.Round{1, 2} {
+			cluster.Submit(cluster.SealMany(cluster.NewSealer(round).Encapsulate(cluster.EnrollTrader("trader", 0)), 3)...)
+		}
+		cluster.CloseRounds(1, 1)
+	}
+	cache := NewCache(superseded.Leader.Log)
+	_, err := cache.WaitRoot(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoError(t, cache.addNewLeaves(cache.findPreparation(2), 2))
+
+	rebuilt.CloseRounds(2, 2)
+	store := superseded.Leader.History
+	store.SetFetcher(func(ctx context.Context, id bidstore.SegmentID) error {
+		return store.Repair(ctx, id, func(_ context.Context, offset uint64, maxBytes int) ([]byte, error) {
+			return rebuilt.Leader.History.ReadChunk(id, offset, maxBytes)
+		})
+	})
+	superseded.Leader.InstallSnapshot(rebuilt.Leader)
+	for _, round := range []network.Round{2, 1} {
+		expected, err := NewCache(rebuilt.Leader.Log).WaitBidSet(t.Context(), round)
+		require.NoError(t, err)
+		actual, err := cache.WaitBidSet(t.Context(), round)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
 	}
 }
