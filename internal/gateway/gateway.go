@@ -11,11 +11,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
@@ -136,7 +133,7 @@ func (g *gateway) openLog() (err error) {
 	if err != nil {
 		return err
 	}
-	g.log = bidlog.NewLog(machine, caughtUpGroup{g.group})
+	g.log = bidlog.NewLog(machine, replication.CaughtUpGroup{Group: g.group})
 	nodeRuntime.OnClose(g.group.Close)
 	g.retention.Register(nodeRuntime, g.follower, g.group)
 	history.Connect(g.group)
@@ -145,19 +142,6 @@ func (g *gateway) openLog() (err error) {
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
 	g.registerRecovery(history)
 	return nil
-}
-
-// caughtUpGroup refuses reads while the replica catches up. After damage its state
-// starts again from nothing, and a closed round would otherwise look empty.
-type caughtUpGroup struct{ *replication.Group }
-
-func (c caughtUpGroup) View(read func(pebble.Reader) error) error {
-	return c.Group.View(func(state pebble.Reader) error {
-		if status := c.GetStatus(); !status.CaughtUp {
-			return fmt.Errorf("this gateway's bid log has not caught up: %s", status.Waiting)
-		}
-		return read(state)
-	})
 }
 
 // findRosterVersion returns the latest roster version that lists this gateway, which its signatures name.
