@@ -15,6 +15,8 @@ import (
 const (
 	// OpenRounds works on workingRoundCount rounds at once, which hides the round trips of a replay.
 	workingRoundCount = 16
+	// Beyond maxWorkingBytes they would only queue at the workers, for so long that those look stalled.
+	maxWorkingBytes = 12 << 20
 	// While the oldest round is not released, it watches up to maxWatchedRoundCount
 	// and fetches their sealed bids: those of a large round to come, or of an outage.
 	maxWatchedRoundCount = 512
@@ -120,7 +122,8 @@ func divideAllowances(pending []*pendingRound) {
 		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
 		size := round.byteCount.Load()
 		neededBytes := (size/maxReplayBytes + 2) * maxReplayBytes
-		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), index+1 < workingRoundCount})
+		mayDeriveKeys := index+1 < workingRoundCount && usedBytes < maxWorkingBytes
+		round.setAllowance(allowance{min(budget-min(usedBytes, budget), neededBytes), mayDeriveKeys})
 		usedBytes += size
 	}
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	maxGarbageBytes = 256 << 20
-	// minGCPercent is that of "tuvalo round stream".
-	minGCPercent = 10
+	maxGarbageBytes = 1 << 30
+	// minGCPercent is Go's default.
+	minGCPercent = 100
 )
 
 // limitGarbage applies generatorGCPercent, but lowers it as the heap grows, until stop is called. With four times

@@ -143,7 +143,11 @@ func (s *Scheduler) Plan(now time.Time, minGain time.Duration) (assignments []As
 		return nil
 	}
 	for index := range s.workers {
-		s.workers[index].estimate = s.workers[index].profile.getEstimate()
+		w := &s.workers[index]
+		// So short a delay may be a queue of other jobs. If each job avoided it, all would crowd on the same workers.
+		if w.estimate = w.profile.getEstimate(); w.delay < minGain {
+			w.delay = 0
+		}
 	}
 	for ; len(s.pending) > 0; s.pending = s.pending[1:] {
 		chosen, found := s.chooseWorker(now, s.pending[0])
