@@ -97,3 +97,14 @@ could claim the old version and get the old board.
 
 The simulation had hidden the fault: its healing step skipped cheated keypers, as the documented limit allowed. Without that exemption, random
 faults still recovered only one share in 100 seeds. One seed in eight now stages the attack, which gives about 50.
+
+On separate virtual machines with one core per keyper and two per registry node, under `peak`'s load, with 21 keypers absent:
+
+| Layout | DKG, start to activation | |
+|---|---|---|
+| Four regions, five registry nodes | 3.4 and 2.8 s | 1.7 to 1.9 s with everyone present. No tick was more than 4 ms late |
+| The same, while the 21 were starting | 5.2 s | They were covered and dealt too, so there were 60 proofs |
+| One site, three registry nodes | 3.4, 3.2, 2.2 and 2.8 s | 6.5 s for the one that yielded to a backlog |
+
+An upgrade from the first release's binaries, node by node with one of seven keypers away, had a key change at every step and no failure at any sample. Boards
+became version 2 with the fifth keyper. The absent keyper then returned with the old binary, and its shares were needed and worked.

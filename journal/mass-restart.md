@@ -59,3 +59,24 @@ Those two runs did not show that the bound holds in general. In [a slow period o
 
 It is no regression. At ten rounds a second the 74 nodes already queue for the cores, as the doubled undisturbed p99 shows, and twenty starting processes add to that queue. These runs were not profiled.
 Every other expectation was met, and no promise was broken.
+
+## Profiled again
+
+A shortened scenario (210 missed rounds) ran on a quiet 32-thread machine, with the CPU of each role sampled every 0.4 s. The undisturbed network already takes 18
+threads. The returning keypers add 11 for about a second, and the worst rounds are the first five. Their profile is flat: of about 7 CPU-seconds without a DKG, connections
+take 1.9, ranges 1.4, live rounds 1.0, key shares 0.5, secret shares 0.4 and the schedule 0.4.
+
+| Version, three alternating runs | Restart p99 over undisturbed p99, ms | Caught up after |
+|---|---|---|
+| 50c6cf4 | 78/113, 74/55, 69/59 | 1.86, 1.38, 1.41 s |
+| Batched G2 arithmetic, relayed keys, shares derived without verifying the board (9a46bb8) | 109/62, 65/53, 67/67 | 1.14, 1.02, 1.15 s |
+
+Less work shortened the burst and did not lower it. So the next change spreads it. With relayed keys no live round needs a connection between two keypers, so those
+now start 30 ms apart instead of 15, and a starting keyper computes 4 key shares first instead of about 24.
+
+| The whole scenario at 4b10bf3 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Restart p99 over undisturbed p99, ms | **147/79** | 74/74 | 72/53 |
+| Time that the virtual CPUs waited for the host | 211 s | 16 s | 4 s |
+
+The bound held on a quiet host and was missed on a contended one, where the machine has no spare threads for twenty starting processes.

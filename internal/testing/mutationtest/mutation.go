@@ -61,7 +61,7 @@ func Run(t *testing.T, root string, goCommand []string, findViolation func(t *te
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			overlay := writeOverlay(t, root, append(bug.Also, bug.edit))
-			binary := filepath.Join(t.TempDir(), "planted")
+			binary := filepath.Join(t.TempDir(), "mutant")
 			command := exec.CommandContext(t.Context(), "go", goCommand...)
 			command.Args = append(command.Args, "-overlay", overlay, "-o", binary)
 			if output, err := command.CombinedOutput(); err != nil {
