@@ -204,3 +204,18 @@ func TestLowSpaceRefusesOnlyNewBids(t *testing.T) {
 	requireVerdicts(t, admitter, first, stored)
 	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
 }
+
+func TestGatewayThatIsCutOffFailsRequestsInsteadOfSheddingThem(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	bids := cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)
+	admitter, _, schedule := newAdmitter(t, cluster)
+	for _, probeErr := range []error{context.DeadlineExceeded, nil} {
+		schedule.probe = func(context.Context) (network.Round, error) { return 4, probeErr }
+		_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+		require.ErrorIs(t, err, probeErr)
+		shed := newOutcomes(bids[0].Sealed, 1)
+		admitter.queue.shedGroup(group{outcomes: shed})
+		require.Equal(t, probeErr != nil, errors.Is(shed[0].request.err, ErrNothingStored))
+		require.Equal(t, probeErr == nil, shed[0].Verdict == bidlog.VerdictOverloaded)
+	}
+}

@@ -139,6 +139,9 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 	}
 	timely = slices.DeleteFunc(timely, func(outcome *Outcome) bool { return !outcome.request.addProposed(1) })
 	verdicts, err := b.proposeBids(ctx, timely)
+	if len(reserved) > 0 {
+		b.queue.isStalled.Store(b.probeErr != nil || err != nil)
+	}
 	var stored []*Outcome
 	for i, verdict := range verdicts {
 		if verdict == bidlog.VerdictStored {

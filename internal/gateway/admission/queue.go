@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -47,6 +49,8 @@ type group struct {
 type fairQueue struct {
 	// ready is signalled when the queue stops being empty, and while it holds a full batch.
 	ready chan struct{}
+	// isStalled is set while batches fail to reach the registry or the log.
+	isStalled atomic.Bool
 
 	mutex            sync.Mutex
 	flows            map[flowKey]*flow
@@ -61,7 +65,13 @@ func newFairQueue() *fairQueue {
 
 func getWeight(outcome *Outcome) int { return max(len(outcome.Sealed.Bytes()), minBidWeight) }
 
-func (g *group) refuse() {
+// shedGroup refuses the group's bids. If the queue is long only because this gateway is cut off, it fails their
+// request instead, so that the client tries another gateway.
+func (q *fairQueue) shedGroup(g group) {
+	if q.isStalled.Load() {
+		g.outcomes[0].request.fail(errors.New("the gateway reaches no registry majority or no leader of the bid log"))
+		return
+	}
 	for _, outcome := range g.outcomes {
 		outcome.decide(bidlog.VerdictOverloaded, "the gateway is overloaded; this request has not stored the bid")
 	}
@@ -85,7 +95,7 @@ func (q *fairQueue) addGroups(groups map[flowKey][]*Outcome, now time.Time) {
 		}
 		exceedsShare := target.weight+added.weight > sharedQueueWeight/(len(q.flows)+1)
 		if q.weight >= 2*sharedQueueWeight || (q.weight >= sharedQueueWeight && exceedsShare) {
-			added.refuse()
+			q.shedGroup(added)
 			continue
 		}
 		if len(target.groups) == 0 {
@@ -116,7 +126,7 @@ func (q *fairQueue) takeBatch(now time.Time) (batch []*Outcome, weight int) {
 		for len(next.groups) > 0 {
 			head := next.groups[0]
 			if isOverloaded && now.Sub(head.arrivedAt) > maxOverloadDelay {
-				head.refuse()
+				q.shedGroup(head)
 			} else if next.skipCount > 0 {
 				break
 			} else if !head.outcomes[0].request.hasFailed() {
