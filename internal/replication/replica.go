@@ -290,9 +290,12 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 	}
 	switch message.GetType() {
 	case raftpb.MsgHeartbeatResp:
-		if r.isProbeInFlight(p) {
-			return
+		if !r.isProbeInFlight(p) {
+			r.stepMessage(message)
+			// The next response of this batch must see the probe that this one has caused.
+			r.handleReady()
 		}
+		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		// Heartbeats have their own connection. Statuses share that of the appends, and show that it works too.
 		if message.GetType() == raftpb.MsgHeartbeat && time.Since(p.receivedAt) > peerTimeout {
