@@ -261,6 +261,34 @@ func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
 	recoverWithout(rounds[0], "--discard-lost-rounds")
 }
 
+// Each gateway was wiped while the other was still backfilling, so the group has a leader but no complete ID index.
+func TestWorkingGroupDiscardsARoundThatNoGatewayHolds(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	counts := map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 2}
+	gateways := d.foundNetwork(counts)[network.RoleGateway]
+	lostRound := d.submitBid("lost")
+	d.runCommand("round get +1 %s", networkFlags)
+	keptRound := d.submitBid("kept")
+	d.runCommand("round get %d %s", keptRound+10, networkFlags)
+	d.requireFailure("nothing was changed", "admin recover --discard-lost-rounds --admin %s", gateways[0].AdminURL)
+	for _, gateway := range gateways {
+		gateway.Stop()
+		for _, name := range []string{fmt.Sprintf("bids/%012d", lostRound), "inventory", "ids"} {
+			require.NoError(t, os.RemoveAll(gateway.join("data/history/"+name)))
+		}
+	}
+	d.startNodes(gateways...)
+	d.requireBid(keptRound, "kept", "")
+
+	report := d.recoverGroup(gateways[0], "--discard-lost-rounds")
+	require.Equal(t, fmt.Sprintf("[{%d %[1]d}]", lostRound), fmt.Sprint(report.IncompleteRounds))
+	d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
+	d.requireBid(d.submitBid("new"), "new", "")
+	d.requireBid(keptRound, "kept", "")
+	d.waitForCompleteHistories(len(gateways))
+}
+
 func (d *deployment) waitForCompleteHistories(gatewayCount int) {
 	d.Helper()
 	wait.Until(d, wait.NewCheck("complete histories", func() bool {

@@ -84,13 +84,13 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 	)
 	if output.Role == string(network.RoleGateway) {
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
-			"recent administrative acts may be lost: check \"trader list\" and the cutoff\n"+
-			"all delegated credentials have ended: issue new ones", output.IncompleteRounds)
+			"if the group had lost its majority, recent administrative acts may be lost: check \"trader list\" and the cutoff\n"+
+			"in that case all delegated credentials have ended: issue new ones", output.IncompleteRounds)
 	}
 	return printResult(
 		command,
 		output,
-		"rebuilt the %s group from %d surviving log entries\n%s",
+		"recovered the %s group from %d surviving log entries\n%s",
 		output.Role,
 		output.SurvivingEntryCount,
 		advice,

@@ -32,7 +32,7 @@ func (g *gateway) registerRecovery(history *backfill.Service) {
 // PrepareRebuild marks every round after the last close that this replica knows to be committed, up to
 // the end of the schedule, because the lost log may have acknowledged a bid for any of them.
 func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error) {
-	lost, err := g.history.FindLost(ctx)
+	lost, err := g.history.FindLost(ctx, request.GetIgnoreUnreachable())
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +53,24 @@ func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.Recover
 	first, last := g.follower.GetScheduledRange()
 	uncertain := roundset.Range{First: max(first, g.log.GetProgress().ClosedThrough+1), Last: last}
 	return bidlog.EncodeLoss(g.newRecoveryMark(), uncertain, lost)
+}
+
+// DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
+// become complete and no later round can be settled, although the group may have a leader.
+func (g rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
+	lost, err := g.history.FindLost(ctx, ignoreUnreachable)
+	if err != nil {
+		return err
+	}
+	if lost.IsEmpty() {
+		return errors.New("the group has a leader, and this gateway knows of no lost round")
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	if err := errors.Join(g.log.DiscardRounds(ctx, lost), g.log.WaitCurrent(ctx)); err != nil {
+		return fmt.Errorf("%w: %w", replicaadmin.ErrOutcomeUnknown, err)
+	}
+	return nil
 }
 
 func (g *gateway) newRecoveryMark() bidlog.RecoveryMark {

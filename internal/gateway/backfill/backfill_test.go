@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -48,6 +51,33 @@ func TestCallsGoToTheLeastBusySourceThatWorks(t *testing.T) {
 	requireChoice(far, minChunkSize+1<<20)
 	table.release(near, false, 0)
 	requireChoice(far, minChunkSize+1<<20)
+}
+
+// unreachablePeer is the group and the mesh of a gateway whose only peer does not answer.
+type unreachablePeer struct {
+	replication.Mesh
+	*bidlogtest.Replica
+}
+
+func (unreachablePeer) ListReplicas() []network.Identity   { return []network.Identity{{}, {1}} }
+func (unreachablePeer) CheckMember(network.Identity) error { return nil }
+func (unreachablePeer) Call(context.Context, network.Identity, transport.Kind, []byte) ([]byte, error) {
+	return nil, transport.ErrConnectionLost
+}
+
+func TestFailedCallDoesNotShowThatARoundIsLost(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)...)
+	peer := unreachablePeer{Replica: cluster.AddReplica()}
+	peer.InstallSnapshot(cluster.Leader)
+	service := New(Config{Store: peer.History, Mesh: peer})
+	service.group = peer
+
+	_, err := service.FindLost(t.Context(), false)
+	require.ErrorContains(t, err, "may have an intact copy")
+	lost, err := service.FindLost(t.Context(), true)
+	require.NoError(t, err)
+	require.Equal(t, roundset.New(5, 5), lost.Bids)
 }
 
 func FuzzServeChunk(f *testing.F) {

@@ -15,7 +15,8 @@ import (
 
 // FindLost returns the segments of this gateway's state of which the reachable members together have no whole copy.
 // It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
-func (s *Service) FindLost(ctx context.Context) (lost bidstore.Rounds, err error) {
+// Unless ignoreUnreachable is set, it fails if a member does not answer for such a segment.
+func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bidstore.Rounds, err error) {
 	var view bidstore.View
 	err = s.group.View(func(state pebble.Reader) (err error) {
 		view, err = bidlog.ReadView(state)
@@ -26,16 +27,19 @@ func (s *Service) FindLost(ctx context.Context) (lost bidstore.Rounds, err error
 		return lost, err
 	}
 	unclaimed := s.findScarce(ctx, view, missing, s.group.ListReplicas()[1:], 1)
-	if lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}); err != nil {
+	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, ignoreUnreachable)
+	if err != nil {
 		return lost, err
 	}
 	withoutExtent := lost.Archive.Intersect(roundset.New(1, view.SettledThrough))
-	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)})
+	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)}, ignoreUnreachable)
 	return lost, err
 }
 
 // findIrreparable returns the rounds of those segments for which no member supplies some record.
-func (s *Service) findIrreparable(ctx context.Context, segments bidstore.Rounds) (roundset.Set, error) {
+func (s *Service) findIrreparable(
+	ctx context.Context, segments bidstore.Rounds, ignoreUnreachable bool,
+) (roundset.Set, error) {
 	var mutex sync.Mutex
 	var rounds roundset.Set
 	workers, ctx := errgroup.WithContext(ctx)
@@ -43,7 +47,8 @@ func (s *Service) findIrreparable(ctx context.Context, segments bidstore.Rounds)
 	for id := range segments.All() {
 		workers.Go(func() error {
 			err := s.repairSegment(ctx, id, s.newFetch(id))
-			if _, hasNoCopy := errors.AsType[*noCopyError](err); !hasNoCopy {
+			noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
+			if !hasNoCopy || len(noCopy.unreachable) > 0 && !ignoreUnreachable {
 				return err
 			}
 			mutex.Lock()

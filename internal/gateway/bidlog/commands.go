@@ -35,6 +35,7 @@ type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result [
 var commandHandlers = map[byte]commandHandler{
 	commandSubmit:           (*Machine).applySubmitUnchecked,
 	commandMarkIncomplete:   (*Machine).applyMarkIncomplete,
+	commandDiscard:          (*Machine).applyDiscard,
 	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),
 	commandClose:            handleItems((*Machine).applyClose),
 	commandEnroll:           handleItems((*Machine).applyEnroll),

@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 //	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
 	commandMarkIncomplete byte = 30 // One RecoveryMark, then lossItem
+	commandDiscard        byte = 32 // lossItem
 	prefixIncomplete      byte = 'n'
 	prefixDiscarded       byte = 'N'
 )
@@ -55,18 +57,31 @@ func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err err
 // EncodeLoss returns the command with which a rebuilt group starts. The lost log may have
 // acknowledged bids for the rounds of uncertain, and no gateway holds the segments of lost.
 func EncodeLoss(mark RecoveryMark, uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
-	items := []lossItem{{Rounds: uncertain}}
+	items := append([]lossItem{{Rounds: uncertain}}, listLossItems(lost)...)
+	command, err := binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, mark)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(command, binary.BigEndian, items)
+}
+
+func listLossItems(lost bidstore.Rounds) (items []lossItem) {
 	for _, span := range lost.Bids {
 		items = append(items, lossItem{false, span})
 	}
 	for _, span := range lost.Archive {
 		items = append(items, lossItem{true, span})
 	}
-	command, err := binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, mark)
-	if err != nil {
-		return nil, err
-	}
-	return binary.Append(command, binary.BigEndian, items)
+	return items
+}
+
+// DiscardRounds makes the segments of lost, which no gateway of a working group holds, read as empty and incomplete.
+func (l *Log) DiscardRounds(ctx context.Context, lost bidstore.Rounds) error {
+	return proposeItems(ctx, l, commandDiscard, listLossItems(lost)...)
+}
+
+func (m *Machine) applyDiscard(batch *pebble.Batch, body []byte) ([]byte, error) {
+	return nil, m.recordLoss(batch, roundset.Range{}, decodeItems[lossItem](body))
 }
 
 func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte, error) {
@@ -78,22 +93,26 @@ func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte,
 	if err := m.applyRecoveryMark(batch, marks[0]); err != nil {
 		return nil, err
 	}
+	uncertain := items[0].Rounds
+	if err := m.startFork(batch, uncertain.Last); err != nil {
+		return nil, err
+	}
+	return nil, m.recordLoss(batch, uncertain, items[1:])
+}
+
+func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Range, items []lossItem) error {
 	var lost bidstore.Rounds
-	for _, item := range items[1:] {
+	for _, item := range items {
 		if rounds := roundset.New(item.Rounds.First, item.Rounds.Last); item.IsArchive {
 			lost.Archive = lost.Archive.Union(rounds)
 		} else {
 			lost.Bids = lost.Bids.Union(rounds)
 		}
 	}
-	uncertain := items[0].Rounds
-	if err := m.startFork(batch, uncertain.Last); err != nil {
-		return nil, err
-	}
 	discarded, err := m.discardSegments(batch, lost)
 	incomplete := roundset.New(uncertain.First, uncertain.Last).Union(lost.Bids).Union(discarded)
 	m.incomplete.Store(new(m.incomplete.Load().Union(incomplete)))
-	return nil, errors.Join(err, addRoundSet(batch, prefixIncomplete, incomplete))
+	return errors.Join(err, addRoundSet(batch, prefixIncomplete, incomplete))
 }
 
 // discardSegments returns the settled rounds that read as empty from now on.

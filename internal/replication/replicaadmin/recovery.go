@@ -37,6 +37,16 @@ type Rebuilder interface {
 	ReportRebuild() *tuvalov1.RecoverGroupResponse
 }
 
+// Discarder is a Rebuilder whose data can be lost while its group works.
+type Discarder interface {
+	// DiscardLost commits that the data of which no member has a copy is given up.
+	// An error means that nothing was changed, unless it wraps ErrOutcomeUnknown.
+	DiscardLost(ctx context.Context, ignoreUnreachable bool) error
+}
+
+// ErrOutcomeUnknown marks a failure after a command was proposed.
+var ErrOutcomeUnknown = errors.New(`the outcome is unknown; see "tuvalo status"`)
+
 type recoveryService struct {
 	*foundingGuard
 	rebuilder Rebuilder
@@ -129,14 +139,18 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 		return fmt.Errorf("fewer than a majority of the voters run; start %s, if necessary with an empty data directory",
 			s.formatNames(survey.Unreachable...))
 	case len(survey.Unreachable) > 0 && !ignoreUnreachable:
-		return fmt.Errorf("no answer from %s, which may hold newer data; start them, or pass --ignore-unreachable",
-			s.formatNames(survey.Unreachable...))
+		return s.newUnreachableError(survey)
 	case len(survey.Outdated) > 0:
 		return fmt.Errorf("upgrade %s first: its version cannot join a rebuilt group", s.formatNames(survey.Outdated...))
 	case survey.Newest != s.runtime.Self:
 		return fmt.Errorf("%s has a newer replica than this node; run the command there", s.formatNames(survey.Newest))
 	}
 	return nil
+}
+
+func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
+	return fmt.Errorf("no answer from %s, which may hold newer data; start them, or pass --ignore-unreachable",
+		s.formatNames(survey.Unreachable...))
 }
 
 func (s *recoveryService) rebuildGroup(
@@ -151,6 +165,12 @@ func (s *recoveryService) rebuildGroup(
 	}
 	// The preparation can take long, so the survey is checked before it and again after it.
 	survey, err := s.group.SurveyReplicas(ctx)
+	if discarder, isDiscarder := s.rebuilder.(Discarder); isDiscarder && survey.HasLeader && request.GetDiscardLostRounds() {
+		if len(survey.Unreachable) > 0 && !request.GetIgnoreUnreachable() {
+			return 0, s.newUnreachableError(survey)
+		}
+		return survey.NewestIndex, discarder.DiscardLost(ctx, request.GetIgnoreUnreachable())
+	}
 	if err = cmp.Or(err, check(survey)); err != nil {
 		return 0, err
 	}
@@ -165,10 +185,12 @@ func (s *recoveryService) RecoverGroup(
 	ctx context.Context, request *connect.Request[tuvalov1.RecoverGroupRequest],
 ) (*connect.Response[tuvalov1.RecoverGroupResponse], error) {
 	entryCount, err := s.rebuildGroup(ctx, request.Msg)
-	if err != nil {
+	if errors.Is(err, ErrOutcomeUnknown) {
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	} else if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("nothing was changed: %w", err))
 	}
-	s.runtime.Log.Warn("an operator rebuilds the group from this replica",
+	s.runtime.Log.Warn("an operator recovers the group from this replica",
 		"surviving_entry_count", entryCount, "options", request.Msg)
 	for wakeup.Sleep(ctx, pollInterval) {
 		if status := s.group.GetStatus(); s.group.IsRebuilding() || !status.CaughtUp || status.Leader == (network.Identity{}) {
