@@ -32,7 +32,7 @@ type fixture struct {
 	request *tuvalov1.DeriveBidKeysRequest
 }
 
-func startOpener(t *testing.T) *fixture {
+func startOpener(t testing.TB) *fixture {
 	f := &fixture{Network: networktest.New(t, networktest.Options{})}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -54,13 +54,13 @@ func startOpener(t *testing.T) *fixture {
 	return f
 }
 
-func createCertificate(t *testing.T, key ed25519.PrivateKey) tls.Certificate {
+func createCertificate(t testing.TB, key ed25519.PrivateKey) tls.Certificate {
 	certificate, err := pinnedtls.CreateCertificate(key)
 	require.NoError(t, err)
 	return certificate
 }
 
-func (f *fixture) connect(t *testing.T, certificate tls.Certificate) tuvalov1connect.OpenerServiceClient {
+func (f *fixture) connect(t testing.TB, certificate tls.Certificate) tuvalov1connect.OpenerServiceClient {
 	config := pinnedtls.CreateConfig(certificate, "", func(network.Identity) bool { return true })
 	transport := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
@@ -161,4 +161,22 @@ func TestOneClientsRoundKeyDoesNotReachAnother(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.sealed.Decrypt(bid.Key(response.Msg.GetKeys()))
 	require.NoError(t, err)
+}
+
+func FuzzDeriveBidKeys(f *testing.F) {
+	running := startOpener(f)
+	service := running.connect(f, createCertificate(f, running.ExchangeKey))
+	f.Add(running.request.GetEncapsulations())
+	f.Fuzz(func(t *testing.T, encapsulations []byte) {
+		request := proto.CloneOf(running.request)
+		request.Encapsulations = append(request.Encapsulations, encapsulations...)
+		response, err := service.DeriveBidKeys(t.Context(), connect.NewRequest(request))
+		if err != nil {
+			require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err))
+			return
+		}
+		require.Len(t, response.Msg.GetKeys(), len(request.GetEncapsulations())/keypool.EncapsulationSize*keypool.KeySize)
+		_, err = running.sealed.Decrypt(bid.Key(response.Msg.GetKeys()))
+		require.NoError(t, err, "other encapsulations must not affect the first key")
+	})
 }
