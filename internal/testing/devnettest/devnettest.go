@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,7 +26,8 @@ const (
 
 // Main is the body of TestMain in a package that calls Start.
 func Main(m *testing.M) {
-	if os.Getenv(commandVariable) != "" {
+	// A fuzzing worker is a child process too, and inherits the variable.
+	if os.Getenv(commandVariable) != "" && !slices.Contains(os.Args, "-test.fuzzworker") {
 		os.Exit(cli.Execute(cli.NewCommand()))
 	}
 	os.Setenv(commandVariable, "1")
