@@ -11,7 +11,8 @@ not be revoked, and the answer to a leak was a new network.
 | A long-lived bearer token with scopes | Every gateway and proxy that sees it can replay it |
 | **A key with a grant that the root signs offline, and a replicated list of revocations** | Tokens stay short and bound to one gateway, and an opener checks the grant without state |
 
-The costs: nobody can list the credentials, a mistyped ID is revoked without complaint, and a recovery can lose a recent revocation.
+The cost: nobody can list the credentials. At first a mistyped ID was also revoked without complaint, and a recovery could lose a recent
+revocation. [second-security-review.md](second-security-review.md) has the fixes.
 
 A check at the start of a call is not enough, because a reader can park a call for a round an hour ahead. Reads are checked again before each
 response, from memory. Writes first wait for a read index, so a revocation binds everywhere once it is acknowledged.
