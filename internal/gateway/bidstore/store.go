@@ -61,7 +61,9 @@ type Store struct {
 	removedThrough, removableThrough network.Round
 	fetcher                          func(context.Context, SegmentID) error
 
-	damageCount atomic.Uint64
+	// The rounds up to expiredBeforeOpen may have no file, although the view retains them until the log is replayed.
+	expiredBeforeOpen network.Round
+	damageCount       atomic.Uint64
 
 	syncMutex       sync.Mutex
 	storedInventory []byte
@@ -99,6 +101,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	// A lost inventory or checkpoint claims nothing, so the segments are verified or indexed again.
 	s.held, s.synced, s.removedThrough = stored.inventory, stored.inventory, stored.removedThrough
+	s.expiredBeforeOpen = stored.expiredThrough
 	if err == nil {
 		s.storedInventory = stored.encode()
 	}
@@ -195,7 +198,7 @@ func (s *Store) markDamaged(id SegmentID, cause error) error {
 		}
 	}
 	s.mutex.Unlock()
-	if err == nil && !isKnown {
+	if err == nil && !isKnown && (id.Kind != KindBids || id.Round > s.expiredBeforeOpen) {
 		s.damageCount.Add(1)
 		s.log.Error("a segment is damaged; fetching the damaged range from the other gateways", "error", cause)
 		s.missingChanged.Notify()

@@ -207,7 +207,8 @@ func (s *Store) Sync() error {
 		return err
 	}
 	s.mutex.Lock()
-	file, tails := inventoryFile{s.removedThrough, s.view.ExpiredThrough, s.held}, maps.Clone(s.tails)
+	expiredThrough, tails := s.view.ExpiredThrough, maps.Clone(s.tails)
+	file := inventoryFile{s.removedThrough, max(expiredThrough, s.expiredBeforeOpen), s.held}
 	for _, buffered := range tails {
 		buffered.isDirty, buffered.unsyncedBytes = false, 0
 	}
@@ -230,7 +231,7 @@ func (s *Store) Sync() error {
 	// Damage that was found meanwhile must not return to the inventory.
 	inventory, missing := file.inventory, s.held.Missing
 	inventory.Missing = Rounds{inventory.Missing.Bids.Union(missing.Bids), inventory.Missing.Archive.Union(missing.Archive)}
-	s.synced, s.removableThrough = inventory, min(file.expiredThrough, s.view.ExpiredThrough)
+	s.synced, s.removableThrough = inventory, min(expiredThrough, s.view.ExpiredThrough)
 	return nil
 }
 
