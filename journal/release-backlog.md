@@ -148,3 +148,38 @@ had lost power needed 1.5 s for its first round.
 The guess was its start, with the 300 schedule entries of its logged shares. A profile refuted that. Pinned to one thread of a busy Zen 5, such a keyper was serving after 0.16 s and had signed 556 rounds after 2.3 s.
 Of 2.1 CPU-seconds, about 1.5 were curve arithmetic: two hashes, one signature and a batched verification for each round. Handshakes took 0.14 s, other transport 0.10 s, and the schedule's files and verification 0.06 s.
 It may not sign a key that it has not verified, so nothing large is left to remove, and the remedy is the second core that the runbook asks for. With it, the same outage on separate machines took 2.0 s (42ac1e7, one run).
+
+## One core per keyper
+
+The target is 2 s. We guessed again that curve arithmetic was the limit, and moved hashing and parsing to the vector kernel first:
+
+| Per point in a batch of 64, on a loaded Zen 5 | Scalar | AVX-512 | AVX2 |
+|---|---|---|---|
+| Hash to G2 | 320 µs | 132 µs | 168 µs |
+| Parse a G2 point | 131 µs | 23 µs | 53 µs |
+
+The true ten minutes then took **4.5 s** at a gateway and 6.7 s at `round watch` (4b10bf3, 20 s epochs, separate virtual machines, `peak`'s load). A profile and a trace of the
+returning keyper showed five other causes. Its process gets only 45% of its core. The network tunnel and the host take the rest.
+
+| Cause | Change |
+|---|---|
+| Each request for a round without a schedule entry searched the files: 27% of its first 1.5 s | The end of the stored entries is known from the start |
+| Its slowness looks like a stall, so more and more peers ask it for every round (from the code) | Only rounds within 16 of one that has advanced are escalated |
+| It wrote and synced 300 entry files meanwhile: 0.39 of 1.9 CPU-seconds | That waits 3 s |
+| Up to 1,200 values arrived in a message each, and its signature shares left 16 rounds at a time | Values accumulate for 150 ms, and it signs 64 at a time |
+| The SDK's watch fetched 300 entries one by one as their releases arrived | It fetches them during the outage |
+
+Later runs had no bids, and used a minute at ten rounds a second, with the ticks stopped during the recovery. Times are from the keyper's start to the 595th release,
+at a gateway and at `round watch`. Every valid run is listed; one more was void, because a clock step left it 150 rounds.
+
+| Changes | Few entries, as with hourly epochs | 300 entries, as with 20 s epochs |
+|---|---|---|
+| The first two | 2.56, 2.57 s | 3.67, 5.06 s |
+| And the third and fifth | | 4.39, 4.41 s |
+| And the fourth | 2.33, 2.36 s; 2.22, 2.23 s | 3.36, 3.40 s; 2.98, 3.00 s |
+
+The third change showed no gain in its one run; it stays because the profile shows its cost. In the last row, gateways had the keys alone after 1.2 to 1.5 s and 2.2 to 2.6 s.
+Proofs followed their releases within 1.6 s, and once within 2.2 s.
+
+So 2 s is missed, and with short epochs so is promise 3. The keyper now needs 1.4 CPU-seconds, of which signing is 0.5. The next step is to save key shares ten
+minutes ahead where the schedule allows. That would take about 0.3 CPU-seconds, ten fsyncs and most of the first stage's messages off this path.

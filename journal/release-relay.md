@@ -29,7 +29,7 @@ which the other 48 cover.
 
 | Version | Rounds | Release p50 | Maximum |
 |---|---|---|---|
-| Before | 26 | 147 ms | 155 ms or more |
+| Before | 25 | 148 ms | 182 ms |
 | With relays (7476b82) | 15 | 141 ms | 146 ms |
 
 These are single runs on different machines, so the 6 ms agree with the trace but are not proven by them. The target is missed. With only four
