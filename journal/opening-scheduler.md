@@ -45,6 +45,15 @@ these machines.** No run had a violation, except for late releases in the undecl
 | 7476b82 | 1,000,000, 10 openers | 1 | 1,704 | 28 |
 | aad951c | The same, on other machines | 1 | 1,319 | 26 |
 
+Old and new were compared only on one quiet 32-core machine, where all workers share the same cores: 64 keypers, 16 s with four busy
+rounds, alternately. Both are far slower there than on separate machines; the cause was not examined. Open latency, p50/max:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| a70d850 | 148/444 | 131/355 | 130/367 |
+| 87c8e09 | 140/393 | 120/325 | 123/321 |
+| 87c8e09, margin 0 | 130/312 | 129/316 | 133/336 |
+
 ### What the traces showed
 
 The first five changes were measured together, in the last two rows.
