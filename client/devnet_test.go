@@ -83,6 +83,8 @@ func TestBadBidsAreRefusedAndAffectNothing(t *testing.T) {
 	} {
 		if err := submitForRefusal(ctx, connection, test.sealed); !errors.Is(err, test.expected) {
 			t.Errorf("%s bid: error is %v, expected %v", name, err, test.expected)
+		} else if refusal, _ := errors.AsType[*client.RefusalError](err); name == "unscheduled" && refusal.LastScheduledRound < future {
+			t.Errorf("LastScheduledRound is %d, expected at least %d", refusal.LastScheduledRound, future)
 		}
 		if lookup, err := connection.LookupBid(ctx, trader, test.sealed.ID); err != nil || (lookup.Receipt != nil) != (test.sealed.ID == receipt.BidID) {
 			t.Errorf("%s bid: lookup returned %+v, %v", name, lookup, err)

@@ -298,7 +298,7 @@ func (n *mockNode) WatchOpening(ctx context.Context, request *connect.Request[tu
 	if err := stream.Send(applyFault(ctx, m, first)); err != nil {
 		return err
 	}
-	return stream.Send(last)
+	return stream.Send(applyFault(ctx, m, last))
 }
 
 func (n *mockNode) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],

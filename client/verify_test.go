@@ -175,6 +175,7 @@ func TestWrongAnswersAreNotReturned(t *testing.T) {
 		"extreme count":           {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidCount = math.MaxUint64 })},
 		"extreme byte count":      {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.ByteCount = math.MaxUint64 })},
 		"missing bid set":         {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.BidSet = nil })},
+		"missing summary":         {checkOpen, editAnswer(func(_ *mockNetwork, a status) { a.Summary = nil })},
 		"withheld status":         {checkOpen, withholdAnswer[status]},
 		"empty summary":           {checkOpen, editAnswer(func(_ *mockNetwork, a summary) { proto.Reset(a) })},
 		"wrong key in summary":    {checkOpen, editAnswer(func(_ *mockNetwork, a summary) { a.Release.Key = a.Release.Signature })},

@@ -42,9 +42,12 @@ import (
 var historySeedCount = flag.Uint64("history-seed-count", 2, "number of seeds of TestHistoryUnderRandomFaults")
 
 type gateway struct {
-	group *replication.Group
-	store *bidstore.Store
-	log   *bidlog.Log
+	group     *replication.Group
+	store     *bidstore.Store
+	log       *bidlog.Log
+	startedAt time.Time
+	// maxAppliedIndex is the highest that checkRead has seen. A repair can lower the current one.
+	maxAppliedIndex uint64
 }
 
 type acknowledgedBid struct {
@@ -110,7 +113,7 @@ func (h *historyTest) setUpGateway(index int, config *replication.Config) replic
 	config.Machine, config.History, config.MaxFormat = machine, checkedHistory{service, h, index}, bidlog.SegmentFormat
 	return func(group *replication.Group) func() error {
 		service.Connect(group)
-		h.gateways[index] = &gateway{group, store, bidlog.NewLog(machine, group)}
+		h.gateways[index] = &gateway{group, store, bidlog.NewLog(machine, replication.CaughtUpGroup{Group: group}), time.Now(), 0}
 		h.mutex.Lock()
 		h.disks[index] = h.GetDisk(index)
 		// Without a snapshot or damage, a gateway that starts holds all that its state names.
@@ -262,22 +265,21 @@ func (h *historyTest) checkCompleteness(index int) bool {
 	return true
 }
 
-// checkRead requires that a gateway which has applied a bid returns it or an error.
+// checkRead requires a bid or an error from a gateway that has ever applied it, or that started after
+// its acknowledgement. A repair may replace the state with an older one before or during the read.
 func (h *historyTest) checkRead(index int, acknowledged *acknowledgedBid) error {
 	g := h.gateways[index]
 	if g == nil {
 		return errors.New("the gateway is stopped")
 	}
+	g.maxAppliedIndex = max(g.maxAppliedIndex, g.group.GetStatus().AppliedIndex)
+	if g.maxAppliedIndex < acknowledged.maxIndex && !acknowledged.acknowledgedAt.Before(g.startedAt) {
+		return errors.New("the bid is not applied")
+	}
 	isFound := false
-	// A repair cannot replace the state during a view.
-	err := g.group.View(func(pebble.Reader) error {
-		if g.group.GetStatus().AppliedIndex < acknowledged.maxIndex {
-			return errors.New("the bid is not applied")
-		}
-		return g.store.ScanBids(h.Context(), acknowledged.Round, 0, func(stored *bidstore.Bid) bool {
-			isFound = isFound || bytes.Equal(stored.Bytes(), acknowledged.Bytes())
-			return true
-		})
+	err := g.log.ScanHeaders(acknowledged.Round, 0, func(header *bidlog.Header) bool {
+		isFound = isFound || header.Hash == acknowledged.ComputeHash() && header.ID == acknowledged.ID
+		return true
 	})
 	if err == nil && !isFound {
 		h.reportViolation("answers-complete", "node %d answers for round %d without a bid", index, acknowledged.Round)

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 func TestPowerLossAtEveryWriteOfTransfer(t *testing.T) {
@@ -124,5 +126,42 @@ func TestFailedStagingFlushStopsNode(t *testing.T) {
 		c.restore(c.receiver, node.disk.LosePower())
 		c.start(c.receiver)
 		c.checkEqualStates()
+	})
+}
+
+// The receiver deletes its staging database while the sender is in the middle of the state.
+func TestTransferStartsOverFromAnUnexpectedCursor(t *testing.T) {
+	runTransferTest(t, 3, 1, 100, func(c *transferTest) {
+		c.wipe(c.receiver)
+		c.network.update(func() { c.network.delay = 20 * time.Millisecond })
+		c.start(c.receiver)
+		c.waitUntil("progress", func() bool { return c.receivedBytes.Load() > c.stateBytes/4 })
+		receiver := c.getGroup(c.receiver).getReplica().receiver
+		receiver.lock <- struct{}{}
+		err := receiver.deleteStaging()
+		<-receiver.lock
+		require.NoError(c.t, err)
+		c.checkEqualStates()
+		require.Less(c.t, c.receivedBytes.Load(), 7*c.stateBytes/4)
+	})
+}
+
+func TestStagingDatabaseIsDeletedOnceOvertaken(t *testing.T) {
+	runTransferTest(t, 3, 1, 20, func(c *transferTest) {
+		hasStaging := func() bool {
+			names, err := c.nodes[c.receiver].disk.List("/data/replication/current")
+			require.NoError(c.t, err)
+			return slices.Contains(names, getStateName(2))
+		}
+		cursor := &snapshotCursor{SourceIndex: c.getStatus(c.receiver).AppliedIndex + 1}
+		chunk := &peerpb.ReplicationSnapshotChunk{
+			LeaderTerm: 1, Base: &snapshotCursor{}, Applied: &peerpb.ReplicationAppliedState{Cursor: cursor},
+		}
+		sender := getTestIdentity(c.listOthers(c.receiver)[0])
+		_, err := c.getGroup(c.receiver).handleSnapshotChunk(c.t.Context(), sender, marshalMessage(chunk))
+		require.NoError(c.t, err)
+		require.True(c.t, hasStaging())
+		c.proposeCommands(addRoundCommand, 1)
+		require.False(c.t, hasStaging())
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 func (c *cluster) countRejoins(indexes ...int) (count int) {
@@ -124,6 +125,20 @@ func TestDamageInTheStateOfEveryReplicaIsRepaired(t *testing.T) {
 	}
 }
 
+func TestScrubRepairsARemovedTable(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 20)
+		<-time.After(2 * flushInterval)
+		require.NoError(c.t, c.nodes[0].disk.Remove(c.listFilesWithSuffix(0, ".sst")[0]))
+		<-time.After(firstScrubDelay)
+		require.NotZero(c.t, c.countRepairs(repairFromParity, 0)+c.countRepairs(repairStateFromPeers, 0))
+		require.Zero(c.t, c.countRepairs(repairFromParity, 1)+c.countRepairs(repairStateFromPeers, 1))
+		c.checkConverged()
+		c.kill(0)
+		require.Empty(c.t, verifyDisk(c.t, c.nodes[0].disk))
+	})
+}
+
 // damageEveryLog stops all members and damages, in each log, the entry of another unflushed command.
 func (c *cluster) damageEveryLog() {
 	c.propose(c.waitHealthy(), 24)
@@ -204,6 +219,10 @@ func TestLostLogsCauseNoBootstrapAndKeepTheState(t *testing.T) {
 		}
 		c.start(0, 1, 2)
 		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
+		c.kill(2)
+		require.Len(c.t, verifyDisk(c.t, c.nodes[2].disk), 1)
+		c.start(2)
+		c.requireNever("a leader or a deletion", func() bool { return c.findLeader(0, 1, 2) >= 0 || !c.hasDamagedFiles(2) })
 		require.Equal(c.t, appliedIndex, c.getStatus(0).AppliedIndex)
 		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), []byte("rebuilt"), func(Survey) error { return nil }))
 		c.checkConverged()
@@ -238,5 +257,20 @@ func TestActivationWaitsUntilEveryStateIsIntact(t *testing.T) {
 		for index := range 3 {
 			require.Equal(c.t, 1, c.countRepairs(repairStateFromPeers, index))
 		}
+	})
+}
+
+func FuzzRepairRequests(f *testing.F) {
+	f.Add([]byte{})
+	f.Add(marshalMessage(&peerpb.RepairEntriesRequest{FirstIndex: 1, Index: 3, Term: 2}))
+	f.Add(marshalMessage(&peerpb.RepairRangeRequest{Index: 3, FirstKey: []byte(reservedPrefix + "z")}))
+	f.Fuzz(func(t *testing.T, request []byte) {
+		runCluster(t, 1, func(c *cluster) {
+			c.propose(0, 1)
+			for _, kind := range []transport.Kind{transport.KindPinState, transport.KindFetchRange, transport.KindFetchEntries} {
+				_, _ = c.getGroup(0).repair.handlers[kind](c.t.Context(), request) // Most requests are invalid.
+			}
+			c.propose(0, 1)
+		})
 	})
 }

@@ -264,8 +264,19 @@ func TestReplicasAgreeWhateverTheirBatchesAndRestarts(t *testing.T) {
 	}
 }
 
+func TestRoundCannotExpireBeforeItsBidSetIsSettled(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)...)
+	cluster.CloseRounds(51, 50)
+	for _, through := range []network.Round{5, 50} {
+		require.NoError(t, cluster.Leader.ExpireRounds(t.Context(), through, network.Hash{}))
+		require.Zero(t, cluster.Leader.GetProgress().ExpiredThrough)
+	}
+}
+
 func FuzzApply(f *testing.F) {
-	const kindCount = 12
+	const kindCount = 17
+	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32}
 	cluster := bidlogtest.NewLegacyCluster(f)
 	sealed := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{}, nil)
 	cluster.Submit(sealed)
@@ -274,7 +285,7 @@ func FuzzApply(f *testing.F) {
 	for _, isActivated := range []bool{false, true} {
 		f.Add(isActivated, byte(0), slices.Concat(sealed.Hash[:], sealed.Point[:], size, sealed.Sealed.Bytes()))
 		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
-		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346} {
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17} {
 			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))
@@ -289,7 +300,8 @@ func FuzzApply(f *testing.F) {
 		if isActivated {
 			require.NoError(t, machine.ActivateFormat(batch, bidlog.SegmentFormat))
 		}
-		_, err = machine.Apply(batch, 1, append([]byte{1 + kind%kindCount}, body...))
+		_, err = machine.Apply(batch, 1, append([]byte{kinds[kind%kindCount]}, body...))
 		require.NoError(t, err, "a command of a known kind stopped the replica")
+		require.NoError(t, machine.Load(batch), "a command left a state that cannot be loaded")
 	})
 }

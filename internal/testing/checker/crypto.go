@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -64,5 +65,5 @@ func (h *History) verifyRelease(assignment *Assignment, release network.Release)
 func (h *History) verifyAttestation(assignment *Assignment, release network.Release, attestation network.Attestation) bool {
 	message := hashFields("tuvalo/attestation/v1", h.NetworkID, release.Epoch, release.Round, release.Key, release.Signature, attestation.HeldAtMillis)
 	return int(attestation.Keyper) < len(assignment.Keypers) &&
-		assignment.Keypers[attestation.Keyper].Verify(network.Hash(message), attestation.Signature)
+		ed25519.Verify(assignment.Keypers[attestation.Keyper][:], message, attestation.Signature[:])
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,7 +64,7 @@ func (c *checker) checkFollowUps() {
 
 func (c *checker) verifyGatewaySignature(followUp *FollowUp, signature proof.GatewaySignature, domain string, fields ...any) error {
 	message := hashFields(domain, slices.Concat([]any{c.NetworkID}, fields, []any{followUp.Gateway, signature.RosterVersion})...)
-	if signature.Gateway != followUp.Gateway || !followUp.Gateway.Verify(network.Hash(message), signature.Signature) {
+	if signature.Gateway != followUp.Gateway || !ed25519.Verify(followUp.Gateway[:], message, signature.Signature[:]) {
 		return errors.New("the signature is not the gateway's, or is for other values")
 	}
 	return nil

@@ -79,7 +79,7 @@ func (c *checker) checkOpenedAt(proof *Proof) {
 			earliest = outage.End
 		}
 	}
-	if early := earliest.Sub(openedAt); early > c.ClockTolerance {
+	if early := earliest.Sub(openedAt); early > c.ClockTolerance || openedAt < due {
 		c.report("early_opened_at", "round %d: opened_at is %s before the round can have opened", round, early)
 	}
 	// A fault soon after the release can keep its signers from the registry's clocks.

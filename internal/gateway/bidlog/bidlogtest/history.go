@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 )
 
 // InstallSnapshot replaces the replica's state, but not its history, with that of source.
@@ -28,8 +30,8 @@ func (r *Replica) InstallSnapshot(source *Replica) {
 
 // Backfill repairs every missing segment from the first of peers that has each range, and completes the ID index.
 func (r *Replica) Backfill(peers ...*Replica) {
-	for id := range r.History.GetMissing().All() {
-		err := r.History.Repair(context.Background(), id, func(_ context.Context, offset uint64, maxBytes int) ([]byte, error) {
+	repairSegment := func(ctx context.Context, id bidstore.SegmentID) error {
+		return r.History.Repair(ctx, id, func(_ context.Context, offset uint64, maxBytes int) ([]byte, error) {
 			for _, peer := range peers {
 				if chunk, err := peer.History.ReadChunk(id, offset, maxBytes); err == nil {
 					return chunk, nil
@@ -37,7 +39,12 @@ func (r *Replica) Backfill(peers ...*Replica) {
 			}
 			return nil, errors.New("no peer has the record")
 		})
-		require.NoError(r.cluster.t, err)
 	}
+	// The repair of a round reads its archive segment, which may turn out to be damaged too.
+	r.History.SetFetcher(repairSegment)
+	for id := range r.History.GetMissing().All() {
+		require.NoError(r.cluster.t, repairSegment(context.Background(), id))
+	}
+	r.History.SetFetcher(nil)
 	require.NoError(r.cluster.t, r.History.IndexRounds(context.Background()))
 }
