@@ -22,9 +22,11 @@ const (
 // registry has three correct nodes. Nodes 3 and 4 countersign anything, and report clocks that are off by liarOffset.
 type registry struct {
 	*networktest.Network
-	nodes          []networktest.Node
-	now            time.Time
-	liarOffset     time.Duration
+	nodes      []networktest.Node
+	now        time.Time
+	liarOffset time.Duration
+	// delay is the one-way delay of a clock sample.
+	delay          time.Duration
 	startedAt      [correctCount]time.Time
 	tickers        [correctCount]*trigger.Ticker
 	countersigners [correctCount]*anchor.Countersigner
@@ -64,7 +66,7 @@ func (r *registry) collectAnchor(t *testing.T, offer proof.SignedBidSet, indexes
 		now := trigger.Reading{Wall: r.now, Uptime: r.now.Sub(r.startedAt[index])}
 		r.tickers[index].SetChain(r.Chain)
 		for peer, member := range roster.Registries {
-			sample := trigger.Sample{Wall: r.now, Sent: now.Uptime, Received: now.Uptime}
+			sample := trigger.Sample{Wall: r.now.Add(-r.delay), Sent: now.Uptime - 2*r.delay, Received: now.Uptime}
 			if peer >= correctCount {
 				sample.Wall = r.now.Add(r.liarOffset)
 			}
@@ -86,6 +88,16 @@ func TestBidSetIsAnchoredOnlyWithinTheWindowBeforeItsTrigger(t *testing.T) {
 			if expected {
 				require.NoError(t, result.Verify(r.Chain, r.GetEntry(round)))
 			}
+		}
+	}
+}
+
+func TestDistantRegistryNodesAnchorUntilJustBeforeTheTriggerTime(t *testing.T) {
+	for _, liarOffset := range []time.Duration{-time.Hour, -50 * time.Millisecond, 0, time.Hour} {
+		for untilTrigger, expected := range map[time.Duration]bool{10 * time.Millisecond: true, 0: false} {
+			r := newRegistry(t, untilTrigger, liarOffset)
+			r.delay = 40 * time.Millisecond
+			require.Equal(t, expected, r.collectAnchor(t, r.signOffer(), 0, 1, 2) != nil, "%s, liars off by %s", untilTrigger, liarOffset)
 		}
 	}
 }

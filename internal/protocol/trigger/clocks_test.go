@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -38,4 +39,13 @@ func TestClockQueryIsNeverEarlyAndOnceConfirmedNotLate(t *testing.T) {
 		}
 		require.True(t, query.IsConfirmed())
 	})
+}
+
+func TestSlowOwnClockDoesNotLowerTheBoundOfTheTrueTime(t *testing.T) {
+	m := newModel(networktest.New(t, networktest.Options{Registries: 5}), time.Minute)
+	m.nodes[0].offset = -50 * time.Millisecond
+	m.sample(40*time.Millisecond, 0, 1, 2, 3, 4)
+	earliest, latest, ok := m.nodes[0].ticker.BoundTrueTime(&m.network.Genesis.Roster, m.read(0))
+	require.True(t, ok)
+	require.WithinRange(t, m.now, earliest, latest)
 }

@@ -64,15 +64,21 @@ func (t *Ticker) listBounds(now Reading) (lower, upper []time.Time) {
 	return t.listRosterBounds(t.chain.GetLatestRoster(), now)
 }
 
-// BoundTrueTime returns an interval that holds the true time if a majority of roster has correct
-// clocks, whatever the others report. ok is false while fewer than a majority have been sampled.
+// BoundTrueTime returns an interval that holds the true time if this node is one of a majority of roster
+// with correct clocks, whatever the others report. ok is false while fewer than a majority have been sampled.
 func (t *Ticker) BoundTrueTime(roster *network.Roster, now Reading) (earliest, latest time.Time, ok bool) {
 	lower, upper := t.listRosterBounds(roster, now)
 	if lower == nil {
 		return time.Time{}, time.Time{}, false
 	}
 	// The highest clocks of a majority include a correct one, and so do the lowest.
-	return lower[len(lower)-roster.GetRegistryMajority()], upper[roster.GetRegistryMajority()-1], true
+	earliest, latest = lower[len(lower)-roster.GetRegistryMajority()], upper[roster.GetRegistryMajority()-1]
+	// A peer's clock is known only to within the network delay, and the node's own exactly. It
+	// narrows the interval unless the majority contradicts it. See journal/anchors.md.
+	if own := now.Wall.Round(0).Add(clockSkew); own.After(earliest) && own.Before(latest) {
+		latest = own
+	}
+	return earliest, latest, true
 }
 
 func (t *Ticker) listRosterBounds(roster *network.Roster, now Reading) (lower, upper []time.Time) {
