@@ -24,7 +24,7 @@ The papers of Boneh and Franklin, Boldyreva, and Gennaro et al. were not opened,
 | Combining | kyber's `Recover` evaluates the public polynomial and checks a pairing for every share. | 43 checks at 1.1 ms against our one. |
 | Chosen ciphertexts | Both derive `r` from the message (Fujisaki-Okamoto), so nothing can be prepared before the price is known, and opening multiplies again. | We hash `U` into the key and use an AEAD. The price is a gap assumption. |
 
-## Independent checks
+## Checks against other libraries
 
 kyber verifies our round keys in a test. A one-off script with noble-curves 2.5.2 reproduced `U`, the
 pairing value, the key and the payload of all four bid vectors, and the five RFC 9380 vectors. Its

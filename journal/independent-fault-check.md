@@ -1,5 +1,7 @@
 # An independent check of the promises
 
+A model that had not written the code made each check here. No third party has repeated them.
+
 ## Problem
 
 The scenarios run on one machine, where a power loss is simulated, and their checker was written beside the system. This check started from the

@@ -1,6 +1,6 @@
 # Review for maintainability
 
-The packages were written in parallel, so the same small mechanism was likely to exist several times. The review had to
+The packages were written in parallel, so the same small mechanism was likely to exist several times. The review, made by a model, had to
 remove copies and dead code without changing behaviour, a bound, a test assertion or a stored byte.
 
 ## Method

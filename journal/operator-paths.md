@@ -36,7 +36,7 @@ outage and a takeover together. With the gateway stopped across the takeover of 
 The wait ends after 48 hours, or operators who stopped their keypers too early would block all later erasures. The cursors are stored every second instead of every minute while a removed keyper is connected.
 `TestGatewayOutageDuringATakeoverLosesNoProof` fails without the change.
 
-An independent review found two faults in that fix. It waited only at a removal, but a committee that first grows and then loses a founder passes the check with a threshold of the larger committee, which need not
+An independent review, made by a model, found two faults in that fix. It waited only at a removal, but a committee that first grows and then loses a founder passes the check with a threshold of the larger committee, which need not
 include a threshold of the first. Every change of keypers or threshold now waits. And the call was charged as one round, so a keyper could make a gateway read 131,000 cursors a second, 0.3 cores (computed); it is now charged as 256.
 A new keyper's cursor starts at the first round and moves about 1,000 rounds a second, so a second large change soon after the first can wait 8.5 hours for each year of history (computed, not fixed).
 

@@ -15,6 +15,9 @@
 //   - A commit shares no page with an earlier one, so a torn write damages no synced frame.
 //   - A commit is recovered entirely or not at all.
 //   - Everything that Open returns is durable.
+//
+// Invalid pages before a valid frame are damage, and those at the end are a torn write. Open skips both. It does
+// not detect a truncated or deleted file, whose shares are obtained again when they are needed.
 package framelog
 
 import (

@@ -18,6 +18,17 @@
 //   - A synced, intact record is never overwritten.
 //   - A record that fails its checksum leaves GetRanges and can be stored again.
 //   - No lock that Put or a reader needs is held during an fsync.
+//
+// An invalid record is a torn write outside the synced ranges, and damage inside them; EIO is damage too.
+// Either way the round becomes a hole. Open syncs a valid record outside those ranges again, because it may
+// be only in the page cache. Damage in a full segment is found by a read or by Scrub.
+//
+// Limits:
+//   - A disk that does not write 512-byte sectors atomically can destroy the 13 other records of the page in
+//     flight. They are detected and fetched again.
+//   - Damage to the records of the last fsync before a power loss can be classified as a torn write.
+//   - The loss of the newest segments looks like a node that was stopped earlier.
+//   - A round that is fetched again gets a new attestation, with a later held-at time.
 package roundlog
 
 import (

@@ -67,7 +67,7 @@ func newGenerator(t *testing.T, name string, options devnet.Options) *generator 
 	return g
 }
 
-// TestGenerate writes a fixture. See "Format fixtures" in docs/design/storage.md.
+// TestGenerate writes a fixture. See "Format fixtures" in docs/design/testing.md.
 func TestGenerate(t *testing.T) {
 	// An epoch is longer than the 48 rounds for which key shares are stored.
 	g := newGenerator(t, archiveName, devnet.Options{

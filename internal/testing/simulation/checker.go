@@ -14,23 +14,42 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// The names of the checks. docs/design/simulation.md maps them to the promises.
+// The names of the checks. Each has a mutation in testdata/mutations.toml that violates it.
 const (
-	checkOneShare    = "one-share"
-	checkSavedFirst  = "saved-first"
-	checkNotEarly    = "not-early"
-	checkCutoff      = "cutoff"
-	checkOneRelease  = "one-release"
-	checkSchedule    = "schedule"
-	checkDeadline    = "deadline"
-	checkInOrder     = "in-order"
-	checkProgress    = "progress"
-	checkSecrecy     = "secrecy"
-	checkErasure     = "erasure"
+	// A keyper sends one share per round and stage, and its secret share matches its verification key.
+	checkOneShare = "one-share"
+	// A key share is on disk when it is sent, and a secret share when it is endorsed.
+	checkSavedFirst = "saved-first"
+	// No majority of ticks, trigger, share or key of a round exists before its time.
+	checkNotEarly = "not-early"
+	// A probe never reports a round as not due if it had a trigger when the probe started. No gateway closes a round
+	// well before its cutoff.
+	checkCutoff = "cutoff"
+	// Every key and release equals the one that the checker computes.
+	checkOneRelease = "one-release"
+	// Assignments are contiguous, and replicas agree after the same commands.
+	checkSchedule = "schedule"
+	// Every healed node serves each round within 3 s of its trigger time or of the healing.
+	checkDeadline = "deadline"
+	// No round is signed before the keys of all earlier rounds are known.
+	checkInOrder = "in-order"
+	// After the healing a new epoch is made and used, every healed keyper gets its secret shares, and an old epoch is
+	// erased.
+	checkProgress = "progress"
+	// No complaint or repair reveals a share from an honest dealer, and a threshold of dealers make each key.
+	checkSecrecy = "secrecy"
+	// No share or board is erased before a successor is scheduled and a threshold, less the liars, has saved every
+	// release.
+	checkErasure = "erasure"
+	// Every healed node ends with a synced record of every round.
 	checkAttestation = "attestation"
+	// An attested time is never before the true time of the release, and within two round trips of it once healed.
 	checkOpeningTime = "opening-time"
-	checkAnchor      = "anchor"
-	checkNoError     = "no-error"
+	// With lying gateways and a lying registry minority, no bid set is countersigned after its trigger time, and no
+	// round gets two anchors.
+	checkAnchor = "anchor"
+	// Whatever the registry publishes verifies.
+	checkNoError = "no-error"
 )
 
 type epochOfNode struct {

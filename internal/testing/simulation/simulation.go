@@ -4,7 +4,21 @@
 //
 // Every protocol decision is made by the production packages trigger, dkg,
 // schedule, epochkeys, release and rangesync. This package replaces their I/O:
-// the mesh, the disks, registrysync and Raft. docs/design/simulation.md has the details.
+// the mesh, the disks, registrysync and Raft. The seed selects the committee size, and whether the DKG
+// and the threshold signatures are real or modelled.
+//
+// Each run draws a subset of these faults. Up to n - t keypers lie.
+//   - Network: loss of up to 40%, duplication, reordering by up to 1.5 s, one-way and two-way partitions, noticed
+//     or silent.
+//   - Node, any role: power loss that keeps a random part of the unsynced releases, wipe, stale restore, pause, 700
+//     ms per fsync.
+//   - Clock: a registry minority is up to an hour fast or slow, and steps. No other role's protocol code reads a
+//     wall clock.
+//   - Lying keyper: bad shares, keys and releases; false ranges; silent, short or corrupt range responses; floods
+//     of future shares and requests; forged ticks; early erasure votes.
+//   - Lying dealer: bad shares for present, slow or only absent keypers; false coverage proofs; false complaints
+//     with valid proofs; withheld repairs.
+//   - Operator: replacing 1 to all keypers, replacing a registry node, requesting a DKG, upgrading node by node.
 //
 // Invariant: a run is a function of its Plan. It uses one goroutine, reads no
 // clock and iterates over no map. Production code must not import this package.
