@@ -49,7 +49,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 				return nil, refusal
 			}
 			if errors.Is(refusal, ErrOverloaded) {
-				// The gateway has not looked for the other copy, so asking again can still settle the outcome.
+				// The other copy may still be in a queue, so asking again can still settle the outcome.
 				lastError = errors.New(refusal.Error())
 				wakeup.Sleep(ctx, retry.getNext())
 				continue

@@ -29,7 +29,7 @@ const (
 	Limit_LIMIT_UNSPECIFIED Limit = 0
 	// The trader's bids per second, bytes per second or share of the round.
 	Limit_LIMIT_TRADER Limit = 1
-	// The gateway is overloaded. It has not looked whether another request has stored the bid.
+	// The gateway is overloaded.
 	Limit_LIMIT_GATEWAY_LOAD Limit = 2
 	Limit_LIMIT_DISK_SPACE   Limit = 3
 )

@@ -8,7 +8,7 @@
 //   - A bid is proposed only after a probe, sent after the bid arrived, has shown that its round was not due.
 //   - A refusal is true. One that depends on what this replica lacks (an enrolment, a schedule entry, an earlier
 //     copy of the bid) is given only after catching up, and "too late" only after the round's close has been
-//     applied. "Overloaded" says only that this request has not stored the bid.
+//     applied. That includes "overloaded" (shed.go).
 //   - If a verdict cannot be established, the whole call fails and the caller retries.
 //   - A bid that has to wait for a catch-up or a close delays no other request.
 package admission
@@ -20,6 +20,8 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -59,12 +61,15 @@ type Config struct {
 // Admitter admits bids while Run runs. It is safe for concurrent use.
 type Admitter struct {
 	Config
-	queue   *fairQueue
-	limiter *limiter
+	queue    *fairQueue
+	limiter  *limiter
+	catchUps singleflight.Group
 }
 
 // New returns an Admitter.
-func New(config Config) *Admitter { return &Admitter{config, newFairQueue(), newLimiter()} }
+func New(config Config) *Admitter {
+	return &Admitter{Config: config, queue: newFairQueue(), limiter: newLimiter()}
+}
 
 // Outcome is the verdict on one bid.
 type Outcome struct {
@@ -151,6 +156,12 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	if call.err != nil {
 		return nil, call.err
+	}
+	if err := a.acknowledgeShedDuplicates(ctx, outcomes); err != nil {
+		if call.proposedCount == 0 {
+			err = fmt.Errorf("%w: %w", ErrNothingStored, err)
+		}
+		return nil, err
 	}
 	return outcomes, nil
 }

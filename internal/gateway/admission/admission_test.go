@@ -219,3 +219,16 @@ func TestGatewayThatIsCutOffFailsRequestsInsteadOfSheddingThem(t *testing.T) {
 		require.Equal(t, probeErr == nil, shed[0].Verdict == bidlog.VerdictOverloaded)
 	}
 }
+
+func TestOverloadedGatewayAcknowledgesAStoredBid(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	encapsulation := cluster.NewSealer(9).Encapsulate(cluster.EnrollTrader("trader", 0))
+	bids := cluster.SealMany(encapsulation, 2)
+	cluster.Submit(bids[0])
+	admitter, _, _ := newAdmitter(t, cluster) // Its replica has not applied the bid.
+	admitter.queue.weight = 2 * sharedQueueWeight
+	// No signature has been checked, so the answer must not reveal that an ID is in use.
+	conflicting := cluster.Seal(encapsulation, bids[0].Sealed.ID, nil)
+	requireVerdicts(t, admitter, getBytes(bids[0], bids[1], conflicting),
+		stored, bidlog.VerdictOverloaded, bidlog.VerdictOverloaded)
+}

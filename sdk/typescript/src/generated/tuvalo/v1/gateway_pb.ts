@@ -1033,7 +1033,7 @@ export enum Limit {
   TRADER = 1,
 
   /**
-   * The gateway is overloaded. It has not looked whether another request has stored the bid.
+   * The gateway is overloaded.
    *
    * @generated from enum value: LIMIT_GATEWAY_LOAD = 2;
    */
