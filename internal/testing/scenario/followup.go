@@ -107,11 +107,12 @@ func resubmitBid(ctx context.Context, service tuvalov1connect.BidServiceClient, 
 	if err != nil {
 		return err
 	}
+	isStored := followUp.Kind == checker.FollowUpResubmission && followUp.Bid.Outcome == checker.OutcomeAcknowledged
 	for _, verdict := range response.Msg.GetVerdicts() {
 		if receipt := verdict.GetReceipt(); receipt != nil {
 			followUp.Receipt = new(new(convert.Reader).ReadReceipt(receipt))
-		} else if verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD {
-			// The gateway has not looked at the bid, so this is no answer.
+		} else if verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD && !isStored {
+			// The gateway has only checked that these bytes are not stored, so this is no answer.
 			return connect.NewError(connect.CodeResourceExhausted, nil)
 		} else {
 			reason := verdict.GetRefusal().GetReason()
