@@ -35,7 +35,7 @@ func NewNodeCommands(runNode func(context.Context, network.Role, node.Config, fu
 				return err
 			}
 			config.Bootstrap = bootstrap
-			return runNode(command.Context(), server.role, config, nodeSetups[server.role])
+			return runNode(command.Context(), server.role, config, NodeSetups[server.role])
 		}
 		commands = append(commands, newGroup(string(server.role), server.summary, run))
 	}

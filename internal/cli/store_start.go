@@ -19,7 +19,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var nodeSetups = map[network.Role]func(*node.Runtime) error{
+// NodeSetups maps each role to the function that adds its server to a runtime.
+var NodeSetups = map[network.Role]func(*node.Runtime) error{
 	network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
 }
 
@@ -39,7 +40,7 @@ func simulateStart(
 	var log bytes.Buffer
 	err = node.Run(ctx, role, config, environment, func(runtime *node.Runtime) error {
 		runtime.Log = slog.New(slog.NewJSONHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		return cmp.Or(nodeSetups[role](runtime), errSetUp)
+		return cmp.Or(NodeSetups[role](runtime), errSetUp)
 	})
 	if !errors.Is(err, errSetUp) {
 		return nil, fmt.Errorf("the node would not start: %w", err)

@@ -26,7 +26,7 @@ func TestGatewayDefaults(t *testing.T) {
 
 	t.Run("drand is served only where it is enabled", func(t *testing.T) {
 		enabled, plain := n.gateways[0], n.gateways[3]
-		n.stoppers[plain]()
+		n.stopNode(plain)
 		plain.Config.Gateway = node.GatewayConfig{}
 		n.startNode(plain)
 

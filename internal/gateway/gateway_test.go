@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"reflect"
-	"sync"
 	"testing"
 	"time"
 
@@ -18,11 +17,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
-	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -38,7 +36,7 @@ type testNetwork struct {
 	client   *client.Client
 	exchange *client.Exchange
 	gateways []*devnet.Node
-	stoppers map[*devnet.Node]func()
+	servers  map[*devnet.Node]*devnettest.Server
 	// environment applies to the nodes that start next.
 	environment node.Environment
 }
@@ -56,14 +54,13 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	n := &testNetwork{t: t, ctx: ctx, stoppers: map[*devnet.Node]func(){}, environment: node.NewEnvironment()}
-	n.Cluster = requireValue(devnet.Open(devnet.Options{
-		Directory: t.TempDir(), KeyperCount: 4, RegistryCount: 1, GatewayCount: 3, NonVotingGatewayCount: 1, Period: 100 * time.Millisecond,
+	n := &testNetwork{t: t, ctx: ctx, servers: map[*devnet.Node]*devnettest.Server{}, environment: node.NewEnvironment()}
+	n.Cluster = devnettest.Open(t, devnet.Options{
+		KeyperCount: 4, RegistryCount: 1, GatewayCount: 3, NonVotingGatewayCount: 1, Period: 100 * time.Millisecond,
 		Configure: func(_ string, _ network.Role, config *node.Config) {
 			config.LogLevel, config.Gateway.BidRetention.Duration = slog.LevelError, retention
 		},
-	}))(t)
-	t.Cleanup(func() { _ = n.Stop() })
+	})
 	for _, member := range n.GetNodes() {
 		n.startNode(member)
 	}
@@ -79,20 +76,14 @@ func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 }
 
 func (n *testNetwork) startNode(member *devnet.Node) {
-	setups := map[network.Role]func(*node.Runtime) error{
-		network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
-	}
-	config, environment := member.Config, n.environment
-	config.Bootstrap = n.stoppers[member] == nil && member.Role != network.RoleKeyper
-	ctx, cancel := context.WithCancel(n.ctx)
-	var running sync.WaitGroup
-	running.Go(func() {
-		if err := node.Run(ctx, member.Role, config, environment, setups[member.Role]); err != nil {
-			n.t.Errorf("%s: %v", member.Name, err)
-		}
-	})
-	n.stoppers[member] = func() { cancel(); running.Wait() }
-	n.t.Cleanup(n.stoppers[member])
+	config := member.Config
+	config.Bootstrap = n.servers[member] == nil && member.Role != network.RoleKeyper
+	n.servers[member] = devnettest.RequireServer(n.t, member.Role, config, n.environment, cli.NodeSetups[member.Role])
+}
+
+// stopNode leaves the check of the node's error to the end of the test.
+func (n *testNetwork) stopNode(member *devnet.Node) {
+	_ = n.servers[member].Stop()
 }
 
 // callUntilAvailable repeats call while it fails with the retryable code UNAVAILABLE.
@@ -152,7 +143,7 @@ func TestEveryGatewayAgreesAfterOneLosesItsDisk(t *testing.T) {
 	if err := n.exchange.RevokeTraders(n.ctx, sealed.Trader); err != nil {
 		t.Fatal(err)
 	}
-	n.stoppers[n.gateways[0]]()
+	n.stopNode(n.gateways[0])
 	if err := os.RemoveAll(n.gateways[0].Config.DataDirectory); err != nil {
 		t.Fatal(err)
 	}
@@ -190,7 +181,7 @@ func TestRoundsCloseWhileAnyOneGatewayIsDown(t *testing.T) {
 	n := startNetwork(t, 0)
 	for index, member := range n.gateways[:3] {
 		sealed := n.storeBid([]byte{byte(index)})
-		n.stoppers[member]()
+		n.stopNode(member)
 		opened := requireValue(n.exchange.OpenRound(n.ctx, sealed.Round))(t)
 		if len(opened.Bids) != 1 || opened.Bids[0].Hash != sealed.ComputeHash() {
 			t.Fatalf("without %s: got %+v, expected bid %s", member.Name, opened.Bids, sealed.ID)

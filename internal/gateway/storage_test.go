@@ -20,7 +20,7 @@ import (
 func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 	n := startNetwork(t, time.Hour)
 	member, token := n.gateways[0], requireValue(n.exchange.IssueToken(time.Hour))(t)
-	n.stoppers[member]()
+	n.stopNode(member)
 	disk := requireValue(faultfs.NewFS(member.Config.DataDirectory))(t)
 	n.environment.FS = disk
 	n.startNode(member)

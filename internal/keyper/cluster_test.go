@@ -27,11 +27,10 @@ import (
 // testNode is a node in this process, on a file system that can lose power.
 type testNode struct {
 	*devnet.Node
-	disk    *faultfs.CrashFS
-	setup   func(*node.Runtime) error
-	runtime *node.Runtime
-	cancel  context.CancelFunc
-	exited  chan error
+	disk  *faultfs.CrashFS
+	setup func(*node.Runtime) error
+	// server is nil while the node is stopped.
+	server *devnettest.Server
 }
 
 // testCluster has 4 keypers with threshold 3, one registry node and, in the
@@ -50,12 +49,10 @@ type testCluster struct {
 
 func startCluster(t *testing.T, epochDuration time.Duration) *testCluster {
 	c := &testCluster{t: t, ctx: devnettest.NewContext(t), attestations: map[network.Identity]map[network.Round]network.Attestation{}}
-	files, err := devnet.Open(devnet.Options{
-		Directory: t.TempDir(), KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond, EpochDuration: epochDuration,
+	files := devnettest.Open(t, devnet.Options{
+		KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond, EpochDuration: epochDuration,
 		Configure: func(_ string, _ network.Role, config *node.Config) { config.LogLevel = slog.LevelError },
 	})
-	c.require(err)
-	t.Cleanup(func() { _ = files.Stop() })
 	setups := map[network.Role]func(*node.Runtime) error{network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: c.setupObserver}
 	for _, member := range files.GetNodes() {
 		member.Config.Bootstrap = member.Role == network.RoleRegistry
@@ -104,28 +101,20 @@ func (c *testCluster) start(target *testNode) {
 		// A keyper must not depend on its wall clock.
 		environment.Now = func() time.Time { return time.Now().Add(time.Hour) }
 	}
-	ctx, cancel := context.WithCancel(c.ctx)
-	ready, exited := make(chan *node.Runtime, 1), make(chan error, 1)
-	go func() {
-		exited <- node.Run(ctx, target.Role, target.Config, environment, func(runtime *node.Runtime) error {
-			defer func() { ready <- runtime }()
-			return target.setup(runtime)
-		})
-		close(exited)
-	}()
-	target.cancel, target.exited = cancel, exited
-	select {
-	case target.runtime = <-ready:
-	case err := <-exited:
-		c.t.Fatalf("start %s: %v", target.Name, err)
+	target.server = devnettest.StartServer(c.ctx, target.Role, target.Config, environment, target.setup)
+	if target.server.Runtime == nil {
+		c.t.Fatalf("start %s: %v", target.Name, target.server.Wait())
 	}
 }
 
 func (c *testCluster) stop(target *testNode) {
-	target.cancel()
-	if err := <-target.exited; err != nil {
+	if target.server == nil {
+		return
+	}
+	if err := target.server.Stop(); err != nil {
 		c.t.Errorf("%s: %v", target.Name, err)
 	}
+	target.server = nil
 }
 
 func (c *testCluster) getTrigger() network.Round {
@@ -171,7 +160,7 @@ func (c *testCluster) getAttestation(target *testNode, round network.Round) (net
 
 // readMetric sums the series of name that have labelValue, or all of them if that is empty.
 func (c *testCluster) readMetric(target *testNode, name, labelValue string) (sum float64) {
-	families, err := target.runtime.Metrics.(prometheus.Gatherer).Gather()
+	families, err := target.server.Runtime.Metrics.(prometheus.Gatherer).Gather()
 	c.require(err)
 	for _, family := range families {
 		if family.GetName() != name {

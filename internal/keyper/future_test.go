@@ -28,7 +28,7 @@ func TestSyncReturnsNothingOfAFutureRound(t *testing.T) {
 
 	request, err := proto.Marshal(&peerpb.RoundRangeRequest{FirstRound: uint64(due), Count: rangesync.MaxRequestRounds})
 	c.require(err)
-	encoded, err := peer.runtime.Mesh.Call(c.ctx, target.Identity, transport.KindFetchReleases, request)
+	encoded, err := peer.server.Runtime.Mesh.Call(c.ctx, target.Identity, transport.KindFetchReleases, request)
 	c.require(err)
 	var response peerpb.ReleaseBatch
 	c.require(proto.Unmarshal(encoded, &response))

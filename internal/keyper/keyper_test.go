@@ -141,9 +141,10 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 		}
 		return nil
 	})
-	if err := <-target.exited; !errors.Is(err, syscall.EIO) {
+	if err := target.server.Wait(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("after a failed fsync the keyper exited with %v", err)
 	}
+	target.server = nil
 }
 
 func TestScrubberRepairsDamagedRecords(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -13,11 +12,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
-	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -32,32 +30,28 @@ type testNetwork struct {
 }
 
 func startNetwork(t testing.TB) *testNetwork {
-	cluster, err := devnet.Open(devnet.Options{
-		Directory: t.TempDir(), KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: time.Second, EpochDuration: time.Minute,
+	cluster := devnettest.Open(t, devnet.Options{
+		KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: time.Second, EpochDuration: time.Minute,
 		Configure: func(_ string, _ network.Role, config *node.Config) { config.LogLevel = slog.LevelError },
 	})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = cluster.Stop() })
-	n, peerRuntime := &testNetwork{Cluster: cluster}, make(chan *node.Runtime, 1)
-	setups := map[network.Role]func(*node.Runtime) error{network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup}
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
+	n := &testNetwork{Cluster: cluster}
 	for _, role := range network.Roles {
 		n.servers = append(n.servers, cluster.GetNodes(role)[0])
 		for index, member := range cluster.GetNodes(role) {
-			setup, config := setups[role], member.Config
+			setup, config := cli.NodeSetups[role], member.Config
 			config.Bootstrap = role != network.RoleKeyper
 			if index == 3 {
-				setup = func(runtime *node.Runtime) error { peerRuntime <- runtime; return nil }
+				setup = func(runtime *node.Runtime) error { n.peer = runtime; return nil }
 			}
-			running.Go(func() {
-				if err := node.Run(t.Context(), role, config, node.NewEnvironment(), setup); err != nil {
+			server := devnettest.RequireServer(t, role, config, node.NewEnvironment(), setup)
+			go func() {
+				if err := server.Wait(); err != nil {
 					panic(member.Name + " stopped: " + err.Error()) // A fuzz target may not report from here.
 				}
-			})
+			}()
 		}
 	}
-	n.peer = <-peerRuntime
+	var err error
 	n.client, err = cluster.NewClient()
 	require.NoError(t, err)
 	t.Cleanup(n.client.Close)

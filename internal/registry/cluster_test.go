@@ -30,6 +30,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -84,9 +85,8 @@ type testNode struct {
 	// follower is nil in a registry node, and manager in all but keypers.
 	follower *registrysync.Follower
 	manager  *epochkeys.Manager
-	cancel   context.CancelFunc
-	done     chan struct{}
-	err      error
+	// server is nil before start and after stopNodes.
+	server *devnettest.Server
 }
 
 func newCluster(t *testing.T, registryCount, keyperCount int, epochRounds uint64) *cluster {
@@ -178,6 +178,7 @@ func (n *testNode) listen(address string) (net.Listener, error) {
 
 func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	n.runtime = runtime
+	runtime.OnClose(func() error { n.setListener(""); return nil })
 	if n.role == network.RoleRegistry {
 		return registry.Setup(runtime)
 	}
@@ -203,55 +204,32 @@ func (n *testNode) start() {
 		PeerListen: loopback, PublicListen: loopback, AdminListen: loopback, LogLevel: slog.LevelError, Bootstrap: n == n.cluster.registries[0],
 	}
 	environment := node.Environment{FS: n.fs, Dial: n.dial, Listen: n.listen, Now: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) }}
-	ctx, cancel := context.WithCancel(context.Background())
-	isSetUp := make(chan struct{})
-	n.cancel, n.done = cancel, make(chan struct{})
-	go func() {
-		defer close(n.done)
-		defer n.setListener("")
-		n.err = node.Run(ctx, n.role, config, environment, func(runtime *node.Runtime) error {
-			err := n.setUp(runtime)
-			if err == nil {
-				close(isSetUp)
-			}
-			return err
-		})
-	}()
-	select {
-	case <-isSetUp:
-	case <-n.done:
-	}
-}
-
-func (n *testNode) hasStopped() bool {
-	select {
-	case <-n.done:
-		return true
-	default:
-		return false
+	n.server = devnettest.StartServer(context.Background(), n.role, config, environment, n.setUp)
+	if n.server.Runtime == nil {
+		n.setListener("")
 	}
 }
 
 func startNodes(nodes ...*testNode) {
 	for _, n := range nodes {
-		if n.start(); n.hasStopped() {
-			n.cluster.t.Fatalf("start %s: %v", n.member.Name, n.err)
+		if n.start(); n.server.HasExited() {
+			n.cluster.t.Fatalf("start %s: %v", n.member.Name, n.server.Wait())
 		}
 	}
 }
 
 func stopNodes(nodes ...*testNode) {
 	for _, n := range nodes {
-		if n.cancel != nil {
-			n.cancel()
+		if n.server != nil {
+			n.server.Cancel()
 		}
 	}
 	for _, n := range nodes {
-		if n.cancel != nil {
-			if <-n.done; n.err != nil {
-				n.cluster.t.Errorf("%s: %v", n.member.Name, n.err)
+		if n.server != nil {
+			if err := n.server.Wait(); err != nil {
+				n.cluster.t.Errorf("%s: %v", n.member.Name, err)
 			}
-			n.cancel = nil
+			n.server = nil
 		}
 	}
 }
@@ -306,7 +284,7 @@ func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	if err := wait.Poll(waitTimeout, wait.NewCheck(description, condition)); err != nil {
 		for _, n := range c.nodes {
-			if n.cancel != nil {
+			if n.server != nil {
 				c.t.Log(n.runtime.GetStatus())
 			}
 		}

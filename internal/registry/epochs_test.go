@@ -169,9 +169,8 @@ func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 				return nil
 			})
 			startNodes(c.registries[0], c.keypers[1], c.gateways[0])
-			c.waitUntil("the keyper has failed or finished", func() bool { return faulty.hasStopped() || faulty.follower.GetEntryCount() > 0 })
-			faulty.cancel()
-			<-faulty.done
+			c.waitUntil("the keyper has failed or finished", func() bool { return faulty.server.HasExited() || faulty.follower.GetEntryCount() > 0 })
+			_ = faulty.server.Stop() // The injected failure may have stopped it.
 			isReached = operationCount.Load() >= failingIndex
 
 			faulty.fs = disk.LosePowerKeeping(0)

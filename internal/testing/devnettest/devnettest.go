@@ -1,4 +1,5 @@
 // Package devnettest starts small devnets in tests, with the test binary as the node program.
+// A test that needs a node's internals runs that node as a Server instead.
 package devnettest
 
 import (
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
@@ -41,29 +44,33 @@ func NewContext(t testing.TB) context.Context {
 	return ctx
 }
 
-// Start runs a devnet until the test ends. Zero options select a temporary
-// directory, 4 keypers, 3 registry nodes, 3 gateways and a period of 200 ms.
-func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
+// Open writes a devnet's files and reserves its ports until the test ends, but starts no node. Zero options
+// select a temporary directory, 4 keypers, 3 registry nodes, 3 gateways and a period of 200 ms.
+func Open(t testing.TB, options devnet.Options) *devnet.Cluster {
 	t.Helper()
 	options.Directory = cmp.Or(options.Directory, t.TempDir())
 	options.KeyperCount = cmp.Or(options.KeyperCount, 4)
 	options.RegistryCount = cmp.Or(options.RegistryCount, 3)
 	options.GatewayCount = cmp.Or(options.GatewayCount, 3)
 	options.Period = cmp.Or(options.Period, 200*time.Millisecond)
-	cluster, err := devnet.Start(NewContext(t), options)
-	if err != nil {
-		t.Fatal(err)
-	}
+	cluster, err := devnet.Open(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	return cluster
+}
+
+// Start is Open, and then runs one process per node until the test ends.
+func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
+	t.Helper()
+	cluster := Open(t, options)
 	t.Cleanup(func() {
 		if t.Failed() {
 			for _, node := range cluster.GetNodes() {
 				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(8))
 			}
 		}
-		if err := cluster.Stop(); err != nil {
-			t.Error(err)
-		}
 	})
+	require.NoError(t, cluster.StartNodes(NewContext(t)))
 	return cluster
 }
 

@@ -1,7 +1,6 @@
 package evidencetest
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -24,19 +23,11 @@ import (
 // startLyingGateway replaces the process of gateway. The result offers any bid set to the devnet's registry nodes.
 func startLyingGateway(t *testing.T, gateway *devnet.Node) func(proof.BidSet) {
 	gateway.Stop()
-	ctx, cancel := context.WithCancel(t.Context())
-	ready, exited := make(chan *node.Runtime, 1), make(chan error, 1)
-	go func() {
-		defer close(ready)
-		exited <- node.Run(ctx, network.RoleGateway, gateway.Config, node.NewEnvironment(), func(runtime *node.Runtime) error {
-			_, err := registrysync.New(registrysync.NewConfig(runtime))
-			ready <- runtime
-			return err
-		})
-	}()
-	t.Cleanup(func() { cancel(); require.NoError(t, <-exited) })
-	runtime := <-ready
-	require.NotNil(t, runtime)
+	setup := func(runtime *node.Runtime) error {
+		_, err := registrysync.New(registrysync.NewConfig(runtime))
+		return err
+	}
+	runtime := devnettest.RequireServer(t, network.RoleGateway, gateway.Config, node.NewEnvironment(), setup).Runtime
 	return func(set proof.BidSet) {
 		offer := anchor.EncodeMessage(proof.SignBidSet(set, runtime.Keys.Identity, runtime.Chain.ID, 0))
 		for _, member := range runtime.Chain.Genesis.Roster.Registries {

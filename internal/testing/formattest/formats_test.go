@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
@@ -146,7 +147,7 @@ func TestNetworkOpensThePendingBidWithAWipedKeyper(t *testing.T) {
 				require.NoError(t, os.RemoveAll(config.DataDirectory))
 				config.RosterFile = f.join(rosterFileName)
 			}
-			servers[name] = f.startNode(t, env, name, role, config, setups[role])
+			servers[name] = f.startNode(t, env, name, role, config, cli.NodeSetups[role])
 		}
 		servers[gatewayName].checkRelease(t, f.Pending.Release)
 		servers[gatewayName].checkPlaintexts(t, f.Pending)

@@ -23,12 +23,10 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
-	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
-	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -41,10 +39,6 @@ const (
 	// localTimeout bounds a call that a ready node answers from its own disk.
 	localTimeout = 30 * time.Second
 )
-
-var setups = map[network.Role]func(*node.Runtime) error{
-	network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
-}
 
 // newEnvironment returns a clock that starts at start, and a network in which the
 // recorded addresses lead to the nodes of this environment and nowhere else.
@@ -92,7 +86,7 @@ func (f *fixture) loadNode(t *testing.T, name string) (network.Role, node.Config
 // startServer runs the real server of the named node. Without --bootstrap, a replica cannot start over.
 func (f *fixture) startServer(t *testing.T, env node.Environment, name string) *server {
 	role, config := f.loadNode(t, name)
-	return f.startNode(t, env, name, role, config, setups[role])
+	return f.startNode(t, env, name, role, config, cli.NodeSetups[role])
 }
 
 func (f *fixture) startNode(t *testing.T, env node.Environment, name string, role network.Role, config node.Config, setup func(*node.Runtime) error) *server {
@@ -104,29 +98,15 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 	s.token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(exchangeKey)
 	require.NoError(t, err)
 
-	started, result := make(chan struct{}), make(chan error, 1)
-	go func() {
-		result <- node.Run(t.Context(), role, config, env, func(runtime *node.Runtime) error {
-			err := setup(runtime)
-			if err == nil {
-				s.runtime = runtime
-				s.initialAppliedIndex, _ = s.findMetric("tuvalo_replication_applied_index")
-				s.public = httptest.NewServer(runtime.Public)
-				runtime.OnClose(func() error { s.public.Close(); return nil })
-				close(started)
-			}
+	devnettest.RequireServer(t, role, config, env, func(runtime *node.Runtime) error {
+		if err := setup(runtime); err != nil {
 			return err
-		})
-	}()
-	select {
-	case err := <-result:
-		t.Fatalf("start %s: %v", name, err)
-	case <-started:
-	}
-	t.Cleanup(func() {
-		if err := <-result; err != nil {
-			t.Errorf("%s failed: %v", name, err)
 		}
+		s.runtime = runtime
+		s.initialAppliedIndex, _ = s.findMetric("tuvalo_replication_applied_index")
+		s.public = httptest.NewServer(runtime.Public)
+		runtime.OnClose(func() error { s.public.Close(); return nil })
+		return nil
 	})
 	return s
 }
