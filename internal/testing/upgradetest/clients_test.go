@@ -1,0 +1,114 @@
+package upgradetest
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+type acknowledgedBid struct {
+	proof.Receipt
+	payload, receiptPath string
+}
+
+// runClient returns the standard output of the program at path, which it gives the network file.
+func (n *testNetwork) runClient(path, input string, arguments ...string) ([]byte, error) {
+	var messages bytes.Buffer
+	command := exec.CommandContext(n.ctx, path, append(arguments, "--network", n.Join(devnet.NetworkFileName))...)
+	command.Stdin, command.Stderr = strings.NewReader(input), &messages
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("%s: %w: %s", command, err, &messages)
+	}
+	return output, err
+}
+
+func (n *testNetwork) runCLI(binaryDirectory string, arguments ...string) string {
+	n.t.Helper()
+	output, err := n.runClient(filepath.Join(binaryDirectory, "tuvalo"), "", arguments...)
+	require.NoError(n.t, err)
+	return string(output)
+}
+
+// submitBid stores a bid offset rounds ahead with the previous release's CLI. On a slow
+// machine the round can close first or be unscheduled, so it tries until it has a receipt.
+func (n *testNetwork) submitBid(offset int) acknowledgedBid {
+	n.t.Helper()
+	bid := acknowledgedBid{payload: fmt.Sprint("bid ", len(n.bids)), receiptPath: n.Join(fmt.Sprintf("receipt-%d.json", len(n.bids)))}
+	var receipt []byte
+	wait.Until(n.t, func() (err error) {
+		receipt, err = n.runClient(filepath.Join(*previousDirectory, "tuvalo"), bid.payload,
+			"bid", "submit", "--key", n.Join(devnet.TraderKeyFileName), "--round", fmt.Sprint("+", offset), "--json")
+		return err
+	})
+	require.NoError(n.t, json.Unmarshal(receipt, &bid.Receipt))
+	require.NoError(n.t, os.WriteFile(bid.receiptPath, receipt, 0o600))
+	n.bids = append(n.bids, bid)
+	return bid
+}
+
+// requireBids checks every receipt and opens its bid, with the CLI of each release.
+func (n *testNetwork) requireBids() {
+	n.t.Helper()
+	for _, bid := range n.bids {
+		for _, directory := range []string{*previousDirectory, *currentDirectory} {
+			n.runCLI(directory, "bid", "check", bid.receiptPath, "--timeout", "2m")
+			opened := n.runCLI(directory, "round", "open", fmt.Sprint(bid.Round),
+				"--key", n.Join(devnet.ExchangeKeyFileName), "--json", "--timeout", "2m")
+			require.Regexp(n.t, fmt.Sprintf(`"bid_id":"%s".*"payload":"%x"`, bid.BidID, bid.payload), opened)
+		}
+	}
+}
+
+// exportProofs writes the proofs from the first bid's round to the last one's, and returns the file's path.
+func (n *testNetwork) exportProofs(binaryDirectory string, flags ...string) string {
+	n.t.Helper()
+	path := filepath.Join(n.t.TempDir(), "proof.json")
+	first, last := fmt.Sprint(n.bids[0].Round), fmt.Sprint(n.bids[len(n.bids)-1].Round)
+	n.runCLI(binaryDirectory, append([]string{"proof", "export", first, last, "-o", path, "--timeout", "2m"}, flags...)...)
+	return path
+}
+
+// requireProofs requires that each release verifies the files at paths, and what either exports in version 1.
+func (n *testNetwork) requireProofs(paths ...string) {
+	n.t.Helper()
+	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory, "--format-version", "1")) {
+		n.runCLI(*previousDirectory, "proof", "verify", path)
+		n.runCLI(*currentDirectory, "proof", "verify", path)
+	}
+	n.runCLI(*currentDirectory, "proof", "verify", n.exportProofs(*currentDirectory))
+}
+
+// runLoad runs testdata/NAME.toml with the previous release's tuvalo-bench, that is, with its Go SDK and its checker.
+func (n *testNetwork) runLoad(name string, flags ...string) error {
+	output, err := n.runClient(filepath.Join(*previousDirectory, "tuvalo-bench"), "",
+		append([]string{"run", filepath.Join("testdata", name+".toml"), "--json"}, flags...)...)
+	if writeErr := os.WriteFile(n.Join(name+".jsonl"), output, 0o600); err == nil {
+		return writeErr
+	}
+	return fmt.Errorf("%w; its output ends with:\n%s", err, output[max(0, len(output)-4000):])
+}
+
+func TestPreviousClientsUseANewNetwork(t *testing.T) {
+	n := startNetwork(t, *currentDirectory, devnet.Options{KeyperCount: 4, RegistryCount: 3, GatewayCount: 3})
+	margin, err := n.client.GetCutoffMargin(n.ctx)
+	require.NoError(t, err)
+	require.Equal(t, 200*time.Millisecond, margin)
+	n.submitBid(3)
+	// To the previous release's checker, the cutoff looks like a registry clock that is ahead by the margin.
+	require.NoError(t, n.runLoad("small", "--clock-tolerance", margin.String()))
+	n.requireBids()
+	n.requireProofs()
+}

@@ -1,0 +1,175 @@
+// Package upgradetest runs the previous release's nodes and clients together with this version's.
+// `make test-upgrade` builds both and runs it.
+package upgradetest
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+var (
+	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous release's tuvalo and tuvalo-bench")
+	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
+	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
+)
+
+const testTimeout = 10 * time.Minute
+
+// testNetwork is a devnet whose nodes are processes of either release's tuvalo-bench, which journals unsynced writes.
+type testNetwork struct {
+	*devnet.Cluster
+	t      *testing.T
+	ctx    context.Context
+	client *client.Client
+	bids   []acknowledgedBid
+}
+
+func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) *testNetwork {
+	if *previousDirectory == "" || *currentDirectory == "" {
+		t.Skip("needs -previous-directory and -current-directory; run `make test-upgrade`")
+	}
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	options.Directory = t.TempDir()
+	if *outputDirectory != "" {
+		options.Directory = filepath.Join(*outputDirectory, t.Name())
+	}
+	options.Command = []string{filepath.Join(binaryDirectory, "tuvalo-bench")}
+	options.Configure = func(_ string, _ network.Role, config *nodeconfig.Config) {
+		config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
+	}
+	options.OnExit = func(node *devnet.Node, err error) { t.Errorf("%s exited: %v\n%s", node.Name, err, node.ReadLogTail(20)) }
+	cluster, err := devnet.Open(options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			for _, node := range cluster.GetNodes(network.RoleRegistry, network.RoleGateway) {
+				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(8))
+			}
+		}
+		require.NoError(t, cluster.Stop())
+	})
+	for _, node := range cluster.GetNodes() {
+		require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true}))
+	}
+	require.NoError(t, cluster.StartNodes(ctx))
+	connection, _ := devnettest.Connect(t, cluster)
+	return &testNetwork{Cluster: cluster, t: t, ctx: ctx, client: connection}
+}
+
+func (n *testNetwork) logStep(format string, arguments ...any) {
+	n.t.Helper()
+	n.t.Logf("round %d: %s", n.Genesis.GetDueRound(time.Now()), fmt.Sprintf(format, arguments...))
+}
+
+// waitForAdminText waits until each node's admin listener answers path with status 200 and a body that contains text.
+func (n *testNetwork) waitForAdminText(path, text string, nodes ...*devnet.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		wait.Until(n.t, func() error {
+			request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, node.AdminURL+path, nil)
+			require.NoError(n.t, err)
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			if err == nil && (response.StatusCode != http.StatusOK || !strings.Contains(string(body), text)) {
+				time.Sleep(50 * time.Millisecond) // Scrapes at wait's interval would slow the node.
+				return fmt.Errorf("%s%s has status %d, expected 200 and %q: %.300s", node.Name, path, response.StatusCode, text, body)
+			}
+			return err
+		})
+	}
+}
+
+func (n *testNetwork) waitForActivation(role network.Role) {
+	n.t.Helper()
+	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format 2 at every %s", role), func() bool {
+		return !slices.ContainsFunc(n.client.GetStatus(n.ctx), func(report client.NodeReport) bool {
+			return report.Role == role && report.Status.GetActiveFormat() != 2
+		})
+	}))
+}
+
+func (n *testNetwork) listRunningNodes() []*devnet.Node {
+	return slices.DeleteFunc(n.GetNodes(), func(node *devnet.Node) bool { return !node.IsRunning() })
+}
+
+// startNodes returns once every running node is ready, which is the runbook's condition for the next restart.
+func (n *testNetwork) startNodes(nodes ...*devnet.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		require.NoError(n.t, node.Start())
+	}
+	n.waitForAdminText("/readyz", "", n.listRunningNodes()...)
+}
+
+func runConcurrently(nodes []*devnet.Node, action func(*devnet.Node)) {
+	var group sync.WaitGroup
+	for _, node := range nodes {
+		group.Go(func() { action(node) })
+	}
+	group.Wait()
+}
+
+func (n *testNetwork) upgradeNodes(nodes ...*devnet.Node) {
+	n.t.Helper()
+	n.logStep("upgrade %d from %s", len(nodes), nodes[0].Name)
+	runConcurrently(nodes, (*devnet.Node).Stop)
+	for _, node := range nodes {
+		node.Command[0] = filepath.Join(*currentDirectory, "tuvalo-bench")
+	}
+	n.startNodes(nodes...)
+}
+
+// applyPowerLoss kills nodes, undoes their unsynced writes and starts them with the release that they ran.
+func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
+	n.t.Helper()
+	runConcurrently(nodes, (*devnet.Node).Kill)
+	seed, byteCount := uint64(rand.Uint32()), int64(0)
+	for index, node := range nodes {
+		loss, err := faultfs.ApplyPowerLoss(node.Config.DataDirectory, seed+uint64(index))
+		require.NoError(n.t, err)
+		byteCount += loss.ByteCount
+	}
+	n.logStep("power loss of %d nodes undid %d bytes, seed %d", len(nodes), byteCount, seed)
+	n.startNodes(nodes...)
+}
+
+// requireDowngradeRefusal also requires that the attempt leaves the data usable.
+func (n *testNetwork) requireDowngradeRefusal(node *devnet.Node) {
+	n.t.Helper()
+	node.Stop()
+	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, filepath.Join(*previousDirectory, "tuvalo"), node.Command[1:]...).CombinedOutput()
+	require.EqualError(n.t, err, "exit status 1", "the previous release on the data of %s:\n%s", node.Name, output)
+	require.Regexp(n.t, `format version 2`, string(output))
+	n.t.Logf("%s: %s", node.Name, output)
+	n.startNodes(node)
+}
