@@ -23,6 +23,8 @@ type machine struct {
 	assignmentCount atomic.Uint64
 	// Each task has its own signal for a change of the state.
 	wakePublisher, wakeSigner, wakePlanner chan struct{}
+	// onCommit runs before the group counts the committed entries as applied.
+	onCommit func()
 
 	mutex sync.RWMutex
 	state *schedule.State
@@ -32,10 +34,10 @@ type emptyReader struct{}
 
 func (emptyReader) Get(string) ([]byte, error) { return nil, nil }
 
-func newMachine(genesis *network.Chain) (*machine, error) {
+func newMachine(genesis *network.Chain, onCommit func()) (*machine, error) {
 	state, err := schedule.Load(genesis, emptyReader{})
 	return &machine{
-		genesis: genesis, state: state,
+		genesis: genesis, state: state, onCommit: onCommit,
 		wakePublisher: make(chan struct{}, 1), wakeSigner: make(chan struct{}, 1), wakePlanner: make(chan struct{}, 1),
 	}, err
 }
@@ -75,7 +77,7 @@ func (m *machine) Load(stored pebble.Reader) error {
 	m.state = state
 	m.assignmentCount.Store(state.GetAssignmentCount())
 	m.mutex.Unlock()
-	m.Committed(0)
+	m.wakeTasks()
 	return nil
 }
 
@@ -96,6 +98,11 @@ func (m *machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, 
 }
 
 func (m *machine) Committed(uint64) {
+	m.onCommit()
+	m.wakeTasks()
+}
+
+func (m *machine) wakeTasks() {
 	wakeup.Signal(m.wakePublisher)
 	wakeup.Signal(m.wakeSigner)
 	wakeup.Signal(m.wakePlanner)

@@ -61,7 +61,8 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s := &server{runtime: runtime, follower: source, boardPacer: newPacer(), coverageQueue: newCoverageQueue()}
-	if s.machine, err = newMachine(runtime.Chain); err != nil {
+	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
+	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
 		return err
 	}
 	// An assignment cannot be withdrawn, and delays every later change of the keypers. A short schedule is easily extended.
@@ -86,6 +87,7 @@ func Setup(runtime *node.Runtime) error {
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load)
 
 	source.SetSource(s)
+	s.publishSchedule()
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
 	runtime.Mesh.HandleConnect(s.sendBoardHead)

@@ -96,14 +96,12 @@ func (s *server) waitReadIndex(ctx context.Context) error {
 	return s.group.WaitReadIndex(ctx)
 }
 
-// runPublisher feeds the node's own follower from the replicated state and announces the boards to keypers.
+// runPublisher retries a failed publishSchedule and announces the boards to keypers.
 func (s *server) runPublisher(ctx context.Context) error {
 	var announced *peerpb.BoardHead
 	var announcedAt time.Time
 	for wakeup.Wait(ctx, s.machine.wakePublisher, idleInterval) {
-		if err := s.publishSchedule(); err != nil {
-			s.runtime.Log.Debug("publish the schedule", "error", err)
-		}
+		s.publishSchedule()
 		status := readState(s.machine, (*schedule.State).GetDKGStatus)
 		if previous := s.follower.GetDKGStatus(); status.GetEpoch() != previous.GetEpoch() || (previous != nil && status.GetPhase() != previous.GetPhase()) {
 			s.runtime.Log.Info("DKG phase changed", "epoch", status.GetEpoch(), "phase", status.GetPhase(), "dealing_count", status.GetDealingCount(),
@@ -122,7 +120,14 @@ func (s *server) runPublisher(ctx context.Context) error {
 	return nil
 }
 
-func (s *server) publishSchedule() error {
+// publishSchedule feeds the node's own follower from the replicated state.
+func (s *server) publishSchedule() {
+	if err := s.importSchedule(); err != nil {
+		s.runtime.Log.Debug("publish the schedule", "error", err)
+	}
+}
+
+func (s *server) importSchedule() error {
 	own, update := s.follower.GetHead(), &peerpb.ScheduleUpdate{}
 	entryCount := readState(s.machine, func(state *schedule.State) uint64 {
 		update.RosterChanges = convert.Map(state.GetChain().GetChangesAfter(own.GetRosterVersion()), convert.EncodeRosterChange)
