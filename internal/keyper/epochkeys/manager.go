@@ -53,8 +53,9 @@ type Manager struct {
 	// scheduleChanged wakes the worker after the ledger has learnt of an entry.
 	scheduleChanged chan struct{}
 
-	// copies belongs to the worker.
-	copies map[network.Epoch]*BoardCopy
+	// copies and isDirectoryMarked belong to the worker.
+	copies            map[network.Epoch]*BoardCopy
+	isDirectoryMarked bool
 }
 
 // New loads the stored shares and registers the manager's tasks.

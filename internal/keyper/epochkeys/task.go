@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,11 +18,17 @@ import (
 // maxProofFetchCount stays below the mesh's limit on concurrent calls to one peer.
 const maxProofFetchCount = 8
 
+// coverageFormat is the data directory format of the first release that deals with coverage proofs.
+const coverageFormat = 2
+
 // runTasks works on each board that needs it, the most urgent first.
 func (m *Manager) runTasks(ctx context.Context) (err error) {
 	head, chain, current := m.registry.getHead(), m.config.Schedule.GetChain(), m.getCurrentEpoch()
 	if head == nil {
 		return nil
+	}
+	if err := m.markDirectory(head); err != nil {
+		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 	copies, keys := map[network.Epoch]*BoardCopy{}, m.config.Keys
 	for _, task := range readLedger(m, func(ledger *Ledger) []Task { return ledger.ListTasks(head, chain, current) }) {
@@ -43,6 +50,17 @@ func (m *Manager) runTasks(ctx context.Context) (err error) {
 	}
 	m.copies = copies
 	return err
+}
+
+// markDirectory prevents a downgrade once boards need coverage proofs. An earlier release
+// cannot deal on them, so downgraded keypers would run normally until the schedule ends.
+func (m *Manager) markDirectory(head *peerpb.BoardHead) error {
+	hasCoverage := func(board *peerpb.BoardSummary) bool { return board.GetCoverage() != nil }
+	if m.isDirectoryMarked || !slices.ContainsFunc(head.GetBoards(), hasCoverage) {
+		return nil
+	}
+	m.isDirectoryMarked = true
+	return m.config.Data.RequireFormat(coverageFormat)
 }
 
 // runTask executes the operations of one board until it needs none.
