@@ -121,3 +121,18 @@ test-mutants:
 test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
+
+# Upgrades a network of the previous release, and runs that release's clients against this version. Needs the git history.
+PREVIOUS_RELEASE := a70d850
+PREVIOUS := $(TOOLS)/release-$(PREVIOUS_RELEASE)
+.PHONY: test-upgrade
+test-upgrade: build $(PREVIOUS)/bin/tuvalo
+	go test ./internal/testing/upgradetest -count 1 -previous-directory $(PREVIOUS)/bin -current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
+	go test ./internal/testing/damagetest -count 1 -run Upgrade -previous-binary $(PREVIOUS)/bin/tuvalo
+
+$(PREVIOUS)/bin/tuvalo:
+	mkdir -p $(PREVIOUS)/source
+	git archive --output $(PREVIOUS)/source.tar $(PREVIOUS_RELEASE)
+	tar -xf $(PREVIOUS)/source.tar -C $(PREVIOUS)/source
+	go -C $(PREVIOUS)/source build -trimpath -buildvcs=false -o ../bin/ ./cmd/...
+	rm -r $(PREVIOUS)/source $(PREVIOUS)/source.tar
