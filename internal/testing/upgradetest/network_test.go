@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -35,15 +36,20 @@ var (
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )
 
-const testTimeout = 10 * time.Minute
+const (
+	testTimeout = 10 * time.Minute
+	// outageFileName lists the power losses for tuvalo-bench.
+	outageFileName = "outages.toml"
+)
 
 // testNetwork is a devnet whose nodes are processes of either release's tuvalo-bench, which journals unsynced writes.
 type testNetwork struct {
 	*devnet.Cluster
-	t      *testing.T
-	ctx    context.Context
-	client *client.Client
-	bids   []acknowledgedBid
+	t          *testing.T
+	ctx        context.Context
+	client     *client.Client
+	bids       []acknowledgedBid
+	outageText []byte
 }
 
 func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) *testNetwork {
@@ -61,7 +67,9 @@ func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) 
 	options.Configure = func(_ string, _ network.Role, config *nodeconfig.Config) {
 		config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
 	}
-	options.OnExit = func(node *devnet.Node, err error) { t.Errorf("%s exited: %v\n%s", node.Name, err, node.ReadLogTail(20)) }
+	options.OnExit = func(node *devnet.Node, err error) {
+		t.Errorf("%s exited: %v\n%s", node.Name, err, node.ReadLogTail(20))
+	}
 	cluster, err := devnet.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -151,6 +159,7 @@ func (n *testNetwork) upgradeNodes(nodes ...*devnet.Node) {
 func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
 	n.t.Helper()
 	runConcurrently(nodes, (*devnet.Node).Kill)
+	killedAt := time.Now()
 	seed, byteCount := uint64(rand.Uint32()), int64(0)
 	for index, node := range nodes {
 		loss, err := faultfs.ApplyPowerLoss(node.Config.DataDirectory, seed+uint64(index))
@@ -158,6 +167,9 @@ func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
 		byteCount += loss.ByteCount
 	}
 	n.logStep("power loss of %d nodes undid %d bytes, seed %d", len(nodes), byteCount, seed)
+	n.outageText = fmt.Appendf(n.outageText, "[[outage]]\nstart = %s\nend = %s\n",
+		killedAt.Format(time.RFC3339Nano), time.Now().Format(time.RFC3339Nano))
+	require.NoError(n.t, os.WriteFile(n.Join(outageFileName), n.outageText, 0o600))
 	n.startNodes(nodes...)
 }
 

@@ -2,7 +2,6 @@ package upgradetest
 
 import (
 	"flag"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -20,8 +19,11 @@ var (
 	isPowerLossTotal = flag.Bool("total-power-loss", true, "cut the power of every node; otherwise of a minority, and no round may be late")
 )
 
-// historyDuration is how long the previous release runs under the peak load.
-const historyDuration = 50 * time.Second
+// With -full-size, the previous release and then the migration run this long without a fault, to compare their latencies.
+const (
+	historyDuration   = 50 * time.Second
+	migrationDuration = 8 * time.Second
+)
 
 // The steps are those of "To upgrade" in CHANGELOG.md.
 func TestRollingUpgrade(t *testing.T) {
@@ -53,7 +55,11 @@ func TestRollingUpgrade(t *testing.T) {
 
 	var load errgroup.Group
 	if *isFullSize {
-		load.Go(func() error { return n.runLoad("peak", fmt.Sprint("--promises-only=", *isPowerLossTotal)) })
+		var flags []string
+		if *isPowerLossTotal {
+			flags = []string{"--promises-only", "--outages", n.Join(outageFileName)}
+		}
+		load.Go(func() error { return n.runLoad("peak", flags...) })
 		wakeup.Sleep(n.ctx, historyDuration)
 	}
 	n.submitBid(2)
@@ -77,7 +83,13 @@ func TestRollingUpgrade(t *testing.T) {
 	n.upgradeNodes(laggingGateway)
 	n.waitForActivation(network.RoleGateway)
 	n.logStep("the gateways activated format 2")
+	if *isFullSize {
+		wakeup.Sleep(n.ctx, migrationDuration)
+		n.waitForAdminText("/metrics", "\ntuvalo_gateway_migrating 1\n", voters[0])
+	}
 	applyPowerLoss()
+	n.waitForAdminText("/metrics", "\ntuvalo_gateway_migrating 0\n", gateways...)
+	n.logStep("the migration has ended")
 	for batch := range slices.Chunk(presentKeypers, batchSize) {
 		openAndSubmitBids()
 		n.upgradeNodes(batch...)
