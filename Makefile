@@ -125,9 +125,14 @@ test-next-go:
 # Upgrades a network of the previous release, and runs that release's clients against this version. Needs the git history.
 PREVIOUS_RELEASE := a70d850
 PREVIOUS := $(TOOLS)/release-$(PREVIOUS_RELEASE)
-.PHONY: test-upgrade
-test-upgrade: build $(PREVIOUS)/bin/tuvalo
+.PHONY: test-upgrade test-upgrade-rolling test-upgrade-damage
+test-upgrade:
+	$(MAKE) -j 2 test-upgrade-rolling test-upgrade-damage
+
+test-upgrade-rolling: build $(PREVIOUS)/bin/tuvalo
 	go test ./internal/testing/upgradetest -count 1 -previous-directory $(PREVIOUS)/bin -current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
+
+test-upgrade-damage: $(PREVIOUS)/bin/tuvalo
 	go test ./internal/testing/damagetest -count 1 -run Upgrade -previous-binary $(PREVIOUS)/bin/tuvalo
 
 $(PREVIOUS)/bin/tuvalo:
