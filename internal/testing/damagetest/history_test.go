@@ -94,6 +94,7 @@ func startPreviousRelease(t *testing.T) (*auction, string) {
 	if *previousBinary == "" {
 		t.Skip("pass -previous-binary")
 	}
+	t.Parallel()
 	current, err := os.Executable()
 	require.NoError(t, err)
 	a := startAuction(t, devnet.Options{Command: []string{*previousBinary},
