@@ -67,7 +67,8 @@ type Client struct {
 	submissions      chan *submission
 	distanceSchedule rate.Sometimes
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
-	getKeyPool func() *keypool.Pool
+	getKeyPool     func() *keypool.Pool
+	keyConnections keyConnections
 
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -88,6 +89,7 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
+	c.keyConnections.requested = make(chan struct{}, 1)
 	c.chain.Store(network.NewChain(genesis))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
 	if options.ReleaseURL != "" {
@@ -98,7 +100,7 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
 	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.encapsulations.expireEntries,
-		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways} {
+		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways, c.maintainKeyConnections} {
 		c.tasks.Go(func() { task(c.lifetime) })
 	}
 	return c, nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -80,6 +81,9 @@ func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, 
 	}
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	throttle.isLive.Store(o.isLive)
+	if o.isLive {
+		wakeup.Signal(e.client.keyConnections.requested)
+	}
 	o.fetcher, o.deriver = newFetcher(o), newDeriver(o)
 	return o
 }

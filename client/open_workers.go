@@ -52,6 +52,9 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	}
 	for _, gateway := range o.gateways {
 		deriveKeys := func(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
+			if rotation := o.exchange.client.keyConnections.getRotation(gateway.member); rotation != nil && o.isUrgent() {
+				return rotation.requestKeys(ctx, bids, o.deriveAtGateway)
+			}
 			return o.deriveAtGateway(ctx, gateway, bids)
 		}
 		workers = append(workers, keyWorker{gateway.member.Name, getProfile(gateway.member.URL, initialRemoteSpeed), deriveKeys})

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// maxWindowKeys fit TCP's initial congestion window of ten packets at an MTU of 1,500.
+	maxWindowKeys = 256
+	// keyConnectionCount initial windows hold the keys that 8 cores compute in a round trip of 80 ms.
+	keyConnectionCount = 16
+	// keyConnectionInterval is below the idle timeout of the transport, and of common proxies.
+	keyConnectionInterval = 20 * time.Second
+	// roundTripProbeCount is above 1 because a probe may include a handshake or a pause of either process.
+	roundTripProbeCount = 3
+)
+
+// keyConnections holds additional connections to each distant gateway, for the bid keys of live rounds.
+//
+// A connection is idle between rounds, so TCP resets its congestion window, and the gateway can send only ten packets
+// before it waits for a round trip. No socket option prevents that, but each connection has a window of its own.
+type keyConnections struct {
+	// requested is signalled by live rounds. A client that opens none has no such connections.
+	requested chan struct{}
+	// rotations maps the network.Member of a connected distant gateway to its *connectionRotation.
+	rotations sync.Map
+}
+
+// connectionRotation has one endpoint per connection to a gateway.
+type connectionRotation struct {
+	endpoints    []*endpoint
+	requestCount atomic.Uint32
+}
+
+func (r *connectionRotation) getNextEndpoint() *endpoint {
+	return r.endpoints[r.requestCount.Add(1)%uint32(len(r.endpoints))]
+}
+
+// getRotation returns nil unless gateway is distant and all its connections are established.
+func (k *keyConnections) getRotation(gateway network.Member) *connectionRotation {
+	value, _ := k.rotations.Load(gateway)
+	rotation, _ := value.(*connectionRotation)
+	return rotation
+}
+
+// maintainKeyConnections keeps the connections open from the first live round until ctx ends.
+func (c *Client) maintainKeyConnections(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-c.keyConnections.requested:
+	}
+	pools := make([]*endpointPool, keyConnectionCount)
+	for index := range pools {
+		pools[index] = newEndpointPool(c.GetChain, c.options)
+	}
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, keyConnectionInterval) {
+		var probes sync.WaitGroup
+		for _, gateway := range c.nodes.getMembers(network.RoleGateway) {
+			probes.Go(func() { c.keyConnections.connectGateway(ctx, gateway, c.GetChain().ID, pools) })
+		}
+		probes.Wait()
+	}
+	for _, pool := range pools {
+		pool.httpClient.CloseIdleConnections()
+	}
+}
+
+// connectGateway sends a distant gateway one request through each of pools, so that no round waits for a handshake.
+func (k *keyConnections) connectGateway(ctx context.Context, gateway *endpoint, networkID network.Hash, pools []*endpointPool) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if !isDistant(ctx, gateway, networkID) {
+		k.rotations.Delete(gateway.member)
+		return
+	}
+	var probes errgroup.Group
+	rotation := &connectionRotation{}
+	for _, pool := range pools {
+		connection := pool.getEndpoint(gateway.member)
+		rotation.endpoints = append(rotation.endpoints, connection)
+		probes.Go(func() error {
+			_, err := connection.fetchStatus(ctx, networkID)
+			return err
+		})
+	}
+	if probes.Wait() != nil {
+		k.rotations.Delete(gateway.member)
+		return
+	}
+	k.rotations.LoadOrStore(gateway.member, rotation)
+}
+
+// isDistant reports whether gateway answers every probe, and none within nearMargin.
+func isDistant(ctx context.Context, gateway *endpoint, networkID network.Hash) bool {
+	for range roundTripProbeCount {
+		sentAt := time.Now()
+		if _, err := gateway.fetchStatus(ctx, networkID); err != nil || time.Since(sentAt) < nearMargin {
+			return false
+		}
+	}
+	return true
+}
+
+// requestKeys calls request concurrently for every maxWindowKeys of bids, each on the next connection, and concatenates the keys.
+func (r *connectionRotation) requestKeys(ctx context.Context, bids []*heldBid,
+	request func(context.Context, *endpoint, []*heldBid) ([]byte, error),
+) ([]byte, error) {
+	requests, ctx := errgroup.WithContext(ctx)
+	chunks := slices.Collect(slices.Chunk(bids, maxWindowKeys))
+	keys := make([][]byte, len(chunks))
+	for index, chunk := range chunks {
+		connection := r.getNextEndpoint()
+		requests.Go(func() (err error) {
+			keys[index], err = request(ctx, connection, chunk)
+			return err
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(keys...), nil
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// distantGateway delays its status by nearMargin, and answers with each bid's index as its key.
+type distantGateway struct {
+	tuvalov1connect.UnimplementedNodeServiceHandler
+	tuvalov1connect.UnimplementedExchangeServiceHandler
+	status *tuvalov1.NodeStatus
+
+	mutex sync.Mutex
+	// keyCounts is indexed by the client's address, so it has one entry per connection.
+	keyCounts map[string]int
+}
+
+func (g *distantGateway) GetStatus(context.Context, *connect.Request[tuvalov1.GetStatusRequest],
+) (*connect.Response[tuvalov1.GetStatusResponse], error) {
+	<-time.After(nearMargin)
+	return connect.NewResponse(&tuvalov1.GetStatusResponse{Status: g.status}), nil
+}
+
+func (g *distantGateway) GetBidKeys(_ context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest],
+) (*connect.Response[tuvalov1.GetBidKeysResponse], error) {
+	indexes := request.Msg.GetIndexes()
+	keys := make([]byte, len(indexes)*keypool.KeySize)
+	for offset, index := range indexes {
+		binary.BigEndian.PutUint64(keys[offset*keypool.KeySize:], index)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.keyCounts[request.Peer().Addr] += len(indexes)
+	return connect.NewResponse(&tuvalov1.GetBidKeysResponse{Keys: keys}), nil
+}
+
+func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
+	gateway, mux := &distantGateway{keyCounts: map[string]int{}}, http.NewServeMux()
+	mux.Handle(tuvalov1connect.NewNodeServiceHandler(gateway))
+	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(gateway))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	n := networktest.New(t, networktest.Options{GenesisTime: time.Now().Add(time.Hour).Truncate(time.Second),
+		EditGenesis: func(genesis *network.Genesis) {
+			for _, role := range []network.Role{network.RoleGateway, network.RoleKeyper, network.RoleRegistry} {
+				members := genesis.Roster.GetMembers(role)
+				for index := range members {
+					other := httptest.NewServer(http.NotFoundHandler())
+					t.Cleanup(other.Close)
+					members[index].URL = other.URL
+				}
+			}
+			genesis.Roster.GetMembers(network.RoleGateway)[0].URL = "http://" + server.Listener.Addr().String()
+		}})
+	member := n.Genesis.Roster.GetMembers(network.RoleGateway)[0]
+	gateway.status = &tuvalov1.NodeStatus{Identity: member.Identity[:], NetworkId: n.Chain.ID[:]}
+	server.Start()
+	defer server.Close()
+	c, err := New(n.Genesis, Options{})
+	require.NoError(t, err)
+	defer c.Close()
+	exchange, err := c.NewExchange(n.ExchangeKey)
+	require.NoError(t, err)
+
+	live := newOpening(exchange, n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
+	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return c.keyConnections.getRotation(member) != nil }))
+	bids := make([]*heldBid, keyConnectionCount*maxWindowKeys-1)
+	for index := range bids {
+		bids[index] = &heldBid{index: uint32(index)}
+	}
+	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), bids)
+	require.NoError(t, err)
+	require.Len(t, keys, len(bids)*keypool.KeySize)
+	for index := range bids {
+		require.Equal(t, uint64(index), binary.BigEndian.Uint64(keys[index*keypool.KeySize:]))
+	}
+	gateway.mutex.Lock()
+	defer gateway.mutex.Unlock()
+	require.Len(t, gateway.keyCounts, keyConnectionCount)
+	for _, keyCount := range gateway.keyCounts {
+		require.LessOrEqual(t, keyCount, maxWindowKeys)
+	}
+}
