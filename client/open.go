@@ -50,6 +50,9 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 			}
 			return opened, nil
 		}
+		if errors.Is(restart.cause, ErrInvalidAnswer) {
+			e.logWarning("a round has failed verification and is being retried", "", "round", round, "error", restart.cause)
+		}
 		// If the gateways' answers do not fit together, only those of a single one show whether it is right.
 		lastError, isSingle = restart.cause, !isSingle && errors.Is(restart.cause, ErrInvalidAnswer)
 		if !wakeup.Sleep(ctx, retry.getNext()-minBackoff) {

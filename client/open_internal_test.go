@@ -66,7 +66,7 @@ func BenchmarkBidTable(b *testing.B) {
 			require.NoError(b, err)
 			table.appendRange(parsed)
 		}
-		_, opened := table.seal(2)
+		_, opened := table.seal()
 		start := time.Now()
 		decryptLeaders(table.leaders, keys[0][:], 0)
 		require.Empty(b, table.collectPayloads(opened))

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,6 +38,23 @@ func (m *mockNetwork) sealLargeRound(t *testing.T, bidCount int) {
 		}
 		m.bids[index] = mockBid{sealed, key, client.OpenedBid{Trader: sealed.Trader, ID: id, Hash: sealed.ComputeHash(), Payload: id[:]}}
 	}
+}
+
+func TestOpenRoundRefusesARepeatedBid(t *testing.T) {
+	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+	defer cancel()
+	// One attempt watches each gateway once, so the summaries beyond twice their number belong to retries.
+	var summaryCount atomic.Int32
+	m := startMockNetwork(t, func(_ context.Context, m *mockNetwork, answer proto.Message) bool {
+		if _, isSummary := answer.(*tuvalov1.RoundSummary); isSummary && int(summaryCount.Add(1)) > 2*len(m.Gateways) {
+			cancel()
+		}
+		return false
+	}, 0)
+	m.bids = append(m.bids, m.bids[3])
+	_, err := m.exchange.OpenRound(ctx, 2)
+	require.ErrorIs(t, err, client.ErrInvalidAnswer)
+	require.ErrorContains(t, err, m.bids[3].opened.Hash.String()+" more than once")
 }
 
 // The round has several parts of bids and of keys, and two answers with keys are edited.

@@ -169,11 +169,15 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 
 // checkBids compares the fetched bids with the signed set. With a cutoff margin it ends before the trigger.
 func (o *opening) checkBids(ctx context.Context) {
-	computed, bids := o.table.seal(o.target.Round)
+	tree, bids := o.table.seal()
+	computed, duplicateError := tree.ComputeBidSet(o.target.Round), tree.CheckDistinct(o.target.Round)
 	o.sendEvent(ctx, func() error {
 		if computed != o.bidSet.BidSet {
 			return newConflictError("the fetched bids have the root %s and the order hash %s, but gateway %s signed %s and %s",
 				computed.Root, computed.OrderHash, o.bidSet.Gateway, o.bidSet.Root, o.bidSet.OrderHash)
+		}
+		if duplicateError != nil {
+			return newConflictError("bid set of gateway %s: %w", o.bidSet.Gateway, duplicateError)
 		}
 		o.bids = bids
 		return nil

@@ -88,17 +88,17 @@ func (t *bidTable) takeHashes() (taken []network.Hash) {
 	return taken
 }
 
-// seal ends the appending. It returns the table's bid set, and its bids without their payloads.
-func (t *bidTable) seal(round network.Round) (proof.BidSet, []OpenedBid) {
+// seal ends the appending. It returns the table's Merkle tree, and its bids without their payloads.
+func (t *bidTable) seal() (*proof.BidTree, []OpenedBid) {
 	t.tree.AddHashes(t.takeHashes())
 	hashes := t.hashes
 	t.hashes, t.leaderIndexes = nil, nil
-	set, opened := t.tree.BuildTree().ComputeBidSet(round), make([]OpenedBid, len(t.bids))
+	tree, opened := t.tree.BuildTree(), make([]OpenedBid, len(t.bids))
 	filterInParallel(t.bids, func(held *heldBid) bool {
 		opened[held.index] = OpenedBid{Trader: held.buffer.GetTrader(), ID: held.buffer.GetID(), Hash: hashes[held.index]}
 		return false
 	})
-	return set, opened
+	return tree, opened
 }
 
 // decryptLeaders applies the concatenated keys that worker has returned for leaders.

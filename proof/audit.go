@@ -90,9 +90,8 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 	if err := tree.ComputeBidSet(audit.Round).checkEqual(audit.BidSet, "its signed bid set"); err != nil {
 		return nil, fmt.Errorf("the export was altered: %w", err)
 	}
-	// A copy of a bid has a valid signature, but its trader has not ordered twice.
-	if bidHash, found := tree.leaves.findRepeatedHash(); found {
-		return nil, fmt.Errorf("round %d holds the bid with hash %s more than once", audit.Round, bidHash)
+	if err := tree.CheckDistinct(audit.Round); err != nil {
+		return nil, err
 	}
 	audit.tree = tree
 	return audit, nil

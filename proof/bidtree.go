@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"fmt"
 	"runtime"
 	"slices"
 	"sort"
@@ -102,18 +103,6 @@ func (s *sortedLeaves) findHash(bidHash network.Hash) (index int, found bool) {
 	return s.starts[bidHash[0]] + index, found
 }
 
-// findRepeatedHash returns a hash that more than one leaf has.
-func (s *sortedLeaves) findRepeatedHash() (bidHash network.Hash, found bool) {
-	for _, leaves := range s.buckets {
-		for index := 1; index < len(leaves); index++ {
-			if leaves[index].bidHash == leaves[index-1].bidHash {
-				return leaves[index].bidHash, true
-			}
-		}
-	}
-	return bidHash, false
-}
-
 // getRun returns the leaves from index to the end of its bucket.
 func (s *sortedLeaves) getRun(index int) []treeLeaf {
 	bucket := sort.SearchInts(s.starts[1:], index+1)
@@ -210,6 +199,19 @@ func (t *BidTree) ComputeBidSet(round network.Round) BidSet {
 	count := t.leaves.getCount()
 	root := requireValue(tlog.TreeHash(int64(count), tlog.HashReaderFunc(t.readNodes)))
 	return BidSet{Round: round, BidCount: uint64(count), Root: network.Hash(root), OrderHash: t.orderHash}
+}
+
+// CheckDistinct fails if the tree of round holds a bid more than once.
+// A copy of a bid has a valid signature, but its trader has not ordered twice.
+func (t *BidTree) CheckDistinct(round network.Round) error {
+	for _, leaves := range t.leaves.buckets {
+		for index := 1; index < len(leaves); index++ {
+			if leaves[index].bidHash == leaves[index-1].bidHash {
+				return fmt.Errorf("round %d holds the bid with hash %s more than once", round, leaves[index].bidHash)
+			}
+		}
+	}
+	return nil
 }
 
 // ComputeRoot returns the unsigned root for round.
