@@ -103,6 +103,7 @@ func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer o.tasks.Wait()
 	defer cancel()
+	defer o.deriver.job.scheduler.LeaveSharedQueues()
 	o.lastError = lastError
 	for _, gateway := range o.gateways {
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
@@ -141,6 +142,10 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	hasAllBids := o.bidSet != nil && o.bidSet.BidCount == uint64(len(o.table.bids))
 	if allowed.mayDeriveKeys {
 		o.deriver.addParts(ctx, hasAllBids)
+	}
+	// An urgent round's requests go ahead of the workers' queues, and those without a round key are in none.
+	if !o.isUrgent() && o.roundKey.Get() != nil {
+		o.deriver.job.scheduler.JoinSharedQueues()
 	}
 	timeout := min(o.deriver.job.sendRequests(), o.fetcher.job.sendRequests())
 	if untilStaging := time.Until(o.triggerTime) - stagingLead; untilStaging > 0 {

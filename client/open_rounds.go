@@ -15,8 +15,8 @@ import (
 const (
 	// OpenRounds works on workingRoundCount rounds at once, which hides the round trips of a replay.
 	workingRoundCount = 16
-	// Beyond maxWorkingBytes they would only queue at the workers, for so long that those look stalled.
-	maxWorkingBytes = 12 << 20
+	// Beyond maxWorkingBytes they would only queue at the workers.
+	maxWorkingBytes = 24 << 20
 	// While the oldest round is not released, it watches up to maxWatchedRoundCount
 	// and fetches their sealed bids: those of a large round to come, or of an outage.
 	maxWatchedRoundCount = 512

@@ -30,6 +30,8 @@ type Profile struct {
 	// weight is the working time that speed is the mean of.
 	weight     time.Duration
 	retryDelay time.Duration
+	// queuedSize is the total size of the unanswered requests of the jobs that share the worker's queue.
+	queuedSize int
 }
 
 type estimate struct {
@@ -64,6 +66,14 @@ func (p *Profile) getEstimate() estimate {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.estimate
+}
+
+// addQueuedSize returns the new total.
+func (p *Profile) addQueuedSize(difference int) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.queuedSize += difference
+	return p.queuedSize
 }
 
 func (p *Profile) addSpeedSample(size int, elapsed time.Duration) {

@@ -51,6 +51,8 @@ type Scheduler struct {
 	unansweredCount int
 	// startedAt is zero while the workers cannot begin.
 	startedAt time.Time
+	// sharesQueues is set between JoinSharedQueues and LeaveSharedQueues.
+	sharesQueues bool
 }
 
 // New returns a scheduler without parts.
@@ -72,6 +74,22 @@ func (s *Scheduler) AddPart(size int) {
 func (s *Scheduler) Start(now time.Time) {
 	if s.startedAt.IsZero() {
 		s.startedAt = now
+	}
+}
+
+// JoinSharedQueues declares that the workers serve this job and the others that have joined in the order of their
+// requests. Their predictions then include each other's requests. The caller must call LeaveSharedQueues in the end.
+func (s *Scheduler) JoinSharedQueues() { s.sharesQueues = true }
+
+// LeaveSharedQueues removes the job's requests from the predictions of other jobs.
+func (s *Scheduler) LeaveSharedQueues() {
+	s.sharesQueues = false
+	s.updateSharedQueues()
+}
+
+func (s *Scheduler) updateSharedQueues() {
+	for index := range s.workers {
+		s.workers[index].updateSharedQueue(s.sharesQueues)
 	}
 }
 
@@ -139,6 +157,10 @@ func (s *Scheduler) HandleFailure(now time.Time, failed Assignment) {
 
 // Plan returns the requests to send now. A part moves only if that is predicted to gain more than minGain.
 func (s *Scheduler) Plan(now time.Time, minGain time.Duration) (assignments []Assignment) {
+	if s.sharesQueues {
+		s.updateSharedQueues()
+		defer s.updateSharedQueues()
+	}
 	if !s.NeedsTimer() {
 		return nil
 	}
@@ -198,7 +220,8 @@ func (s *Scheduler) movePart(now time.Time, minGain time.Duration) (moved Assign
 func (s *Scheduler) assignPart(now time.Time, a Assignment) Assignment {
 	p := &s.parts[a.Part]
 	p.holders = append(p.holders, a.Worker)
-	s.workers[a.Worker].addRequest(request{part: a.Part, size: p.size, sentAt: now})
+	w := &s.workers[a.Worker]
+	w.addRequest(request{part: a.Part, size: p.size, sentAt: now, queueTime: w.getWorkTime(w.otherJobsSize)})
 	return a
 }
 
@@ -238,5 +261,5 @@ func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {
 func (s *Scheduler) predictAnswer(now time.Time, a Assignment) time.Time {
 	w := &s.workers[a.Worker]
 	startedAt := cmp.Or(s.startedAt, now)
-	return getLater(w.predictEnd(now, startedAt), now.Add(w.delay)).Add(w.getWorkTime(s.parts[a.Part].size))
+	return getLater(w.predictEnd(now, startedAt), now.Add(max(w.delay, w.getWorkTime(w.otherJobsSize)))).Add(w.getWorkTime(s.parts[a.Part].size))
 }

@@ -9,6 +9,8 @@ import (
 type request struct {
 	part, size int
 	sentAt     time.Time
+	// queueTime is the work of other jobs that was unanswered at sentAt.
+	queueTime time.Duration
 	// isMoved is set if the answer is now expected from another worker.
 	isMoved bool
 }
@@ -23,6 +25,18 @@ type worker struct {
 	ownedSize    int
 	lastAnswerAt time.Time
 	isUsed       bool
+	// sharedSize is this job's contribution to the profile's shared queue, and otherJobsSize the remainder.
+	sharedSize, otherJobsSize int
+}
+
+func (w *worker) updateSharedQueue(isShared bool) {
+	if !isShared {
+		w.profile.addQueuedSize(-w.sharedSize)
+		w.sharedSize, w.otherJobsSize = 0, 0
+		return
+	}
+	totalSize := w.profile.addQueuedSize(w.ownedSize - w.sharedSize)
+	w.sharedSize, w.otherJobsSize = w.ownedSize, totalSize-w.ownedSize
 }
 
 func (w *worker) findRequest(part int) int {
@@ -59,7 +73,7 @@ func (w *worker) removeRequest(index int) {
 
 // getWorkStart returns the time from which the work on the oldest request counts.
 func (w *worker) getWorkStart(startedAt time.Time) time.Time {
-	return getLater(w.lastAnswerAt, getLater(startedAt, w.requests[0].sentAt).Add(w.delay))
+	return getLater(w.lastAnswerAt, getLater(startedAt, w.requests[0].sentAt).Add(max(w.delay, w.requests[0].queueTime)))
 }
 
 // getLateness returns for how long the next answer has been overdue.
@@ -84,7 +98,7 @@ func (w *worker) recordAnswer(now, startedAt time.Time, r request) {
 	switch delay := now.Sub(readyAt) - w.getWorkTime(r.size); {
 	case readyAt.Add(w.delay).Before(w.lastAnswerAt):
 		w.profile.addSpeedSample(r.size, now.Sub(w.lastAnswerAt))
-	case !readyAt.Before(w.lastAnswerAt) || delay < w.delay:
+	case (!readyAt.Before(w.lastAnswerAt) && r.queueTime == 0) || delay < w.delay:
 		// An answer that may have queued only lowers the delay. A longer delay makes
 		// parts move earlier, so that they queue for longer, and it would grow without end.
 		w.profile.addDelaySample(delay)
