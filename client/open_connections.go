@@ -45,9 +45,12 @@ func (r *connectionRotation) getNextEndpoint() *endpoint {
 	return r.endpoints[r.requestCount.Add(1)%uint32(len(r.endpoints))]
 }
 
-// getRotation returns nil unless gateway is distant and all its connections are established.
-func (k *keyConnections) getRotation(gateway network.Member) *connectionRotation {
-	value, _ := k.rotations.Load(gateway)
+// getRotation returns nil unless the round is urgent, gateway is distant and all its connections are established.
+func (o *opening) getRotation(gateway *endpoint) *connectionRotation {
+	if !o.isUrgent() {
+		return nil
+	}
+	value, _ := o.exchange.client.keyConnections.rotations.Load(gateway.member)
 	rotation, _ := value.(*connectionRotation)
 	return rotation
 }

@@ -80,7 +80,7 @@ func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 	require.NoError(t, err)
 
 	live := newOpening(exchange, n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
-	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return c.keyConnections.getRotation(member) != nil }))
+	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return live.getRotation(live.gateways[0]) != nil }))
 	bids := make([]*heldBid, keyConnectionCount*maxWindowKeys-1)
 	for index := range bids {
 		bids[index] = &heldBid{index: uint32(index)}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -64,9 +65,14 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 	// Once the key is out, a partial part waits only for bids that are on their way.
 	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
 	unfetchedCount := int(o.fetcher.bidCount) - len(o.table.bids)
+	hasDistantGateway := slices.ContainsFunc(o.gateways, func(gateway *endpoint) bool { return o.getRotation(gateway) != nil })
 	for remaining := o.table.leaders[d.requestedCount:]; len(remaining) > 0; remaining = o.table.leaders[d.requestedCount:] {
 		share := (len(remaining) + unfetchedCount) / (partsPerWorker * len(d.workers))
 		size := min(max(share/minPartKeys, 1)*minPartKeys, maxPartKeys)
+		if size < maxPartKeys && hasDistantGateway {
+			// The requests of split parts interleave at the gateway, so that all would be answered late.
+			size = min(size, maxWindowKeys)
+		}
 		if (size < maxPartKeys && !isDue) || (len(remaining) < size && !mayBePartial) {
 			return
 		}

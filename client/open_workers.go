@@ -52,7 +52,7 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	}
 	for _, gateway := range o.gateways {
 		deriveKeys := func(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
-			if rotation := o.exchange.client.keyConnections.getRotation(gateway.member); rotation != nil && o.isUrgent() {
+			if rotation := o.getRotation(gateway); rotation != nil {
 				return rotation.requestKeys(ctx, bids, o.deriveAtGateway)
 			}
 			return o.deriveAtGateway(ctx, gateway, bids)
