@@ -60,7 +60,7 @@ The first five changes were measured together, in the last two rows.
 
 - **A far gateway returned three parts per round trip.** An idle connection restarts with ten packets, and an answer is at least two. Equal small
   parts became parts of falling size, which halves their number. `net.ipv4.tcp_slow_start_after_idle=0` should remove the limit, and the computed
-  end is then 160 ms. Neither was measured between regions.
+  end is then 160 ms. Neither was measured between regions. [More connections](opening-distance-and-backlog.md) replaced the sysctl.
 - **Moves went one round trip at a time**, because a gateway starts before the client and so has a delay of 0. A move now looks at least 5 ms ahead.
 - **Delays fed on themselves.** A moved part's wait in the queue counted as delay, which made the next move earlier. Four workers idled for the last 300 ms of a million bids.
 - **The Merkle tree of a million bids took 1.7 s** after the close. Its leaves are now added before.
@@ -82,7 +82,7 @@ Four keypers and a period of 200 ms, so that an outage of two minutes holds 600 
 The client fetches up to 1 GiB during the outage, since 2 GB would take 18 s on its link. In the first run, 16 rounds queued at the workers. Each round's scheduler
 took the queue for distance or a stall, so up to half of the requests were duplicates and some gateways got none. The second limits the rounds in progress to 12 MiB and ignores
 short delays. It also had nothing left to fetch, so the gain is not the change's alone. The slowest gateway now sets the pace, because a replayed part moves only for a gain of 100 ms.
-One scheduler across rounds would see the queues, and is the next step towards the 330,000 a second that the cores allow.
+The cores allow 330,000 a second. The rounds' schedulers now [see each other's queues](opening-distance-and-backlog.md).
 
 ## Wrong guesses
 
