@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -104,7 +105,14 @@ func checkFree(address string) error {
 	if err != nil {
 		return err
 	}
-	return listener.Close()
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		return err
+	}
+	// A child that another goroutine has forked shares the socket until its exec, so Close alone
+	// can leave the port in use. On Linux shutdown frees it at once; other systems return ENOTCONN.
+	return socket.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
 }
 
 func retryUntilFree(try func() error) error {
