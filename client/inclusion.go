@@ -55,5 +55,6 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 	if err != nil {
 		return false, nil, fmt.Errorf("check inclusion in round %d: %w", round, markExpired(err))
 	}
+	result.inclusion.BidHash = bidHash
 	return result.included, &result.inclusion, nil
 }

@@ -133,7 +133,7 @@ type savedInclusion struct {
 	Inclusion
 	Nested  *Inclusion `json:"inclusion"`
 	Receipt *Receipt   `json:"receipt"`
-	// BidHash defaults to that of the receipt or, without one, of the first leaf.
+	// BidHash defaults to that of the receipt or, without one, of the nested proof.
 	BidHash *network.Hash `json:"bid_hash"`
 
 	// These are the conclusions of whoever saved the file. A reader sees them first, so they must be right.
@@ -165,8 +165,16 @@ func (s *savedInclusion) verify(chain *network.Chain) (finding Finding, err erro
 		finding.Round, finding.BidHash, bidID = s.Receipt.Round, s.Receipt.BidHash, s.Receipt.BidID
 	case s.BidHash != nil:
 		finding.BidHash = *s.BidHash
-	case len(inclusion.Leaves) > 0:
+	case inclusion.BidHash != network.Hash{}:
+		finding.BidHash = inclusion.BidHash
+	case len(inclusion.Leaves) == 1 && s.Included != nil && *s.Included:
 		finding.BidHash = inclusion.Leaves[0].BidHash
+	default:
+		// A leaf may be only the neighbour of an absent bid.
+		return finding, errors.New(`the inclusion proof does not name its bid; add the field "bid_hash" with the queried hash`)
+	}
+	if inclusion.BidHash != (network.Hash{}) && inclusion.BidHash != finding.BidHash {
+		return finding, fmt.Errorf("the inclusion proof is for bid hash %s, expected %s", inclusion.BidHash, finding.BidHash)
 	}
 	if inclusion.Schedule != nil {
 		if chain, _, err = inclusion.Schedule.Verify(chain); err != nil {

@@ -82,6 +82,30 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 	}
 }
 
+func TestInclusionWithoutABidHashIsNotAttributedToANeighbour(t *testing.T) {
+	a := newAuction(t, 3)
+	tree := NewBidTree(listHashes(a.bids))
+	absence := Inclusion{Root: tree.ComputeRoot(auditedRound), Leaves: tree.Prove(network.Hash{})}
+	absence.Root.Sign(a.Gateways[0].Key, a.Chain.ID, 0)
+	_, err := a.verifyText(t, encodeJSON(absence))
+	require.ErrorContains(t, err, `add the field "bid_hash"`)
+
+	findings, err := a.verifyText(t, `{"included":true,`+encodeJSON(absence)[1:])
+	require.NoError(t, err)
+	require.Equal(t, absence.Leaves[0].BidHash, findings[0].BidHash)
+}
+
+func TestVerifyFileNamesAnotherKindOfFile(t *testing.T) {
+	a := newAuction(t, 1)
+	for expected, text := range map[string]string{
+		"found a round export": a.exportBids(t, a.bids, a.anchor),
+		"found a network file": encodeJSON(a.Genesis),
+	} {
+		_, err := VerifyFile(t.Context(), a.Genesis, strings.NewReader(text), nil)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
 func listReceiptForms(receipt *Receipt) []string {
 	encode := base64.StdEncoding.EncodeToString
 	goForm := encodeJSON(receipt)

@@ -56,7 +56,9 @@ type Leaf struct {
 
 // Inclusion shows that a bid hash is, or is not, in a closed round.
 type Inclusion struct {
-	Root BidRoot `json:"root"`
+	// BidHash is the queried hash, which a saved proof of absence would otherwise lack. Verify ignores it.
+	BidHash network.Hash `json:"bid_hash,omitzero"`
+	Root    BidRoot      `json:"root"`
 	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []Leaf `json:"leaves"`
 	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.

@@ -66,6 +66,17 @@ func (r *fileReader) readDelimiter(expected json.Delim) error {
 	return r.wrapSyntaxError(err)
 }
 
+// newUnknownFieldError names the files that are easily passed instead of a proof file.
+func newUnknownFieldError(name string) error {
+	switch name {
+	case "round_export":
+		return errors.New(`found a round export, which "tuvalo verify" and "tuvalo round audit" read`)
+	case "genesis_time":
+		return errors.New("found a network file, which is not evidence")
+	}
+	return fmt.Errorf("unknown or repeated field %.64q", name)
+}
+
 // readFile accepts the fields in any order, because JSON tools reorder them.
 func (r *fileReader) readFile() error {
 	fields := map[string]func() error{
@@ -86,7 +97,7 @@ func (r *fileReader) readFile() error {
 		name, _ := token.(string)
 		readField := fields[name]
 		if readField == nil {
-			return fmt.Errorf("unknown or repeated field %.64q", name)
+			return newUnknownFieldError(name)
 		}
 		delete(fields, name)
 		if err := readField(); err != nil {

@@ -14,7 +14,7 @@ import (
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE...", Short: "Verify any saved evidence offline", Args: cobra.MinimumNArgs(1),
-		Long: "Reads receipts, inclusion proofs, proof files and round exports, from the CLI, either SDK or the HTTP API.\n" +
+		Long: "Reads proof files, round exports, and the receipts and inclusion proofs of the CLI, either SDK or the HTTP API.\n" +
 			"It also fails if two files state different bids for one round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}

@@ -79,7 +79,9 @@ func (s bidService) GetInclusion(ctx context.Context, request *connect.Request[t
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return connect.NewResponse(convert.EncodeInclusion(inclusion)), nil
+	response := convert.EncodeInclusion(inclusion)
+	response.BidHash = bidHash[:]
+	return connect.NewResponse(response), nil
 }
 
 func (s bidService) GetBidRoot(ctx context.Context, request *connect.Request[tuvalov1.GetBidRootRequest]) (*connect.Response[tuvalov1.GetBidRootResponse], error) {

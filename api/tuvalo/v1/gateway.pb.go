@@ -944,7 +944,9 @@ type GetInclusionResponse struct {
 	// The bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []*MerkleLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	// Unset if the round is unanchored.
-	Anchor        *Anchor `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Anchor *Anchor `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// The request's bid hash, so that a saved response states which bid it is about.
+	BidHash       []byte `protobuf:"bytes,4,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -996,6 +998,13 @@ func (x *GetInclusionResponse) GetLeaves() []*MerkleLeaf {
 func (x *GetInclusionResponse) GetAnchor() *Anchor {
 	if x != nil {
 		return x.Anchor
+	}
+	return nil
+}
+
+func (x *GetInclusionResponse) GetBidHash() []byte {
+	if x != nil {
+		return x.BidHash
 	}
 	return nil
 }
@@ -2308,11 +2317,12 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x03(\fR\x04path\"F\n" +
 	"\x13GetInclusionRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
-	"\bbid_hash\x18\x02 \x01(\fR\abidHash\"\x98\x01\n" +
+	"\bbid_hash\x18\x02 \x01(\fR\abidHash\"\xb3\x01\n" +
 	"\x14GetInclusionResponse\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
-	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"\x87\x01\n" +
+	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
+	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\x87\x01\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +49,18 @@ func requireAnchoredEvidence(t *testing.T, cluster *devnet.Cluster, evidence io.
 	require.Equal(t, opened.Root.Root, finding.BidRoot)
 }
 
+// requireAbsenceEvidence checks that a saved proof of absence is not read as the inclusion of a neighbouring leaf.
+func requireAbsenceEvidence(t *testing.T, cluster *devnet.Cluster, evidence io.Reader, absentHash network.Hash) {
+	t.Helper()
+	var finding proof.Finding
+	require.NoError(t, proof.VerifyEvidence(t.Context(), network.NewChain(cluster.Genesis), evidence, func(verified proof.Finding) error {
+		finding = verified
+		return nil
+	}))
+	require.Equal(t, absentHash, finding.BidHash)
+	require.False(t, *finding.Included)
+}
+
 func TestAnchorIsInAllEvidenceAndOutlastsARestartOfEveryNode(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{RegistryCount: 5, GatewayCount: 1})
@@ -81,12 +92,21 @@ func TestAnchorIsInAllEvidenceAndOutlastsARestartOfEveryNode(t *testing.T) {
 	require.NoError(t, json.NewEncoder(&evidence).Encode(inclusion))
 	requireAnchoredEvidence(t, cluster, &evidence, opened)
 
+	absentHash := network.Hash{1}
+	_, absence, err := connection.CheckInclusion(ctx, round, absentHash)
+	require.NoError(t, err)
+	require.NoError(t, json.NewEncoder(&evidence).Encode(absence))
+	requireAbsenceEvidence(t, cluster, &evidence, absentHash)
+
 	url := cluster.GetNodes(network.RoleGateway)[0].URL + tuvalov1connect.BidServiceGetInclusionProcedure
-	response, err := http.Post(url, "application/json", strings.NewReader(fmt.Sprintf(`{"round":%d,"bidHash":"%s="}`, round, strings.Repeat("A", 43))))
+	request, err := json.Marshal(map[string]any{"round": round, "bidHash": absentHash[:]})
+	require.NoError(t, err)
+	response, err := http.Post(url, "application/json", bytes.NewReader(request))
 	require.NoError(t, err)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
+	requireAbsenceEvidence(t, cluster, bytes.NewReader(answer), absentHash)
 	// The HTTP API's answer lacks the epoch record, so its anchor proves nothing by itself.
 	require.NoError(t, proof.VerifyEvidence(ctx, connection.GetChain(), bytes.NewReader(answer), func(finding proof.Finding) error {
 		require.Equal(t, []any{false, opened.Root.Root}, []any{finding.Anchored, finding.BidRoot})
