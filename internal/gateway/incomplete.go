@@ -98,7 +98,7 @@ func (g *gateway) checkComplete(header http.Header, message any) error {
 	// Released clients take FAILED_PRECONDITION for expiry, and retry DATA_LOSS for ever.
 	refusal := connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(
 		"round %d may be incomplete: the gateways were recovered, and rounds %d to %d may lack acknowledged bids; "+
-			`to read it anyway, pass --accept-incomplete or send the header "%s: true"`,
+			`to read it anyway, pass --accept-incomplete, set the SDK's option acceptIncomplete, or send the header "%s: true"`,
 		request.GetRound(), span.First, span.Last, tuvalov1.AcceptIncompleteHeader))
 	detail, err := connect.NewErrorDetail(encodeIncompleteRounds(span))
 	if err != nil {

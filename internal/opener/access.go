@@ -15,7 +15,8 @@ import (
 // read bids. An opener knows no revocations, so it answers each client only from what that client has sent.
 func newTLSConfig(certificate tls.Certificate, root network.Identity, networkID network.Hash) *tls.Config {
 	isRoot := func(identity network.Identity) bool { return identity == root }
-	config := pinnedtls.CreateConfig(certificate, "the exchange of this opener, or a credential of it that reads bids", isRoot)
+	peerName := "the exchange's root key " + root.String() + " (see --exchange), or a credential of it that reads bids"
+	config := pinnedtls.CreateConfig(certificate, peerName, isRoot)
 	verifyRoot := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		identity, err := pinnedtls.GetRemoteIdentity(&state)
