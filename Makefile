@@ -16,8 +16,14 @@ demo: build
 
 test: test-go test-typescript
 
+# These packages hold real processes to the 3 s release deadline, and each can fill two cores.
+# They run before the others, and on a small machine one at a time.
+DEADLINE_PACKAGES := ./deploy/operationstest ./client ./cmd/tuvalo-bench
+DEADLINE_JOB_COUNT ?= $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 3) / 4 )))
+
 test-go:
-	go test ./...
+	go test -p $(DEADLINE_JOB_COUNT) $(DEADLINE_PACKAGES)
+	go test $$(go list -e ./... | grep -vxF "$$(go list $(DEADLINE_PACKAGES))")
 	go -C benchmarks/peers test ./...
 
 .PHONY: lint
@@ -127,7 +133,7 @@ PREVIOUS_RELEASE := a70d850
 PREVIOUS := $(TOOLS)/release-$(PREVIOUS_RELEASE)
 .PHONY: test-upgrade test-upgrade-rolling test-upgrade-damage
 test-upgrade:
-	$(MAKE) -j 2 test-upgrade-rolling test-upgrade-damage
+	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-damage
 
 test-upgrade-rolling: build $(PREVIOUS)/bin/tuvalo
 	go test ./internal/testing/upgradetest -count 1 -previous-directory $(PREVIOUS)/bin -current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
