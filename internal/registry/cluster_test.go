@@ -302,6 +302,17 @@ func (c *cluster) waitForEpochAfter(epoch network.Epoch) (entry *network.Schedul
 	return entry
 }
 
+// waitForSecondEpoch returns the gateway's last entry once both DKGs of a new network have succeeded.
+// An aborted DKG consumes an epoch number, so epoch 2 can be the first.
+func (c *cluster) waitForSecondEpoch() *network.ScheduleEntry {
+	c.t.Helper()
+	c.waitForEpochAfter(0)
+	firstRound, _ := c.gateways[0].follower.GetScheduledRange()
+	first, err := c.gateways[0].follower.FetchEntry(c.t.Context(), firstRound)
+	require.NoError(c.t, err)
+	return c.waitForEpochAfter(first.Assignment.Epoch)
+}
+
 func (c *cluster) waitForShares(entry *network.ScheduleEntry, keypers ...*testNode) {
 	c.t.Helper()
 	for _, n := range keypers {

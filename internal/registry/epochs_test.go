@@ -64,7 +64,7 @@ func TestAbsentAndWipedKeypersDeriveTheirShares(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 4, hourRounds)
 	startNodes(slices.Concat(c.registries, c.keypers[:3], c.gateways)...)
-	entry := c.waitForEpochAfter(1)
+	entry := c.waitForSecondEpoch()
 	wipeNodes(c.keypers[:3]...)
 	// One registry node is enough, although it has no leader.
 	stopNodes(c.registries[:2]...)
@@ -113,7 +113,7 @@ func TestRequestedDKGStartsAfterTheLastScheduledRound(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4, hourRounds)
 	c.startAll()
-	before := c.waitForEpochAfter(1)
+	before := c.waitForSecondEpoch()
 	server := httptest.NewServer(c.registries[0].runtime.Admin)
 	defer server.Close()
 	response, err := tuvalov1connect.NewRegistryAdminServiceClient(server.Client(), server.URL).RequestDkg(t.Context(), connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
@@ -135,7 +135,7 @@ func TestKeyperCannotPostTheLeadersCommands(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4, hourRounds)
 	c.startAll()
-	entry := c.waitForEpochAfter(1)
+	entry := c.waitForSecondEpoch()
 	keyper, target, epoch := c.keypers[0].runtime, c.registries[0].member.Identity, entry.Assignment.Epoch
 	c.waitUntil("the keyper is connected", func() bool { return keyper.Mesh.IsConnected(target) })
 	for _, command := range []*peerpb.RegistryCommand{

@@ -223,7 +223,7 @@ func TestSyncScheduleWaitsForTheRegistrysEntries(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 4, hourRounds)
 	c.startAll()
-	entry := c.waitForEpochAfter(1)
+	entry := c.waitForSecondEpoch()
 	wipeNodes(c.gateways...)
 	startNodes(c.gateways...)
 	require.NoError(t, c.gateways[0].follower.SyncSchedule(t.Context()))

@@ -69,7 +69,7 @@ func TestRetirementWaitsForTheArchiveFor48Hours(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 4, hourRounds)
 	c.startAll()
-	c.waitForEpochAfter(1)
+	c.waitForSecondEpoch()
 	c.replaceFirstKeyper()
 	server := httptest.NewServer(c.registries[0].runtime.Admin)
 	defer server.Close()
