@@ -245,6 +245,7 @@ func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely [
 		return nil
 	}
 	if <-b.probed; b.probeErr != nil {
+		b.queue.isStalled.Store(true) // This precedes the failure, so that the caller's retry sees it.
 		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", b.probeErr))
 		return nil
 	}
