@@ -117,7 +117,7 @@ fuzz:
 scenario-mutations:
 	go test ./cmd/tuvalo-bench -timeout 0 -parallel 4 -run TestMutationsAreFound -v -mutations
 
-# Builds a sample of the mutations, and requires that the simulation and tuvalo-bench find them.
+# Builds a sample of the mutations, and requires that the simulation, the history test and tuvalo-bench find them.
 .PHONY: test-mutants
 test-mutants:
 	go test ./internal/testing/simulation ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
