@@ -56,3 +56,19 @@ The simulated loss is smaller than that on real machines, so there may be a seco
 
 The export verifier refused a round that holds one bid twice, but `OpenRound` returned both copies. The Merkle tree's leaves are already sorted, so the check is one pass
 over them. It runs with the check of the root, after the close and beside the pairings. The client treats the set like any other invalid answer, and asks single gateways next.
+
+## The client alone on a million bids
+
+`BenchmarkDecryptLargeRound` (`-cpu 8 -benchtime 1x`) gives a new process all keys at once. The machine was overloaded, so its wall times of 0.6 to 1.5 s
+say little. These are the ranges of two to four runs, from `getrusage` around the work after the keys.
+
+| Variant | `GOGC=100`: CPU, s | Page faults | `GOGC=10`, as in the CLI: CPU, s | Page faults |
+|---|---|---|---|---|
+| Unchanged | 1.6 to 2.2 | 129,000 to 142,000 | 3.1 to 4.5 | 21,000 to 30,000 |
+| 1.5 KB per bid allocated and touched while fetching | 1.9 to 2.0 | 73,000 to 84,000 | 4.1 to 4.3 | 20,000 to 24,000 |
+| The same just before the keys | 1.8 to 2.3 | 53,000 to 59,000 | 4.0 to 4.3 | 37,000 to 43,000 |
+| Small payloads not copied | 1.4 to 1.6 | 105,000 to 118,000 | 2.4 to 2.8 | 3,000 to 11,000 |
+
+None was kept. Touching pages early halves the faults but saves no CPU time on this machine. Without the copy, one retained price keeps 256 KiB alive.
+The 1.3 KB per AES-GCM key cannot be reused or put on the stack through the standard library's API. Two CPU-seconds on six threads would take 330 ms,
+a little less than the pairings of 45 workers, which they overlap. The CLI's frequent collections double that.
