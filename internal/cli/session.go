@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -25,6 +26,10 @@ const (
 // openingGarbagePercent keeps a command within 1.3 times its round's bytes, where Go's default
 // would allow twice. Sealed bids hold no pointers, so the additional collections are cheap.
 const openingGarbagePercent = 10
+
+// With openingGarbagePercent alone, a stream of small rounds would collect after almost every round. The ballast
+// raises the heap goal, and is never written, so it is not resident.
+const heapBallastSize = 128 << 20
 
 // session is what a command that talks to a network gets from its common flags.
 type session struct {
@@ -112,6 +117,7 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		}
 		if flags.readsBids && os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(openingGarbagePercent))
+			defer runtime.KeepAlive(make([]byte, heapBallastSize))
 		}
 		if s.client, err = client.New(s.genesis, options); err != nil {
 			return err
