@@ -19,6 +19,9 @@ const (
 
 	// firstRoundDelay lets every node learn the first assignment before its first round is due.
 	firstRoundDelay = time.Second
+	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
+	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
+	extensionLeadTime = 500 * time.Millisecond
 	// A dealing or endorsing phase that could close waits for silent members half as long as it has
 	// taken so far, within these bounds. The lower bound grows with each failure.
 	minStragglerTimeout = 100 * time.Millisecond
@@ -125,7 +128,7 @@ func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
 			first = genesis.GetDueRound(now.Add(firstRoundDelay)) + 1
 		}
 		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
-	case scheduled != 0 && getSlack(s, now, 1) <= min(getEpochDuration(genesis)/8, 500*time.Millisecond):
+	case scheduled != 0 && getSlack(s, now, 1) <= min(getEpochDuration(genesis)/4, extensionLeadTime):
 		last = max(scheduled, due+length) + max(length/10, 1)
 	default:
 		return nil
