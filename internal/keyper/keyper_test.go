@@ -12,6 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
@@ -125,8 +126,9 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	unsaved := c.waitForTriggers(2)
 	_, err := c.observer.WaitRelease(c.ctx, unsaved)
 	c.require(err)
-	// At most 48 key shares are saved ahead.
-	beyondSaved := c.waitForTriggers(50)
+	// The lead cannot exceed the number of key shares that were ever computed ahead.
+	aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
+	beyondSaved := c.waitForTriggers(network.Round(aheadCount) + 2)
 	c.waitForTriggers(3)
 	if _, isAttested := c.getAttestation(target, unsaved); isAttested || c.observer.GetReleasedThrough() >= beyondSaved {
 		t.Fatalf("with a blocked fsync: attested is %t, released through %d, expected below %d", isAttested, c.observer.GetReleasedThrough(), beyondSaved)
@@ -145,6 +147,25 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 		t.Fatalf("after a failed fsync the keyper exited with %v", err)
 	}
 	target.server = nil
+}
+
+func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
+	t.Parallel()
+	const outageRounds = 60
+	c := startCluster(t, time.Hour)
+	target := c.keypers[0]
+	c.stop(c.keypers[3])
+	firstRound, _ := c.follower.GetScheduledRange()
+	c.waitUntil("a lead of three times the outage", func() bool {
+		aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
+		return firstRound+network.Round(aheadCount) >= c.getTrigger()+3*outageRounds
+	})
+	c.stop(target)
+	last := c.waitForTriggers(outageRounds)
+	c.start(target)
+	_, err := c.observer.WaitRelease(c.ctx, last)
+	require.NoError(t, err)
+	require.Zero(t, c.readMetric(target, "tuvalo_key_shares_computed_total", "on_demand"))
 }
 
 func TestScrubberRepairsDamagedRecords(t *testing.T) {

@@ -24,6 +24,10 @@ const (
 	// keypers do not all compute in the same period.
 	minLeadRounds = 16
 	batchRounds   = 16
+	// One more batch per leadGrowthInterval extends the lead to maxLeadRounds, as far as the schedule allows.
+	// A keyper that returns after ten minutes at the default period then has its backlog's key shares on disk.
+	maxLeadRounds      = 640
+	leadGrowthInterval = time.Second
 	// urgentBatchRounds applies if the very next round lacks its key share, as after a start.
 	urgentBatchRounds = 4
 	// probeTimeout bounds the check that the local trigger is current.
@@ -114,14 +118,20 @@ func (k *keyShares) computeShares(epoch network.Epoch, first network.Round, coun
 // run keeps the key shares of the coming rounds saved, and prunes those up to
 // getFinishedThrough.
 func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-chan struct{}, getFinishedThrough func() network.Round) error {
+	var nextGrowthRound network.Round
 	for {
 		due, receivedAt := k.follower.GetTrigger()
-		if _, missing := k.findMissing(due.GetRound()); missing > 0 {
+		leadRounds := network.Round(minLeadRounds)
+		if due.GetRound() >= nextGrowthRound {
+			leadRounds = maxLeadRounds
+		}
+		if _, missing := k.findMissing(due.GetRound(), leadRounds); missing > 0 {
+			nextGrowthRound = due.GetRound() + network.Round(max(leadGrowthInterval/k.period, 1))
 			// Unless the very next round needs it, the work waits until the live round is over.
 			if missing > due.GetRound()+1 {
 				wakeup.Sleep(ctx, time.Until(receivedAt.Add(min(k.period/3, time.Second)+rand.N(min(k.period/3, time.Second)))))
 			}
-			progressed, err := k.computeAhead(ctx)
+			progressed, err := k.computeAhead(ctx, leadRounds)
 			if err != nil {
 				return err
 			}
@@ -143,25 +153,28 @@ func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-ch
 	}
 }
 
-// findMissing returns the first round within minLeadRounds after due whose key
+// findMissing returns the first round within leadRounds after due whose key
 // share can be computed and is not saved, or 0.
-func (k *keyShares) findMissing(due network.Round) (*network.ScheduleEntry, network.Round) {
+func (k *keyShares) findMissing(due, leadRounds network.Round) (*network.ScheduleEntry, network.Round) {
 	first, _ := k.follower.GetScheduledRange()
 	first = max(first, due+1)
-	for round := first; round < first+minLeadRounds; round++ {
+	for round, end := first, first+leadRounds; round < end; {
 		entry, err := k.follower.GetEntry(round)
 		if err != nil {
 			break
 		}
-		if _, found := k.GetSecretShare(entry.Assignment.Epoch); found && !k.store.Has(entry.Assignment.Epoch, round) {
-			return entry, round
+		_, hasSecret := k.GetSecretShare(entry.Assignment.Epoch)
+		for ; round < end && entry.Assignment.Contains(round); round++ {
+			if hasSecret && !k.store.Has(entry.Assignment.Epoch, round) {
+				return entry, round
+			}
 		}
 	}
 	return nil, 0
 }
 
 // computeAhead saves one batch and reports whether run should look for another.
-func (k *keyShares) computeAhead(ctx context.Context) (progressed bool, err error) {
+func (k *keyShares) computeAhead(ctx context.Context, leadRounds network.Round) (progressed bool, err error) {
 	// After a restart or a pause the local trigger may be old, and the rounds after it finished.
 	probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
@@ -169,7 +182,7 @@ func (k *keyShares) computeAhead(ctx context.Context) (progressed bool, err erro
 	if err != nil {
 		return false, nil // The registry is unreachable. Its next trigger causes another try.
 	}
-	entry, first := k.findMissing(due)
+	entry, first := k.findMissing(due, leadRounds)
 	if entry == nil {
 		return false, nil
 	}
