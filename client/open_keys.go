@@ -102,7 +102,6 @@ func (d *deriver) handleError(worker int, err error) error {
 	if worker < len(o.gateways) {
 		return o.fetcher.handleError(worker, err)
 	}
-	o.lastError = fmt.Errorf("%s: %w", name, err)
 	o.exchange.logWarning("an opener has failed, and other workers take its share", name, "opener", name, "error", err)
 	return nil
 }

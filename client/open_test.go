@@ -105,6 +105,7 @@ func TestAnOpenerIsUsedOnlyIfItHasTheListedIdentity(t *testing.T) {
 	require.Contains(t, <-lines, "is not the one that the list of openers has for this URL")
 	cancel()
 	require.ErrorIs(t, call.Wait(), context.Canceled)
+	require.NotContains(t, call.Wait().Error(), listed.URL, "other workers replace an opener, so it is not the cause")
 }
 
 func TestAWorkerWithWrongKeysChangesNothingAndIsReported(t *testing.T) {
