@@ -85,7 +85,8 @@ export class Client {
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const status = await this.#run(options, (scope) => this.#schedule.fetchStatus(scope));
-    const current = Math.max(Number(status.triggeredRound), offset > 0 ? Number(status.cutoffRound) : 0);
+    const cutoffRound = offset > 0 ? Number(status.cutoffRound) : 0;
+    const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }
 

@@ -6,7 +6,7 @@ import { createFetchHandler } from "@connectrpc/connect/protocol";
 import { Chain } from "../dist/chain.js";
 import { BidService, RefusalReason } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { ReleaseSchema, RosterChangeSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
-import { GetAssignmentResponseSchema, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
+import { GetAssignmentResponseSchema, NodeService, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
 import { Genesis } from "../dist/genesis.js";
 import { Client, parseBid, TimeoutError, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { computeRosterHash } from "../dist/roster.js";
@@ -28,7 +28,9 @@ function createClient(behaviours, networkFile = genesis, proxyResponses = []) {
   const changes = [convertMessage(RosterChangeSchema, network.roster_change)];
   const methods = { getAssignment, getRosterChanges: ({ afterVersion }) => ({ changes: changes.slice(Number(afterVersion)) }) };
   for (const [name, list] of Object.entries(behaviours)) methods[name] = (request) => (list.length > 1 ? list.shift() : list[0])(request);
-  const { handlers } = createConnectRouter().service(ScheduleService, methods).service(RoundService, methods).service(BidService, methods);
+  const router = createConnectRouter();
+  for (const service of [NodeService, ScheduleService, RoundService, BidService]) router.service(service, methods);
+  const { handlers } = router;
   return new Client(networkFile, {
     fetch: (url, init) =>
       new Promise((resolve, reject) => {
@@ -46,6 +48,12 @@ test("a client with only the genesis follows a committee change, past silent, fa
     getRound: [() => ({ release: releases[0] }), () => ({ release: { ...releases[1], key: releases[0].key } }), () => ({ release: releases[1] })],
   });
   assert.equal((await client.getRelease(101, { timeoutMs: 60_000 })).key, network.rounds[1].opening.key);
+});
+
+test("findRoundAfter skips the rounds before a new network's first scheduled one", async () => {
+  const { networkId } = new Genesis(genesis);
+  const status = { networkId, triggeredRound: 2n, cutoffRound: 2n, firstScheduledRound: 5n, lastScheduledRound: 100n };
+  assert.equal(await createClient({ getStatus: [() => ({ status })] }).findRoundAfter(1), 5);
 });
 
 test("nothing is sealed to an epoch that does not verify", async () => {
