@@ -183,3 +183,46 @@ Proofs followed their releases within 1.6 s, and once within 2.2 s.
 
 So 2 s is missed, and with short epochs so is promise 3. The keyper now needs 1.4 CPU-seconds, of which signing is 0.5. The next step is to save key shares ten
 minutes ahead where the schedule allows. That would take about 0.3 CPU-seconds, ten fsyncs and most of the first stage's messages off this path.
+
+## Key shares ten minutes ahead
+
+A keyper now saves its key shares 640 rounds ahead, as far as the schedule reaches. The lead grows by one batch a second, so it is
+complete about 30 s after a start, and a round costs one signature as before. The shares are encrypted like the secret share that
+produces them, so a stolen disk reveals nothing more. With 20 s epochs the schedule is too short for any gain.
+
+All runs had 43 of 64 keypers on separate one-core virtual machines, long epochs and no bids. Times are from the start of the 43rd
+keyper's process to the 600th release at `round watch`. "Fast" is a minute at ten rounds a second, as above. "Step" keeps the period
+of 1 s and moves the registry's clocks 595 s forward, which takes 40 s a run. Each row includes the changes above it.
+
+| Change | Fast | Step | Kept |
+|---|---|---|---|
+| None (aa2ef70) | 2.56 s | | |
+| Key shares 640 rounds ahead | 2.26 s | 2.06 s | Yes |
+| Scattered key shares load in one job | | 2.20, 2.22 s | No |
+| A round's key postpones its next escalation by 500 ms | | 2.30, 2.34 s | No |
+| Signing 128 rounds at a time | | 2.03, 2.14, 2.27 s | No |
+
+In the 2.06 s run the 42 other keypers already had the second change. The first change has only one pair of runs, and its 0.3 s is no more than the spread
+of the earlier runs. It stays because the returning keyper's CPU time fell from 1.4 to about 1.0 s, and its ten fsyncs are gone.
+The second cut that keyper's jobs in its first 0.6 s from 364 to about 20, and its messages from 1,025 to under 300, without any gain in time.
+
+We had expected the time to follow the returning keyper's work. It no longer does. In one traced run that keyper had all its connections after 0.6 s,
+all keys after 0.9 s, and had sent nearly all its signature shares after 1.3 s. The last release came 0.9 s later. It used 0.75 CPU-seconds,
+the least of all 43. The others used 0.77 to 1.16, their network tunnels and kernels about 0.6 more, and their hosts withheld up to 0.47 s.
+With exactly a threshold up, every round waits for the slowest of them. What is left is common to all keypers: two hashes, a signature and
+two batched verifications for each round. The next step is to sign on the vector kernel, which so far takes only public inputs.
+
+## Refused bids with 2 s epochs
+
+One run each on an idle 32-core machine:
+
+| Scenario | `backlog_ms` at a70d850 | At aa2ef70 |
+|---|---|---|
+| `quorum-outage` | 2,054 | 2,081 |
+| `quorum-outage-extensions` | 1,853 | 1,869, with 5 violations |
+
+The three violations that were printed were bids refused as beyond the schedule, 15 to 20 s after the outage, when the other 21 keypers start. The scenario seals
+bids about 2 s ahead, which is its whole epoch duration and all that the schedule promises. Whenever a DKG is late, those bids
+depend on an extension, which was proposed only an eighth of an epoch, 250 ms, before it was needed. The likely reason that a70d850 passed is that
+its DKGs had no coverage proofs and finished sooner; the logs were not kept. An extension takes equally long at any epoch duration, so it now
+starts a quarter of an epoch early, at most 500 ms as before.
