@@ -181,3 +181,14 @@ func TestRepeatedRequestsAddOneEpochAtMost(t *testing.T) {
 		t.Fatalf("3 requests added %d rounds, expected 3600", added)
 	}
 }
+
+func TestShortEpochKeepsItsHorizonDespiteADeliveryDelay(t *testing.T) {
+	const epochRounds, deliveryDelay = 2, 400 * time.Millisecond
+	d := newDriver(t, epochRounds, 1)
+	d.run(2*time.Second, nil)
+	d.connectedCount, d.answeringCount = 2, 2
+	d.run(10*time.Second, func() {
+		_, last := d.state.GetScheduleEnd()
+		require.GreaterOrEqual(t, last, d.Genesis.GetDueRound(d.getNow().Add(deliveryDelay))+epochRounds)
+	})
+}
