@@ -69,7 +69,6 @@ func newGenerator(t *testing.T, name string, options devnet.Options) *generator 
 
 // TestGenerate writes a fixture. See "Format fixtures" in docs/design/testing.md.
 func TestGenerate(t *testing.T) {
-	// An epoch is longer than the 48 rounds for which key shares are stored.
 	g := newGenerator(t, archiveName, devnet.Options{
 		KeyperCount: 3, Threshold: 3, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond, EpochDuration: 10 * time.Second,
 		Configure: func(_ string, role network.Role, config *node.Config) {
@@ -95,7 +94,10 @@ func TestGenerate(t *testing.T) {
 	g.recordTraders()
 	g.openBids("after the flush")
 	g.recordHistory()
+	pendingEntry, err := g.client.GetScheduleEntry(g.ctx, g.Pending.Release.Round)
+	require.NoError(t, err)
 	g.killNetwork()
+	g.deleteKeyShares(pendingEntry.Assignment.Epoch)
 
 	// The network goes on from the archived state, which gives the releases that a later version must match.
 	snapshot := g.packDirectory(g.cluster.Directory)
@@ -294,6 +296,15 @@ func (g *generator) killNetwork() {
 		node.Kill()
 	}
 	g.StoppedAt = time.Now().UTC()
+}
+
+// deleteKeyShares makes the keypers compute the key shares of epoch from their stored secret shares.
+func (g *generator) deleteKeyShares(epoch network.Epoch) {
+	paths, err := filepath.Glob(g.cluster.Join("nodes", "*", "data", "key-shares", fmt.Sprintf("*-%d-*.log", epoch)))
+	require.NoError(g.t, err)
+	for _, path := range paths {
+		require.NoError(g.t, os.Remove(path))
+	}
 }
 
 // recordStores records what no call shows.

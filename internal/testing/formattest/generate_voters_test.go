@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -37,27 +36,18 @@ func TestGenerateVoters(t *testing.T) {
 	recorded := votersRecord{OpenedRound: g.Opened[0].Release.Round}
 	wakeup.Sleep(g.ctx, time.Minute)
 
-	// Storing 400,000 bids would take 200 MB, so the round starts with that count.
-	progress, err := g.client.GetProgress(g.ctx)
-	require.NoError(t, err)
-	fullRound := progress.LastScheduledRound
 	g.getNode(receiverName).Stop()
-	g.editBidLogs(func(state *pebble.DB) error {
-		err := state.Set(binary.BigEndian.AppendUint64([]byte{'r'}, uint64(fullRound)), binary.BigEndian.AppendUint64(nil, 400_000), pebble.Sync)
-		// Some of those bids get bodies of zeros, which compress, so that a snapshot has two chunks.
+	g.editBidLogs(func(state *pebble.DB) (err error) {
+		// Unused keys with values of zeros, which compress, give a snapshot two chunks.
 		for index := range uint64(320) {
-			key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{'b'}, uint64(fullRound)), index)
+			key := binary.BigEndian.AppendUint64([]byte("zeros"), index)
 			err = errors.Join(err, state.Set(key, make([]byte, bid.MaxPayloadSize), pebble.NoSync))
 		}
 		return err
 	})
-	g.submitBids(fullRound, "1", "2", "3", "4")
-	surplus, err := g.client.Seal(g.ctx, g.cluster.TraderKey, fullRound, []byte("5"))
+	progress, err := g.client.GetProgress(g.ctx)
 	require.NoError(t, err)
-	if _, err := g.client.Submit(g.ctx, surplus); !errors.Is(err, client.ErrRoundFull) {
-		t.Fatalf("the fifth reserved bid: %v, expected %v", err, client.ErrRoundFull)
-	}
-	recorded.SurplusBid = surplus.Bytes()
+	g.submitBids(progress.LastScheduledRound, "pending")
 
 	g.interruptSnapshot()
 	g.openBids("behind the cursor")
@@ -68,7 +58,7 @@ func TestGenerateVoters(t *testing.T) {
 		g.restartNode(name)
 	}
 	g.editBidLogs(func(state *pebble.DB) error {
-		g.requirePrefixes(state, "m", "t", "i", "h", "b", "r", "q", "o", "a", "k", "\xff\xffc1")
+		g.requirePrefixes(state, "m", "t", "s", "e", "w", "k")
 		value, closer, err := state.Get(append([]byte{'k'}, g.cluster.Genesis.Roster.Keypers[0].Identity[:]...))
 		if err != nil {
 			return err

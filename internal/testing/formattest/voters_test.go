@@ -42,7 +42,8 @@ type votersRecord struct {
 	// OpenedRound is the first round with bids.
 	OpenedRound network.Round `json:"opened_round"`
 	// SurplusBid was refused, because its trader had used all reserved bids of its round.
-	SurplusBid []byte `json:"surplus_bid"`
+	// It is nil from format 2 on, where a full round needs a segment of a million real bids.
+	SurplusBid []byte `json:"surplus_bid,omitempty"`
 	// BehindCursor is a round whose bids were stored after the receiver had copied past their keys.
 	// It is nil in an archive without receiverName.
 	BehindCursor *recordedRound `json:"behind_cursor,omitempty"`
@@ -127,7 +128,7 @@ func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, w
 		machine := bidlog.NewMachine(store)
 		group, err := replication.Open(replication.Config{
 			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
-			InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role),
+			InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role), MaxFormat: bidlog.SegmentFormat,
 		})
 		if err == nil {
 			log = bidlog.NewLog(machine, group)
@@ -163,6 +164,9 @@ func TestBidLogKeepsItsCursorsOpeningTimesAndReservedCounts(t *testing.T) {
 		age := uint64(log.GetProgress().ClosedThrough-recorded.OpenedRound) / 2
 		if steps, err := log.PlanExpiry(age, 1); err != nil || len(steps) == 0 || steps[0].Round > recorded.OpenedRound {
 			t.Errorf("the first expiry step is %v, %v, expected a round up to %d", steps, err, recorded.OpenedRound)
+		}
+		if recorded.SurplusBid == nil {
+			return
 		}
 		sealed, err := bid.Parse(recorded.SurplusBid)
 		require.NoError(t, err)
