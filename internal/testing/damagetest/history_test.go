@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io/fs"
 	"io"
 	"maps"
 	"net/http"
@@ -116,6 +117,9 @@ func startPreviousRelease(t *testing.T) (*auction, string) {
 	return a, current
 }
 
+// In a table of minMultiBlockTableSize, offsets a quarter of it apart are in different blocks.
+const minMultiBlockTableSize = 128 << 10
+
 // The previous release wrote no parity, and the migration reads every block while it applies commands.
 func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 	a, current := startPreviousRelease(t)
@@ -129,7 +133,20 @@ func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 	}
 	gateways := a.cluster.GetNodes(network.RoleGateway)
 	for index, node := range gateways {
-		a.flipBits(node, "replication/current/state-*/*.sst", (float64(index)+0.5)/4)
+		directory := os.DirFS(node.Config.DataDirectory)
+		tables, err := fs.Glob(directory, "replication/current/state-*/*.sst")
+		require.NoError(t, err)
+		damagedCount := 0
+		for _, table := range tables {
+			info, err := fs.Stat(directory, table)
+			require.NoError(t, err)
+			// A flush just before the stop leaves a table of one block, which must stay intact on some gateway.
+			if index == 0 || info.Size() >= minMultiBlockTableSize {
+				a.flipBits(node, table, (float64(index)+0.5)/4)
+				damagedCount++
+			}
+		}
+		require.NotZero(t, damagedCount, "damaged tables of %s", node.Name)
 	}
 	a.startNodes(nodes...)
 	for _, node := range gateways {
