@@ -212,6 +212,10 @@ the least of all 43. The others used 0.77 to 1.16, their network tunnels and ker
 With exactly a threshold up, every round waits for the slowest of them. What is left is common to all keypers: two hashes, a signature and
 two batched verifications for each round. The next step is to sign on the vector kernel, which so far takes only public inputs.
 
+The true ten minutes ran once at 28f8305 on those machines, with hourly epochs and `peak`'s load. `round watch` had the first release after 0.72 s
+and all of them, in order, after **2.27 s**. Their proofs were complete after 3.42 s. The returning keyper computed no key share on demand.
+So promise 3 held with the default epochs, and the target of 2 s is missed. Short epochs were not measured again.
+
 ## Refused bids with 2 s epochs
 
 One run each on an idle 32-core machine:
@@ -225,4 +229,4 @@ The three violations that were printed were bids refused as beyond the schedule,
 bids about 2 s ahead, which is its whole epoch duration and all that the schedule promises. Whenever a DKG is late, those bids
 depend on an extension, which was proposed only an eighth of an epoch, 250 ms, before it was needed. The likely reason that a70d850 passed is that
 its DKGs had no coverage proofs and finished sooner; the logs were not kept. An extension takes equally long at any epoch duration, so it now
-starts a quarter of an epoch early, at most 500 ms as before.
+starts a quarter of an epoch early, at most 500 ms as before. A planner test shows the new margin; this entry has no run of the scenario with it.
