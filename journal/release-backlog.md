@@ -215,6 +215,8 @@ two batched verifications for each round. The next step is to sign on the vector
 The true ten minutes ran once at 28f8305 on those machines, with hourly epochs and `peak`'s load. `round watch` had the first release after 0.72 s
 and all of them, in order, after **2.27 s**. Their proofs were complete after 3.42 s. The returning keyper computed no key share on demand.
 So promise 3 held with the default epochs, and the target of 2 s is missed. Short epochs were not measured again.
+`tuvalo-bench` gave a `backlog_ms` of 2,368, and all 3,220,631 acknowledged bids opened. Its 46 violations came from our outage file: 42 name the
+21 keypers that never ran, and 4 name the round that was due at the declared start of the outage, just before the keyper was killed.
 
 ## Refused bids with 2 s epochs
 
