@@ -206,9 +206,14 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 			}
 			first := w.next.Load()
 			silentStreamCount++
-			err := w.readStream(ctx, node, func() { silentStreamCount = 0 })
-			if silentStreamCount >= minSilentStreams && errors.Is(err, errStreamStalled) {
-				w.pollIfBuffered(ctx, node, network.Round(first))
+			onMessage := func() { silentStreamCount = 0 }
+			err := w.readStream(ctx, node, onMessage)
+			isSilent := func() bool { return silentStreamCount >= minSilentStreams && errors.Is(err, errStreamStalled) }
+			if isSilent() && holdsRound(ctx, node, network.Round(first)) {
+				// An outage may have ended since the timeout, so only a further silent stream shows a buffering proxy.
+				if err = w.readStream(ctx, node, onMessage); isSilent() {
+					w.pollReleases(ctx, node, network.Round(first))
+				}
 			}
 			err = fmt.Errorf("%s: %w", node.member.Name, err)
 			w.streaming.Delete(node)
@@ -274,24 +279,25 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint, onMessage
 	return getStreamError(stream.Err())
 }
 
-// pollIfBuffered asks node for one release after another, until a request fails, if node holds the round that its
-// stream has not delivered. In an outage it does not, so a backlog still arrives through streams.
-func (w *releaseWatch) pollIfBuffered(ctx context.Context, node *endpoint, undelivered network.Round) {
+// holdsRound reports whether node claims a release of round or of a later one.
+func holdsRound(ctx context.Context, node *endpoint, round network.Round) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
+	defer cancel()
+	request := &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Latest{Latest: true}}
+	latest, err := fetchRelease(ctx, node, request)
+	return err == nil && latest.Round >= round
+}
+
+// pollReleases asks node for one release after another, from undelivered on, until a request fails.
+func (w *releaseWatch) pollReleases(ctx context.Context, node *endpoint, undelivered network.Round) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	poll := func(request *tuvalov1.GetRoundRequest, timeout time.Duration) (network.Release, error) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		return fetchRelease(ctx, node, request)
-	}
-	latest, err := poll(&tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Latest{Latest: true}}, 2*hedgeDelay)
-	if err != nil || latest.Round < undelivered {
-		return
-	}
 	for round := undelivered; ctx.Err() == nil; round++ {
 		round = max(round, network.Round(w.next.Load()))
 		request := &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}}
-		release, err := poll(request, w.client.genesis.GetPeriod()+2*hedgeDelay)
+		requestContext, cancel := context.WithTimeout(ctx, w.client.genesis.GetPeriod()+2*hedgeDelay)
+		release, err := fetchRelease(requestContext, node, request)
+		cancel()
 		if err != nil || release.Round != round {
 			return
 		}

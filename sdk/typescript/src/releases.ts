@@ -1,7 +1,7 @@
 // Fetches and streams verified releases.
 import { getBackoffMs, Scope } from "./deadline.js";
 import { getMessage, VerificationError } from "./errors.js";
-import { clampTimeUntil, type NodePool, RELEASE_ROLES } from "./nodes.js";
+import { clampTimeUntil, type Endpoint, type NodePool, RELEASE_ROLES } from "./nodes.js";
 import type { Schedule } from "./schedule.js";
 import { prepareVerifier, type Release } from "./statements.js";
 
@@ -38,9 +38,11 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
   let round = firstRound;
   // Preparing before the wait for a round keeps a key change off the live path.
   const prepareRound = async () => prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
+  // This node has claimed to hold `round` after its stream had delivered nothing.
+  let holder: Endpoint | undefined;
   for (let failureCount = 0; ; failureCount++) {
     let verifyRelease = await prepareRound();
-    const [endpoint] = nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers);
+    const endpoint = holder ?? nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers)[0];
     const stream = new Scope(scope.signal);
     // The timeout grows, so that a link slower than STALL_TIMEOUT_MS still makes progress.
     stream.setTimeout(clampTimeUntil(genesis.getTriggerTimeMs(round), MAX_FIRST_WAIT_MS) + STALL_TIMEOUT_MS * Math.min(failureCount + 1, 10));
@@ -51,6 +53,7 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
           scope.signal.throwIfAborted();
           yield verifyRelease(release);
           failureCount = 0;
+          holder = undefined;
           round++;
           verifyRelease = await prepareRound();
           stream.setTimeout(genesis.periodMs + STALL_TIMEOUT_MS);
@@ -62,11 +65,11 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
       stream.end();
     }
     scope.signal.throwIfAborted();
-    // A node that holds the release, after two streams have delivered nothing, is behind a proxy that buffers them.
     const poll = (selector: { case: "round"; value: bigint } | { case: "latest"; value: true }, timeoutMs: number) =>
       new Scope(scope.signal).setTimeout(timeoutMs).run(({ signal }) => endpoint.rounds.getRound({ selector }, { signal }));
     try {
-      if (failureCount > 0 && Number((await poll({ case: "latest", value: true }, STALL_TIMEOUT_MS)).release?.round) >= round) {
+      if (holder) {
+        holder = undefined;
         for (;;) {
           const { release } = await poll({ case: "round", value: BigInt(round) }, genesis.periodMs + STALL_TIMEOUT_MS);
           yield verifyRelease(release);
@@ -74,6 +77,11 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
           round++;
           verifyRelease = await prepareRound();
         }
+      }
+      if (failureCount > 0 && Number((await poll({ case: "latest", value: true }, STALL_TIMEOUT_MS)).release?.round) >= round) {
+        // An outage may have ended since the timeout, so only a further silent stream shows a buffering proxy.
+        holder = endpoint;
+        continue;
       }
     } catch {
       // As above.

@@ -118,6 +118,26 @@ test("a stream that fails, skips or stalls is resumed at the same round", async 
   await stream.return();
 });
 
+test("a watch polls only if a stream is silent although its node already held the round", async () => {
+  for (const isBuffered of [false, true]) {
+    const selectors = [];
+    const client = createClient({
+      getRound: [({ selector }) => {
+        selectors.push(selector.case);
+        return { release: releases[0] };
+      }],
+      // Without a buffering proxy, the outage ends with the first request for the latest round.
+      watchRounds: [async function* () {
+        yield isBuffered || selectors.length === 0 ? await failCall() : { releases: [releases[0]] };
+      }],
+    });
+    const stream = client.watchReleases(7);
+    assert.equal((await stream.next()).value.key, network.rounds[0].opening.key);
+    await stream.return();
+    assert.deepEqual(selectors, isBuffered ? ["latest", "round"] : ["latest"]);
+  }
+});
+
 test("a refusal is reported only if no other copy of the bid can be stored", async () => {
   await assert.rejects(createClient({ submitBids: [failCall, refuseBids(RefusalReason.TOO_LATE)] }).submit(bid), { name: "RefusalError", reason: "too_late" });
   for (const behaviours of [[failCall, refuseBids(RefusalReason.RATE_LIMITED)], [refuseBids(RefusalReason.EXPIRED)]]) {
