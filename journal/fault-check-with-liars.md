@@ -57,7 +57,7 @@ Clients see little of promise 1 and nothing of promise 5, and no gateway, regist
 - **An overdue round blamed an opener** that had failed earlier, while the cause was a registry outage. Fixed.
 - A node that restarted four times in 15 s was briefly reported as running but not diallable, in a rehearsal. Not changed.
 
-The 30 minutes were not repeated after the SDK fixes. Two rehearsals on one machine, with 8 keypers and the timeline compressed five and ten times, had no violation.
+The 30 minutes were not repeated after the SDK fixes. Two rehearsals on one machine, with 8 keypers and the timeline compressed five and ten times, had no violation, and neither had a third after the fixes.
 
 ## Scenarios
 
