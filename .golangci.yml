@@ -15,6 +15,7 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/wire
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/protocol
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
@@ -28,6 +29,7 @@ linters:
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/protocol
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
@@ -40,6 +42,7 @@ linters:
           files: ["**/internal/protocol/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
@@ -50,6 +53,18 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/client
         storage:
           files: ["**/internal/storage/**", "!$test", "!**/*test/*.go"]
+          deny:
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/registry
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/opener
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/cli
+            - pkg: github.com/tuvalo-exchange/tuvalo/client
+        compute:
+          files: ["**/internal/compute/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
@@ -91,6 +106,7 @@ linters:
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/registry
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/opener
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/cli
             - pkg: github.com/tuvalo-exchange/tuvalo/client
         registry:
@@ -112,11 +128,12 @@ linters:
         public:
           files: ["${base-path}/bid/**", "${base-path}/client/**", "${base-path}/network/**", "${base-path}/proof/**", "!$test", "!**/*test/*.go"]
           deny:
-            - pkg: github.com/tuvalo-exchange/tuvalo/internal/node/transport
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/registry
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/opener
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/cli
         production:
           files: ["$all", "!**/internal/testing/**", "!**/cmd/tuvalo-bench/**", "!$test", "!**/*test/*.go"]

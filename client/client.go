@@ -26,7 +26,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )

@@ -9,7 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

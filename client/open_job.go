@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 )
 
 // replayMinGain is the gain for which a part of a round that is not urgent is requested again. Its

@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 )
 

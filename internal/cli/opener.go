@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )

@@ -7,7 +7,7 @@ import (
 	runtimemetrics "runtime/metrics"
 	"sync"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 )
 
 // Each collection stops the world twice, and has to wait for opening threads that

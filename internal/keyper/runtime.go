@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 )
 
 // timerSlack slows the Go runtime's monitor thread, which otherwise polls every 20 µs

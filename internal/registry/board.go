@@ -13,8 +13,8 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/opener/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )

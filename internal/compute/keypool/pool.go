@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/priority"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/priority"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
