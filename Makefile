@@ -128,9 +128,10 @@ test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
-# Upgrades a network of the previous release, and runs that release's clients against this version. Needs the git history.
-PREVIOUS_RELEASE := a70d850
-PREVIOUS := $(TOOLS)/release-$(PREVIOUS_RELEASE)
+# Upgrades a running network of the previous version, runs that version's clients against this one,
+# and repairs damaged data of the first version. Needs the git history.
+FIRST := $(TOOLS)/version-a70d850
+PREVIOUS := $(TOOLS)/version-c75aba3
 .PHONY: test-upgrade test-upgrade-rolling test-upgrade-damage
 test-upgrade:
 	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-damage
@@ -138,12 +139,12 @@ test-upgrade:
 test-upgrade-rolling: build $(PREVIOUS)/bin/tuvalo
 	go test ./internal/testing/upgradetest -count 1 -previous-directory $(PREVIOUS)/bin -current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 
-test-upgrade-damage: $(PREVIOUS)/bin/tuvalo
-	go test ./internal/testing/damagetest -count 1 -run Upgrade -previous-binary $(PREVIOUS)/bin/tuvalo
+test-upgrade-damage: $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
+	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(PREVIOUS)/bin/tuvalo
 
-$(PREVIOUS)/bin/tuvalo:
-	mkdir -p $(PREVIOUS)/source
-	git archive --output $(PREVIOUS)/source.tar $(PREVIOUS_RELEASE)
-	tar -xf $(PREVIOUS)/source.tar -C $(PREVIOUS)/source
-	go -C $(PREVIOUS)/source build -trimpath -buildvcs=false -o ../bin/ ./cmd/...
-	rm -r $(PREVIOUS)/source $(PREVIOUS)/source.tar
+$(TOOLS)/version-%/bin/tuvalo:
+	mkdir -p $(TOOLS)/version-$*/source
+	git archive --output $(TOOLS)/version-$*/source.tar $*
+	tar -xf $(TOOLS)/version-$*/source.tar -C $(TOOLS)/version-$*/source
+	go -C $(TOOLS)/version-$*/source build -trimpath -buildvcs=false -o ../bin/ ./cmd/...
+	rm -r $(TOOLS)/version-$*/source $(TOOLS)/version-$*/source.tar

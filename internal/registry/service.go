@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -87,12 +86,6 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	return description, nil
 }
 
-// hasOldPeer reports whether a node is known to run a release that cannot verify a roster with an exchange key.
-func (s *server) hasOldPeer() bool {
-	isOld := func(peer network.Identity) bool { return s.runtime.Mesh.GetWireLevel(peer) == 1 }
-	return s.group.GetActiveFormat() == 1 || slices.ContainsFunc(s.follower.ListPeers(network.Roles...), isOld)
-}
-
 // copyApproval drops unknown fields, which would otherwise pad the log.
 func copyApproval(approval *tuvalov1.RosterApproval) *tuvalov1.RosterApproval {
 	return &tuvalov1.RosterApproval{Signer: approval.GetSigner(), Signature: approval.GetSignature()}
@@ -105,9 +98,6 @@ func (s *server) ProposeRoster(ctx context.Context, request *connect.Request[tuv
 	}
 	var reader convert.Reader
 	roster := reader.ReadRoster(message)
-	if roster.Exchange != s.follower.GetChain().GetLatestRoster().Exchange && s.hasOldPeer() {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("upgrade every node before the exchange's key is replaced"))
-	}
 	proposal, err := s.executeApproval(ctx, &reader, roster.ComputeHash(), &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_ProposeRoster{
 		ProposeRoster: &tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(roster), Approval: copyApproval(request.Msg.GetApproval())},
 	}})

@@ -15,9 +15,6 @@ import (
 
 // This file connects package relay, which has the protocol and its invariants, to the mesh.
 
-// relayWireLevel is the first wire level with compact appends.
-const relayWireLevel = 2
-
 // lockedAssembler is shared by the connections' read goroutines, which hash in parallel.
 type lockedAssembler struct {
 	sync.Mutex
@@ -44,10 +41,10 @@ func (g *Group) registerRelayHandlers() {
 	mesh.Handle(transport.KindCommandRequest, g.handleCommandRequest)
 }
 
-// isRelayed reports whether a command that is forwarded to or from peer also goes straight
+// isRelayed reports whether a forwarded command also goes straight
 // to the followers. The proposer and the leader both apply this rule, so they need no flag.
-func (g *Group) isRelayed(peer network.Identity, command []byte) bool {
-	return len(command) >= g.limits.minRelayedSize && g.config.Mesh.GetWireLevel(peer) >= relayWireLevel
+func (g *Group) isRelayed(command []byte) bool {
+	return len(command) >= g.limits.minRelayedSize
 }
 
 // relayCommand sends command to every follower, this replica included.
@@ -87,7 +84,7 @@ func (g *Group) handleCommandRequest(from network.Identity, payload []byte) {
 // sendAppend sends a MsgApp in its compact form if possible, and reports whether it is queued.
 func (r *replica) sendAppend(p *peer, message *raftpb.Message) bool {
 	mesh, to := r.group.config.Mesh, p.identity
-	if compact := r.compactor.Compact(time.Now(), message); compact != nil && mesh.GetWireLevel(to) >= relayWireLevel {
+	if compact := r.compactor.Compact(time.Now(), message); compact != nil {
 		return mesh.Send(to, transport.KindCompactAppend, marshalMessage(compact))
 	}
 	payload := marshalMessage(message)

@@ -103,7 +103,7 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 		case target.leader == g.config.Self:
 			reply = g.submitRequest(ctx, queue, &request{command: command})
 		default:
-			if !hasRelayed && g.isRelayed(target.leader, command) {
+			if !hasRelayed && g.isRelayed(command) {
 				g.relayCommand(target.leader, command)
 				hasRelayed = true
 			}
@@ -166,7 +166,7 @@ func (g *Group) newRequestHandler(queue chan *request) func(context.Context, net
 			return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
 		}
 		pending := &request{command: command}
-		if g.isRelayed(from, command) {
+		if g.isRelayed(command) {
 			pending.reference = new(relay.NewReference(from, command))
 		}
 		reply := g.submitRequest(ctx, queue, pending)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
@@ -50,7 +49,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 		return nil, err
 	}
 	conn := newFramedConnection(stream, socket, lane)
-	conn.level = m.findLevel(lane, stream.ConnectionState().NegotiatedProtocol)
+	_, conn.level = m.parseProtocol(stream.ConnectionState().NegotiatedProtocol)
 	defer context.AfterFunc(ctx, conn.close)()
 	// In TLS 1.3 the client finishes before the server has checked it, so the
 	// connection counts only once the server has answered a ping.
@@ -66,7 +65,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 
 func (m *Mesh) accept(ctx context.Context) {
 	config := m.createTLSConfig(func(identity network.Identity) bool { return m.getPeer(identity) != nil })
-	for lane := range inboundLaneCount {
+	for lane := range laneCount {
 		config.NextProtos = append(config.NextProtos, m.listProtocols(lane)...)
 	}
 	defer context.AfterFunc(ctx, func() { m.config.Listener.Close() })()
@@ -108,15 +107,15 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	if err != nil {
 		return err
 	}
-	source, protocolIndex := m.getPeer(identity), slices.Index(config.NextProtos, state.NegotiatedProtocol)
+	source := m.getPeer(identity)
+	lane, level := m.parseProtocol(state.NegotiatedProtocol)
 	if identity == m.self && !m.isOwnCertificate(&state) {
 		host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 		source.symptoms.duplicate.record(host)
 	}
-	if source == nil || protocolIndex < 0 {
+	if source == nil || level == 0 {
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
 	}
-	lane := Lane(protocolIndex / WireLevel)
 	lease.Release()
 	source.serve(newFramedConnection(stream, socket, lane), lane)
 	return nil

@@ -14,9 +14,9 @@ const (
 )
 
 func init() {
-	kindSpecs[KindTestLive] = kindSpec{"test live", Live, anyRole, 1024}
-	kindSpecs[KindTestBulk] = kindSpec{"test bulk", Bulk, anyRole, MaxMessageSize}
-	kindSpecs[KindTestRegistryOnly] = kindSpec{"test registry only", Live, registries, 1024}
+	kindSpecs[KindTestLive] = kindSpec{"test live", Live, anyRole, 1024, WireLevel}
+	kindSpecs[KindTestBulk] = kindSpec{"test bulk", Bulk, anyRole, MaxMessageSize, WireLevel}
+	kindSpecs[KindTestRegistryOnly] = kindSpec{"test registry only", Live, registries, 1024, WireLevel}
 }
 
 // Ping sends a ping on conn and waits for the answer.

@@ -20,8 +20,6 @@ const (
 	Bulk
 	Raft
 	laneCount
-	// A leader of wire level 1 sends snapshot chunks on three more lanes, and disconnects if they are refused.
-	inboundLaneCount = laneCount + 3
 )
 
 // Kind identifies the format and the handler of a message or call.
@@ -33,6 +31,8 @@ type kindSpec struct {
 	senders []network.Role
 	// maxSize bounds a message or request.
 	maxSize int
+	// level is the lowest wire level that has the kind.
+	level int
 }
 
 var (
@@ -96,66 +96,60 @@ const (
 	KindCheckArchived
 )
 
-// Gateways: 96 to 127.
-const ()
-
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
-// kindSpecs lists every kind. Example: KindTick: {"tick", Live, registries, 256}.
+// kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
-	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize},
-	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10},
-	KindPropose:        {"propose", Raft, replicas, MaxMessageSize},
-	KindCommand:        {"command", Raft, replicas, MaxMessageSize},
-	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize},
-	KindCommandRequest: {"command request", Raft, replicas, 8},
-	KindReadIndex:      {"read index", Raft, replicas, 0},
-	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize},
+	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 2},
+	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 2},
+	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 2},
+	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 2},
+	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 2},
+	KindCommandRequest: {"command request", Raft, replicas, 8, 2},
+	KindReadIndex:      {"read index", Raft, replicas, 0, 2},
+	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 2},
 
 	// The repair of a replica.
-	KindPinState:     {"pin state", Bulk, replicas, 64},
-	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize},
-	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize},
+	KindPinState:     {"pin state", Bulk, replicas, 64, 2},
+	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 2},
+	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 2},
 
 	// The backfill of a gateway's history.
-	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize},
-	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize},
+	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 2},
+	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 2},
 
 	// Triggers, the schedule and the DKG board.
-	KindTicks:         {"ticks", Live, anyRole, 2 << 10},
-	KindProbe:         {"probe", Live, anyRole, 64},
-	KindProbeAnswer:   {"probe answer", Live, registries, 64},
-	KindClockSample:   {"clock sample", Live, registries, 0},
-	KindScheduleHead:  {"schedule head", Live, anyRole, 256},
-	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256},
-	KindBoardHead:     {"board head", Live, registries, 64 << 10},
-	KindBoardFetch:    {"board fetch", Bulk, keypers, 64},
-	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20},
+	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 2},
+	KindProbe:         {"probe", Live, anyRole, 64, 2},
+	KindProbeAnswer:   {"probe answer", Live, registries, 64, 2},
+	KindClockSample:   {"clock sample", Live, registries, 0, 2},
+	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 2},
+	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 2},
+	KindBoardHead:     {"board head", Live, registries, 64 << 10, 2},
+	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 2},
+	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 2},
 
 	// Opening times, cutoffs and anchors.
-	KindClockRequest:     {"clock request", Live, anyRole, 0},
-	KindBidSet:           {"bid set", Live, gateways, 512},
-	KindCountersignature: {"countersignature", Live, registries, 512},
+	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
+	KindBidSet:           {"bid set", Live, gateways, 512, 2},
+	KindCountersignature: {"countersignature", Live, registries, 512, 2},
 
 	// The groups' founding.
-	KindRegistryFounding: {"registry founding", Live, registries, 8},
-	KindGatewayFounding:  {"gateway founding", Live, gateways, 8},
-	KindClosedRound:      {"closed round", Live, gateways, 8},
+	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},
+	KindGatewayFounding:  {"gateway founding", Live, gateways, 8, 2},
+	KindClosedRound:      {"closed round", Live, gateways, 8, 2},
 
 	// Releases and range sync.
-	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10},
-	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64},
-	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10},
-	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64},
-	KindCheckArchived:     {"check archived", Bulk, keypers, 64},
+	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 2},
+	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 2},
+	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 2},
+	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
+	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
-	KindFindBids: {"find bids", Raft, gateways, 4 << 20},
-
-	// Gateways.
-	//
+	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},
 }
 
 func (k Kind) isAllowedOn(lane Lane) bool {

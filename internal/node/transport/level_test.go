@@ -16,7 +16,7 @@ func TestKindsAboveThePeersWireLevelAreNotSent(t *testing.T) {
 	require.Equal(t, transport.WireLevel, sender.GetWireLevel(target))
 	require.Zero(t, sender.GetWireLevel(network.Identity{1}))
 
-	sender.OverrideWireLevel(target, 1)
+	sender.OverrideWireLevel(target, transport.WireLevel-1)
 	require.False(t, sender.Send(target, transport.KindTestLive, nil))
 	_, err := sender.Call(t.Context(), target, transport.KindTestLive, nil)
 	require.ErrorIs(t, err, transport.ErrUnsupportedKind)

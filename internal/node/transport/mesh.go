@@ -216,8 +216,7 @@ func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
 
 // SendUrgent is Send for a small message that may overtake earlier ones of its kind.
 func (m *Mesh) SendUrgent(to network.Identity, kind Kind, payload []byte) bool {
-	// At wire level 1, a kind is accepted only on its own lane.
-	if kind.isAllowedOn(Live) && m.GetWireLevel(to) > 1 {
+	if kind.isAllowedOn(Live) {
 		return m.sendOnLane(to, Live, kind, payload)
 	}
 	return m.Send(to, kind, payload)

@@ -41,7 +41,7 @@ type peer struct {
 	symptoms         peerSymptoms
 
 	mutex        sync.Mutex
-	closeInbound [inboundLaneCount]context.CancelFunc
+	closeInbound [laneCount]context.CancelFunc
 }
 
 func newPeer(mesh *Mesh, description Peer) *peer {

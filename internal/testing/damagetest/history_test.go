@@ -24,8 +24,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-var previousBinary = flag.String("previous-binary", "",
-	"path of the previous release's tuvalo, for the tests of an upgrade")
+var (
+	firstBinary    = flag.String("first-binary", "", "path of the first version's tuvalo, which writes data of format 1")
+	previousBinary = flag.String("previous-binary", "", "path of the previous version's tuvalo, for a rolling upgrade")
+)
 
 // readMetric returns 0 if the node or the metric is absent.
 func readMetric(node *devnet.Node, name string) float64 {
@@ -90,21 +92,21 @@ func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
 	a.requireSameBids()
 }
 
-// startPreviousRelease also returns the path of the current release.
-func startPreviousRelease(t *testing.T) (*auction, string) {
-	if *previousBinary == "" {
-		t.Skip("pass -previous-binary")
+// startOldVersion runs the tuvalo at oldBinary, and also returns the path of the current version.
+func startOldVersion(t *testing.T, oldBinary string) (*auction, string) {
+	if oldBinary == "" {
+		t.Skip("needs -first-binary and -previous-binary; run `make test-upgrade`")
 	}
 	t.Parallel()
 	current, err := os.Executable()
 	require.NoError(t, err)
-	a := startAuction(t, devnet.Options{Command: []string{*previousBinary},
+	a := startAuction(t, devnet.Options{Command: []string{oldBinary},
 		Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {
 			config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
 		}})
 	// The exchange keeps the previous release throughout. A line of its output stands for a bid.
 	a.openBids = func(round network.Round) (bids []client.OpenedBid) {
-		output, err := exec.CommandContext(a.ctx, *previousBinary, "round", "open", fmt.Sprint(round), "--json",
+		output, err := exec.CommandContext(a.ctx, oldBinary, "round", "open", fmt.Sprint(round), "--json",
 			"--network", a.cluster.Join(devnet.NetworkFileName), "--key", a.cluster.Join(devnet.ExchangeKeyFileName)).Output()
 		require.NoError(t, err)
 		for line := range bytes.Lines(output) {
@@ -122,7 +124,7 @@ const minMultiBlockTableSize = 128 << 10
 
 // The previous release wrote no parity, and the migration reads every block while it applies commands.
 func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
-	a, current := startPreviousRelease(t)
+	a, current := startOldVersion(t, *firstBinary)
 	for range 10 {
 		a.settleBids(150)
 	}
@@ -162,7 +164,7 @@ func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 
 // A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
 func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
-	a, current := startPreviousRelease(t)
+	a, current := startOldVersion(t, *previousBinary)
 	// This much needs several chunks, which the previous release sends concurrently.
 	for range 30 {
 		a.settleBids(150)
