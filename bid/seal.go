@@ -20,13 +20,17 @@ import (
 // Sealer seals bids to one round, for any number of traders. It holds no secret
 // and is safe for concurrent use.
 type Sealer struct {
-	target Target
+	target   Target
+	marketID network.Hash
 	// powers has the base e(public key, H(round)).
 	powers *curve.PowerTable
 }
 
-// NewSealer computes the one pairing that all bids for target share.
-func NewSealer(target Target) (*Sealer, error) {
+// NewSealer is NewMarketSealer for the default market.
+func NewSealer(target Target) (*Sealer, error) { return NewMarketSealer(target, target.NetworkID) }
+
+// NewMarketSealer computes the one pairing that all bids for target share. Only the market marketID accepts them.
+func NewMarketSealer(target Target, marketID network.Hash) (*Sealer, error) {
 	if target.Round == 0 {
 		return nil, errors.New("round is 0, expected at least 1")
 	}
@@ -38,17 +42,18 @@ func NewSealer(target Target) (*Sealer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("pair the public key with round %d: %w", target.Round, err)
 	}
-	return &Sealer{target: target, powers: curve.NewPowerTable(&base)}, nil
+	return &Sealer{target: target, marketID: marketID, powers: curve.NewPowerTable(&base)}, nil
 }
 
 // Encapsulation is the part of sealing that does not depend on the payload, so it
 // can be prepared before the price is known. A trader may seal several bids with
 // one. It holds the key of those bids, and is safe for concurrent use.
 type Encapsulation struct {
-	target *Target
-	trader ed25519.PrivateKey
-	point  network.G1
-	cipher cipher.AEAD
+	target   *Target
+	marketID network.Hash
+	trader   ed25519.PrivateKey
+	point    network.G1
+	cipher   cipher.AEAD
 }
 
 // Encapsulate returns a fresh encapsulation for trader.
@@ -60,7 +65,7 @@ func (s *Sealer) Encapsulate(trader ed25519.PrivateKey) *Encapsulation {
 func (s *Sealer) encapsulate(trader ed25519.PrivateKey, scalar *fr.Element) *Encapsulation {
 	point, pairingValue := curve.MultiplyGenerator(scalar), s.powers.Raise(scalar)
 	key := s.target.deriveKey(&pairingValue, network.GetIdentity(trader), point.Bytes())
-	return &Encapsulation{target: &s.target, trader: trader, point: point.Bytes(), cipher: key.newCipher()}
+	return &Encapsulation{target: &s.target, marketID: s.marketID, trader: trader, point: point.Bytes(), cipher: key.newCipher()}
 }
 
 // Format implements fmt.Formatter, so that no format verb prints a key.
@@ -99,6 +104,6 @@ func (e *Encapsulation) sealPlaintext(id ID, nonce, plaintext []byte) []byte {
 	// GCM does not allow its destination to overlap the associated data.
 	header := [headerSize]byte(data)
 	data = e.cipher.Seal(data, nonce, plaintext, header[:])
-	signature := network.Sign(e.trader, computeSignedDigest(e.target.NetworkID, data))
+	signature := network.Sign(e.trader, computeSignedDigest(e.marketID, data))
 	return append(data, signature[:]...)
 }

@@ -132,34 +132,34 @@ func (s *Sealed) Bytes() []byte { return s.data }
 // ComputeHash returns the bid hash of receipts and bid roots: the SHA-256 of Bytes.
 func (s *Sealed) ComputeHash() network.Hash { return sha256.Sum256(s.data) }
 
-// VerifySignature checks that Trader signed the whole bid for the network networkID.
-func (s *Sealed) VerifySignature(networkID network.Hash) error {
-	return VerifySignatures([]*Sealed{s}, networkID)[0]
+// VerifySignature checks that Trader signed the whole bid for the market marketID.
+func (s *Sealed) VerifySignature(marketID network.Hash) error {
+	return VerifySignatures([]*Sealed{s}, marketID)[0]
 }
 
 // VerifySignatures returns the result of VerifySignature for each of bids, in about half of the time.
-func VerifySignatures(bids []*Sealed, networkID network.Hash) []error {
+func VerifySignatures(bids []*Sealed, marketID network.Hash) []error {
 	claims, errs := make([]eddsa.Claim, len(bids)), make([]error, len(bids))
 	for i, s := range bids {
 		offset := len(s.data) - signatureSize
 		claims[i] = eddsa.Claim{
-			PublicKey: s.Trader, Digest: computeSignedDigest(networkID, s.data[:offset]), Signature: network.Signature(s.data[offset:]),
+			PublicKey: s.Trader, Digest: computeSignedDigest(marketID, s.data[:offset]), Signature: network.Signature(s.data[offset:]),
 		}
 	}
 	for i, isValid := range eddsa.VerifyBatch(claims) {
 		if !isValid {
-			errs[i] = fmt.Errorf("bid %s has no valid signature of trader %s for network %s", bids[i].ID, bids[i].Trader, networkID)
+			errs[i] = fmt.Errorf("bid %s has no valid signature of trader %s for market %s", bids[i].ID, bids[i].Trader, marketID)
 		}
 	}
 	return errs
 }
 
-func computeSignedDigest(networkID network.Hash, unsigned []byte) network.Hash {
+func computeSignedDigest(marketID network.Hash, unsigned []byte) network.Hash {
 	hash := sha256.Sum256(unsigned)
-	return digest.New("tuvalo/bid/v1").AddFixed(networkID[:]).AddFixed(hash[:]).Sum()
+	return digest.New("tuvalo/bid/v1").AddFixed(marketID[:]).AddFixed(hash[:]).Sum()
 }
 
 // ComputeLookupDigest returns what a trader signs to look up one of its bids.
-func ComputeLookupDigest(networkID network.Hash, trader network.Identity, id ID) network.Hash {
-	return digest.New("tuvalo/bid-lookup/v1").AddFixed(networkID[:]).AddFixed(trader[:]).AddFixed(id[:]).Sum()
+func ComputeLookupDigest(marketID network.Hash, trader network.Identity, id ID) network.Hash {
+	return digest.New("tuvalo/bid-lookup/v1").AddFixed(marketID[:]).AddFixed(trader[:]).AddFixed(id[:]).Sum()
 }

@@ -32,7 +32,7 @@ func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.A
 	defer unbind()
 	callContext, cancel := context.WithTimeout(bound, registryTimeout)
 	defer cancel()
-	collector := anchor.NewCollector(c.GetChain().ID, entry.Epoch.Roster)
+	collector := anchor.NewCollector(c.GetChain().MarketID, entry.Epoch.Roster)
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, member := range entry.Epoch.Roster.Registries {

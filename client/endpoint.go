@@ -113,7 +113,8 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 
 // getMembers returns the endpoints that have role, in roster order.
 func (p *endpointPool) getMembers(role network.Role) []*endpoint {
-	members := p.getChain().GetLatestRoster().GetMembers(role)
+	chain := p.getChain()
+	members := chain.GetMembers(chain.GetLatestRoster(), role)
 	endpoints := make([]*endpoint, len(members))
 	for index, member := range members {
 		endpoints[index] = p.getEndpoint(member)

@@ -72,12 +72,12 @@ func (e *Exchange) IssueToken(lifetime time.Duration) (string, error) {
 	case !grant.IsRoot() && lifetime > time.Until(grant.ExpiresAt):
 		return "", fmt.Errorf("lifetime is %s, but credential %q expires at %s", lifetime, grant.Name, grant.ExpiresAt.Format(time.RFC3339))
 	}
-	token, err := credential.IssueToken(e.holder.Key, e.client.GetChain().ID, lifetime)
+	token, err := credential.IssueToken(e.holder.Key, e.client.GetChain().MarketID, lifetime)
 	return e.holder.AttachGrant(token), err
 }
 
 func newAuthorizedRequest[T any](e *Exchange, gateway *endpoint, message *T) (*connect.Request[T], error) {
-	token, err := credential.IssueGatewayToken(e.holder.Key, e.client.GetChain().ID, gateway.member.Identity, tokenLifetime)
+	token, err := credential.IssueGatewayToken(e.holder.Key, e.client.GetChain().MarketID, gateway.member.Identity, tokenLifetime)
 	request := connect.NewRequest(message)
 	request.Header().Set("Authorization", "Bearer "+e.holder.AttachGrant(token))
 	return request, err

@@ -29,7 +29,7 @@ func (c *Client) LookupBid(ctx context.Context, trader ed25519.PrivateKey, id bi
 		return Lookup{}, err
 	}
 	identity := network.GetIdentity(trader)
-	signature := network.Sign(trader, bid.ComputeLookupDigest(c.GetChain().ID, identity, id))
+	signature := network.Sign(trader, bid.ComputeLookupDigest(c.GetChain().MarketID, identity, id))
 	request := &tuvalov1.LookupBidRequest{Trader: identity[:], BidId: id[:], Signature: signature[:]}
 	lookup, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (Lookup, error) {
 		response, err := gateway.bids.LookupBid(ctx, connect.NewRequest(request))

@@ -83,7 +83,7 @@ func (c *Client) verifyGatewayAnswer(ctx context.Context, node *endpoint, signer
 		if err := verify(chain); err != nil {
 			return err
 		}
-		if _, found := chain.GetLatestRoster().FindMember(network.RoleGateway, signer); !found {
+		if _, found := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, signer); !found {
 			return fmt.Errorf("signer %s is not a gateway of the latest roster", signer)
 		}
 		return nil

@@ -23,14 +23,14 @@ type sealerCache struct {
 	sealers map[network.Round]func() (*bid.Sealer, error)
 }
 
-func (s *sealerCache) getSealer(target bid.Target) (*bid.Sealer, error) {
+func (s *sealerCache) getSealer(target bid.Target, marketID network.Hash) (*bid.Sealer, error) {
 	s.mutex.Lock()
 	create := s.sealers[target.Round]
 	if create == nil {
 		if len(s.sealers) == maxCachedSealers {
 			delete(s.sealers, slices.Min(slices.Collect(maps.Keys(s.sealers))))
 		}
-		create = sync.OnceValues(func() (*bid.Sealer, error) { return bid.NewSealer(target) })
+		create = sync.OnceValues(func() (*bid.Sealer, error) { return bid.NewMarketSealer(target, marketID) })
 		s.sealers[target.Round] = create
 	}
 	s.mutex.Unlock()
@@ -48,7 +48,7 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	if err != nil {
 		return nil, err
 	}
-	sealer, err := c.sealers.getSealer(bid.NewTarget(c.GetChain().ID, entry.Epoch, round))
+	sealer, err := c.sealers.getSealer(bid.NewTarget(c.GetChain().ID, entry.Epoch, round), c.GetChain().MarketID)
 	if err != nil {
 		return nil, err
 	}

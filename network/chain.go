@@ -37,9 +37,9 @@ func VerifyVotes(members []Member, votes []Vote, message Hash, minimum int) erro
 
 // RosterChange is a roster with the approvals that make it the next version.
 //
-// A change of the gateways alone needs the exchange's approval. Any other
-// change needs a threshold of the preceding roster's keypers, and the
-// exchange's approval too if it includes the gateways. The exchange's key is
+// A change of the gateways alone, or a market's retirement, needs the exchange's approval.
+// Any other change needs a threshold of the preceding roster's keypers, and the
+// exchange's approval too if it includes gateways or creates a market. The exchange's key is
 // replaced in a change of its own, by that key or by a threshold of the keypers.
 type RosterChange struct {
 	Roster Roster `json:"roster"`
@@ -56,8 +56,9 @@ func ComputeApprovalDigest(networkID Hash, roster *Roster) Hash {
 
 // GetRequiredApprovals returns who must approve next as the successor of r.
 func (r *Roster) GetRequiredApprovals(next *Roster) (keyperCount int, exchange bool) {
-	exchange = !slices.Equal(r.Gateways, next.Gateways)
-	if !exchange || r.Threshold != next.Threshold || !slices.Equal(r.Keypers, next.Keypers) || !slices.Equal(r.Registries, next.Registries) {
+	exchange = !r.hasSameMarkets(next)
+	changesCommittee := r.Threshold != next.Threshold || !slices.Equal(r.Keypers, next.Keypers)
+	if !exchange || changesCommittee || !slices.Equal(r.Registries, next.Registries) || len(next.ListCreatedMarkets()) > 0 {
 		keyperCount = r.Threshold
 	}
 	return keyperCount, exchange
@@ -76,21 +77,30 @@ func (c *RosterChange) GetRequiredApprovals(current *Roster) (keyperCount int, e
 type Chain struct {
 	Genesis *Genesis
 	// ID is the network ID.
-	ID      Hash
-	changes []RosterChange // changes[v] holds roster version v.
-	hashes  []Hash
-	epochs  *epochCache
+	ID Hash
+	// MarketID is the ID of the selected market: the network ID unless SelectMarket has chosen
+	// another. It is zero while the chain does not know a selected name.
+	MarketID Hash
+	changes  []RosterChange // changes[v] holds roster version v.
+	hashes   []Hash
+	epochs   *epochCache
+	markets  marketHistory
+	selector string
+	// selected is nil while no roster lists the market that selector names.
+	selected *marketRecord
 }
 
 // NewChain returns the chain that holds only the roster of a validated genesis.
 func NewChain(genesis *Genesis) *Chain {
-	return &Chain{
+	chain := &Chain{
 		Genesis: genesis,
 		ID:      genesis.ComputeID(),
 		changes: []RosterChange{{Roster: genesis.Roster}},
 		hashes:  []Hash{genesis.Roster.ComputeHash()},
 		epochs:  &epochCache{},
 	}
+	chain.markets = chain.markets.addRoster(chain.ID, &genesis.Roster)
+	return chain.SelectMarket("")
 }
 
 // ErrUnknownRoster marks a reference to a roster version that the chain lacks.
@@ -130,13 +140,10 @@ func (c *Chain) CheckSuccessor(next *Roster) error {
 	if next.Exchange != current.Exchange {
 		return c.checkExchangeReplacement(next)
 	}
-	// Raft passes through the union of the two voter sets, and an added registry
-	// node waits before it ticks (internal/protocol/trigger). Both need the change to be small.
-	for _, role := range []Role{RoleRegistry, RoleGateway} {
-		added, removed := countNewVoters(current, next, role), countNewVoters(next, current, role)
-		if added > 1 || removed > 1 {
-			return fmt.Errorf("roster version %d adds %d and removes %d voting %s nodes, expected at most 1 of each per change", next.Version, added, removed, role)
-		}
+	err := cmp.Or(checkVoterChange(current.Registries, next.Registries, RoleRegistry),
+		checkMarketChanges(current, next), c.checkGatewayMarkets(next))
+	if err != nil {
+		return fmt.Errorf("roster version %d %w", next.Version, err)
 	}
 	return nil
 }
@@ -156,10 +163,20 @@ func (c *Chain) checkExchangeReplacement(next *Roster) error {
 	return next.Exchange.Validate()
 }
 
-func countNewVoters(before, after *Roster, role Role) (count int) {
-	for _, member := range after.GetMembers(role) {
-		index, found := before.FindMember(role, member.Identity)
-		if !member.NonVoting && (!found || before.GetMembers(role)[index].NonVoting) {
+// checkVoterChange keeps a change small. Raft passes through the union of the two voter sets,
+// and an added registry node waits before it ticks (internal/protocol/trigger). Both need that.
+func checkVoterChange(before, after []Member, role Role) error {
+	added, removed := countNewVoters(before, after), countNewVoters(after, before)
+	if added > 1 || removed > 1 {
+		return fmt.Errorf("adds %d and removes %d voting %s nodes, expected at most 1 of each per change", added, removed, role)
+	}
+	return nil
+}
+
+func countNewVoters(before, after []Member) (count int) {
+	for _, member := range after {
+		wasVoter := func(earlier Member) bool { return earlier.Identity == member.Identity && isVoter(earlier) }
+		if isVoter(member) && !slices.ContainsFunc(before, wasVoter) {
 			count++
 		}
 	}
@@ -180,11 +197,9 @@ func (c *Chain) Extend(change RosterChange) (*Chain, error) {
 	if exchange && !c.GetExchange().Verify(message, change.ExchangeApproval) {
 		return nil, fmt.Errorf("roster version %d lacks a valid approval of the exchange", next.Version)
 	}
-	return &Chain{
-		Genesis: c.Genesis,
-		ID:      c.ID,
-		changes: append(slices.Clip(c.changes), change),
-		hashes:  append(slices.Clip(c.hashes), next.ComputeHash()),
-		epochs:  c.epochs,
-	}, nil
+	extended := *c
+	extended.changes = append(slices.Clip(c.changes), change)
+	extended.hashes = append(slices.Clip(c.hashes), next.ComputeHash())
+	extended.markets = c.markets.addRoster(c.ID, next)
+	return extended.SelectMarket(c.selector), nil
 }

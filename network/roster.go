@@ -48,15 +48,18 @@ type Roster struct {
 	Threshold  int      `json:"threshold"`
 	Keypers    []Member `json:"keypers"`
 	Registries []Member `json:"registries"`
-	Gateways   []Member `json:"gateways"`
+	// Gateways are those of the default market.
+	Gateways []Member `json:"gateways"`
 	// Exchange is the exchange's root key. It is zero until that of the genesis is replaced.
 	Exchange Identity `json:"exchange,omitzero"`
+	// Markets are the named markets.
+	Markets []Market `json:"markets,omitempty"`
 }
 
 // Roles lists the roles in the order in which nodes are displayed.
 var Roles = []Role{RoleRegistry, RoleKeyper, RoleGateway}
 
-// GetMembers returns the members that have role.
+// GetMembers returns the members that have role. The gateways are those of the default market.
 func (r *Roster) GetMembers(role Role) []Member {
 	switch role {
 	case RoleRegistry:
@@ -82,26 +85,43 @@ func (r *Roster) GetRegistryMajority() int { return len(r.Registries)/2 + 1 }
 func (r *Roster) ComputeHash() Hash {
 	builder := digest.New("tuvalo/roster/v1").AddUint64(r.Version).AddFixed(r.Previous[:]).AddUint64(uint64(r.Threshold))
 	for _, role := range Roles {
-		members := r.GetMembers(role)
-		builder.AddUint64(uint64(len(members)))
-		for _, member := range members {
-			var nonVoting uint64
-			if member.NonVoting {
-				nonVoting = 1
-			}
-			builder.AddVariable([]byte(member.Name)).AddFixed(member.Identity[:]).AddFixed(member.EncryptionKey[:]).
-				AddVariable([]byte(member.PeerAddress)).AddVariable([]byte(member.URL)).AddUint64(nonVoting)
-		}
+		addMembers(builder, r.GetMembers(role))
 	}
-	if r.Exchange != (Identity{}) {
+	// The optional parts differ in length, so the encoding is unambiguous.
+	if r.Exchange != (Identity{}) || len(r.Markets) > 0 {
 		builder.AddFixed(r.Exchange[:])
 	}
+	if len(r.Markets) > 0 {
+		builder.AddUint64(uint64(len(r.Markets)))
+		for _, market := range r.Markets {
+			builder.AddVariable([]byte(market.Name)).AddUint64(market.CreatedVersion).AddUint64(encodeFlag(market.Retiring))
+			addMembers(builder, market.Gateways)
+		}
+	}
 	return builder.Sum()
+}
+
+func addMembers(builder *digest.Builder, members []Member) {
+	builder.AddUint64(uint64(len(members)))
+	for _, member := range members {
+		builder.AddVariable([]byte(member.Name)).AddFixed(member.Identity[:]).AddFixed(member.EncryptionKey[:]).
+			AddVariable([]byte(member.PeerAddress)).AddVariable([]byte(member.URL)).AddUint64(encodeFlag(member.NonVoting))
+	}
+}
+
+func encodeFlag(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 // Validate checks the sizes, the threshold and every member, and that no name,
 // key or peer address occurs twice.
 func (r *Roster) Validate() error {
+	if err := r.validateMarkets(); err != nil {
+		return err
+	}
 	limits := map[Role]int{RoleRegistry: MaxRegistries, RoleKeyper: MaxKeypers, RoleGateway: MaxGateways}
 	owners := map[any]string{}
 	for _, role := range Roles {
@@ -109,7 +129,7 @@ func (r *Roster) Validate() error {
 		if len(members) == 0 || len(members) > limits[role] {
 			return fmt.Errorf("roster has %d %s nodes, expected 1 to %d", len(members), role, limits[role])
 		}
-		for _, member := range members {
+		for _, member := range r.ListAllMembers(role) {
 			if err := member.Validate(role); err != nil {
 				return fmt.Errorf("%s %q: %w", role, member.Name, err)
 			}
@@ -128,7 +148,7 @@ func (r *Roster) Validate() error {
 	if minimum := len(r.Keypers)/2 + 1; r.Threshold < minimum || r.Threshold > len(r.Keypers) {
 		return fmt.Errorf("threshold is %d, expected %d to %d for %d keypers", r.Threshold, minimum, len(r.Keypers), len(r.Keypers))
 	}
-	if !slices.ContainsFunc(r.Gateways, func(member Member) bool { return !member.NonVoting }) {
+	if !slices.ContainsFunc(r.Gateways, isVoter) {
 		return errors.New("roster has no voting gateway")
 	}
 	return nil

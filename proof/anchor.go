@@ -16,8 +16,8 @@ type Anchor struct {
 }
 
 // ComputeAnchorDigest returns what a registry node signs to countersign the set.
-func (s BidSet) ComputeAnchorDigest(networkID network.Hash) network.Hash {
-	return s.buildStatement("tuvalo/anchor/v1", networkID).Sum()
+func (s BidSet) ComputeAnchorDigest(marketID network.Hash) network.Hash {
+	return s.buildStatement("tuvalo/anchor/v1", marketID).Sum()
 }
 
 // GetAnchorThreshold returns the number of registry signatures in an anchor: 4 of 5, or 3 of 3.
@@ -35,10 +35,13 @@ func (a *Anchor) Verify(chain *network.Chain, entry *network.ScheduleEntry) erro
 		return fmt.Errorf("anchor of round %d: the assignment covers only the rounds %d to %d",
 			a.Round, assignment.FirstRound, assignment.LastRound)
 	}
-	roster := entry.Epoch.Roster
-	err := network.VerifyVotes(roster.Registries, a.Signatures, a.ComputeAnchorDigest(chain.ID), GetAnchorThreshold(roster))
-	if err != nil {
+	if err := chain.CheckMarket(); err != nil {
 		return fmt.Errorf("anchor of round %d: %w", a.Round, err)
+	}
+	roster := entry.Epoch.Roster
+	err := network.VerifyVotes(roster.Registries, a.Signatures, a.ComputeAnchorDigest(chain.MarketID), GetAnchorThreshold(roster))
+	if err != nil {
+		return fmt.Errorf("anchor of round %d: %w (the expected market is %q)", a.Round, err, chain.GetMarketName())
 	}
 	return nil
 }

@@ -50,13 +50,19 @@ func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
 	return included, nil
 }
 
-// AuditRound verifies the output of ExportRound offline: the proof, the anchor, every trader's signature
-// and the bid set. It fails if a bid was added, repeated, dropped, reordered or changed.
+// AuditRound is AuditMarketRound for the default market.
+func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
+	return AuditMarketRound(ctx, network.NewChain(genesis), input, visit)
+}
+
+// AuditMarketRound verifies the output of ExportRound offline: the proof, the anchor, every trader's signature
+// and the bid set. It fails if a bid was added, repeated, dropped, reordered or changed, or if
+// the export is not of the market that chain selects.
 //
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
-func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
-	reader := newFileReader(genesis, input)
+func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
+	reader := newFileReader(chain, input)
 	var header exportHeader
 	if err := reader.readValue(&header); err != nil {
 		return nil, fmt.Errorf("expected a round export: %w", err)
@@ -165,7 +171,7 @@ func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte)
 			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}
 	}
-	for offset, err := range bid.VerifySignatures(bids, a.chain.ID) {
+	for offset, err := range bid.VerifySignatures(bids, a.chain.MarketID) {
 		if err != nil {
 			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}

@@ -28,8 +28,8 @@ func ComputeBidSet(round network.Round, bidHashes []network.Hash) BidSet {
 // GetRoot returns the unsigned bid root, which is the set without its order.
 func (s BidSet) GetRoot() BidRoot { return BidRoot{Round: s.Round, BidCount: s.BidCount, Root: s.Root} }
 
-func (s BidSet) buildStatement(domain string, networkID network.Hash) *digest.Builder {
-	return digest.New(domain).AddFixed(networkID[:]).AddUint64(uint64(s.Round)).AddUint64(s.BidCount).
+func (s BidSet) buildStatement(domain string, marketID network.Hash) *digest.Builder {
+	return digest.New(domain).AddFixed(marketID[:]).AddUint64(uint64(s.Round)).AddUint64(s.BidCount).
 		AddFixed(s.Root[:]).AddFixed(s.OrderHash[:])
 }
 
@@ -61,15 +61,15 @@ type SignedBidSet struct {
 }
 
 // SignBidSet signs set. Roster rosterVersion must list the gateway that has key.
-func SignBidSet(set BidSet, key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) SignedBidSet {
+func SignBidSet(set BidSet, key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) SignedBidSet {
 	signed := SignedBidSet{BidSet: set}
-	signed.signStatement(key, rosterVersion, set.buildStatement(bidSetDomain, networkID))
+	signed.signStatement(key, rosterVersion, set.buildStatement(bidSetDomain, marketID))
 	return signed
 }
 
 // Verify checks that a gateway of chain signed the set.
 func (s *SignedBidSet) Verify(chain *network.Chain) error {
-	if err := s.verifyStatement(chain, s.buildStatement(bidSetDomain, chain.ID)); err != nil {
+	if err := s.verifyStatement(chain, s.buildStatement(bidSetDomain, chain.MarketID)); err != nil {
 		return fmt.Errorf("bid set of round %d: %w", s.Round, err)
 	}
 	return nil

@@ -25,23 +25,23 @@ type BidRoot struct {
 	GatewaySignature
 }
 
-func (r *BidRoot) buildStatement(networkID network.Hash) *digest.Builder {
+func (r *BidRoot) buildStatement(marketID network.Hash) *digest.Builder {
 	statement := digest.New("tuvalo/bid-root/v1")
 	if r.MayBeIncomplete {
 		// With its own domain, the signature fails for a verifier that does not know the field.
 		statement = digest.New("tuvalo/incomplete-bid-root/v1")
 	}
-	return statement.AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
+	return statement.AddFixed(marketID[:]).AddUint64(uint64(r.Round)).AddUint64(r.BidCount).AddFixed(r.Root[:])
 }
 
 // Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
-func (r *BidRoot) Sign(key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
-	r.signStatement(key, rosterVersion, r.buildStatement(networkID))
+func (r *BidRoot) Sign(key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) {
+	r.signStatement(key, rosterVersion, r.buildStatement(marketID))
 }
 
 // Verify checks that a gateway of chain signed the root.
 func (r *BidRoot) Verify(chain *network.Chain) error {
-	if err := r.verifyStatement(chain, r.buildStatement(chain.ID)); err != nil {
+	if err := r.verifyStatement(chain, r.buildStatement(chain.MarketID)); err != nil {
 		return fmt.Errorf("bid root of round %d: %w", r.Round, err)
 	}
 	return nil

@@ -28,13 +28,13 @@ type fileReader struct {
 	hasAnchor       bool
 }
 
-func newFileReader(genesis *network.Genesis, input io.Reader) *fileReader {
+func newFileReader(chain *network.Chain, input io.Reader) *fileReader {
 	const byteOrderMark = "\ufeff"
 	buffered := bufio.NewReader(input)
 	if prefix, _ := buffered.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
 		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
 	}
-	r := &fileReader{input: io.LimitedReader{R: buffered, N: maxRecordSize}, chain: network.NewChain(genesis)}
+	r := &fileReader{input: io.LimitedReader{R: buffered, N: maxRecordSize}, chain: chain}
 	r.decoder = json.NewDecoder(&r.input)
 	r.decoder.DisallowUnknownFields()
 	return r

@@ -38,12 +38,16 @@ func (g *GatewaySignature) verifyStatementWith(chain *network.Chain, statement *
 	if err != nil {
 		return err
 	}
-	index, found := roster.FindMember(network.RoleGateway, g.Gateway)
+	if err := chain.CheckMarket(); err != nil {
+		return err
+	}
+	gateway, found := chain.FindMember(roster, network.RoleGateway, g.Gateway)
 	if !found {
-		return fmt.Errorf("signer %s is not a gateway of roster version %d", g.Gateway, g.RosterVersion)
+		return fmt.Errorf("signer %s is not a gateway of roster version %d in the expected market %q",
+			g.Gateway, g.RosterVersion, chain.GetMarketName())
 	}
 	if !isSigned(g.Gateway, g.computeDigest(statement), g.Signature) {
-		return fmt.Errorf("invalid signature of %s", roster.Gateways[index].Name)
+		return fmt.Errorf("invalid signature of %s", gateway.Name)
 	}
 	return nil
 }
@@ -64,15 +68,15 @@ func NewReceipt(sealed *bid.Sealed) Receipt {
 	return Receipt{Round: sealed.Round, Epoch: sealed.Epoch, Trader: sealed.Trader, BidID: sealed.ID, BidHash: sealed.ComputeHash()}
 }
 
-func (r *Receipt) buildStatement(networkID network.Hash) *digest.Builder {
-	return digest.New("tuvalo/receipt/v1").AddFixed(networkID[:]).AddUint64(uint64(r.Round)).AddUint64(uint64(r.Epoch)).
+func (r *Receipt) buildStatement(marketID network.Hash) *digest.Builder {
+	return digest.New("tuvalo/receipt/v1").AddFixed(marketID[:]).AddUint64(uint64(r.Round)).AddUint64(uint64(r.Epoch)).
 		AddFixed(r.Trader[:]).AddFixed(r.BidID[:]).AddFixed(r.BidHash[:])
 }
 
 // Sign sets GatewaySignature. Roster rosterVersion must list the gateway that has key.
-func (r *Receipt) Sign(key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
+func (r *Receipt) Sign(key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) {
 	r.Path = ""
-	r.signStatement(key, rosterVersion, r.buildStatement(networkID))
+	r.signStatement(key, rosterVersion, r.buildStatement(marketID))
 }
 
 // Verify checks that a gateway of chain signed the receipt.
@@ -81,7 +85,7 @@ func (r *Receipt) Verify(chain *network.Chain) error {
 }
 
 func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) error {
-	statement, err := r.buildSignedStatement(chain.ID)
+	statement, err := r.buildSignedStatement(chain.MarketID)
 	if err == nil {
 		err = r.verifyStatementWith(chain, statement, isSigned)
 	}

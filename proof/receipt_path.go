@@ -45,13 +45,13 @@ func hashSiblings(a, b network.Hash) network.Hash {
 	return sha256.Sum256(input[:])
 }
 
-func buildRootStatement(networkID, root network.Hash) *digest.Builder {
-	return digest.New("tuvalo/receipt-root/v1").AddFixed(networkID[:]).AddFixed(root[:])
+func buildRootStatement(marketID, root network.Hash) *digest.Builder {
+	return digest.New("tuvalo/receipt-root/v1").AddFixed(marketID[:]).AddFixed(root[:])
 }
 
 // buildSignedStatement returns what the gateway's signature covers: the receipt, or the root that its path leads to.
-func (r *Receipt) buildSignedStatement(networkID network.Hash) (*digest.Builder, error) {
-	statement := r.buildStatement(networkID)
+func (r *Receipt) buildSignedStatement(marketID network.Hash) (*digest.Builder, error) {
+	statement := r.buildStatement(marketID)
 	if r.Path == "" {
 		return statement, nil
 	}
@@ -62,20 +62,20 @@ func (r *Receipt) buildSignedStatement(networkID network.Hash) (*digest.Builder,
 	for sibling := range slices.Chunk([]byte(r.Path), sha256.Size) {
 		node = hashSiblings(node, network.Hash(sibling))
 	}
-	return buildRootStatement(networkID, node), nil
+	return buildRootStatement(marketID, node), nil
 }
 
 // SignReceipts is Sign for each of receipts, with one signature for up to 64 of them.
 // A path shows how many receipts were signed together, so they should all go to one client.
-func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, networkID network.Hash, rosterVersion uint64) {
+func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, marketID network.Hash, rosterVersion uint64) {
 	for group := range slices.Chunk(receipts, 1<<maxPathLength) {
 		if len(group) == 1 {
-			group[0].Sign(key, networkID, rosterVersion)
+			group[0].Sign(key, marketID, rosterVersion)
 			continue
 		}
 		paths := make([][]byte, len(group))
 		var signature GatewaySignature
-		signature.signStatement(key, rosterVersion, buildRootStatement(networkID, buildPaths(group, paths, networkID)))
+		signature.signStatement(key, rosterVersion, buildRootStatement(marketID, buildPaths(group, paths, marketID)))
 		for i := range group {
 			group[i].GatewaySignature, group[i].Path = signature, ReceiptPath(paths[i])
 		}
@@ -83,13 +83,13 @@ func SignReceipts(receipts []Receipt, key ed25519.PrivateKey, networkID network.
 }
 
 // buildPaths returns the root of receipts, and sets paths to each one's path to it.
-func buildPaths(receipts []Receipt, paths [][]byte, networkID network.Hash) network.Hash {
+func buildPaths(receipts []Receipt, paths [][]byte, marketID network.Hash) network.Hash {
 	if len(receipts) == 1 {
 		paths[0] = make([]byte, 0, maxPathLength*sha256.Size)
-		return receipts[0].buildStatement(networkID).Sum()
+		return receipts[0].buildStatement(marketID).Sum()
 	}
 	half := len(receipts) / 2
-	left, right := buildPaths(receipts[:half], paths[:half], networkID), buildPaths(receipts[half:], paths[half:], networkID)
+	left, right := buildPaths(receipts[:half], paths[:half], marketID), buildPaths(receipts[half:], paths[half:], marketID)
 	for i := range paths {
 		if i < half {
 			paths[i] = append(paths[i], right[:]...)

@@ -41,13 +41,18 @@ type batch struct {
 	openings   []*Opening
 }
 
-// VerifyFile verifies the output of a Writer on all cores, with memory that does
-// not grow with the number of rounds, and returns its range.
+// VerifyFile is VerifyMarketFile for the default market.
+func VerifyFile(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(*Opening, Progress) error) (Range, error) {
+	return VerifyMarketFile(ctx, network.NewChain(genesis), input, visit)
+}
+
+// VerifyMarketFile verifies the output of a Writer on all cores, with memory that does
+// not grow with the number of rounds, and returns its range. Anchors must be of the market that chain selects.
 //
 // It calls visit on the calling goroutine for each verified round, in order. An
 // error from visit ends the call. The file is complete only if the result has no error.
-func VerifyFile(ctx context.Context, genesis *network.Genesis, input io.Reader, visit func(*Opening, Progress) error) (Range, error) {
-	reader := newFileReader(genesis, input)
+func VerifyMarketFile(ctx context.Context, chain *network.Chain, input io.Reader, visit func(*Opening, Progress) error) (Range, error) {
+	reader := newFileReader(chain, input)
 	var verifiedCount uint64
 	var visitErr error
 	err := runPipeline(ctx, func(submit submitFunc[*batch]) error {

@@ -65,7 +65,7 @@ func (g *gateway) authorizeRequest(request *http.Request) (grant credential.Gran
 		grant, err = credential.Authenticate(
 			strings.TrimSpace(token),
 			chain.GetExchange(),
-			chain.ID,
+			chain.MarketID,
 			g.runtime.Self,
 			g.runtime.Env.Now(),
 		)

@@ -16,7 +16,7 @@ import (
 type bidService struct{ *gateway }
 
 func (g *gateway) signReceipt(receipt proof.Receipt, rosterVersion uint64) *tuvalov1.Receipt {
-	receipt.Sign(g.runtime.Keys.Identity, g.runtime.Chain.ID, rosterVersion)
+	receipt.Sign(g.runtime.Keys.Identity, g.runtime.MarketID, rosterVersion)
 	return convert.EncodeReceipt(receipt)
 }
 
@@ -24,7 +24,7 @@ func (g *gateway) signRoot(root *proof.BidRoot) error {
 	rosterVersion, err := g.findRosterVersion()
 	if err == nil {
 		root.MayBeIncomplete = g.log.GetIncompleteRounds().Contains(root.Round)
-		root.Sign(g.runtime.Keys.Identity, g.runtime.Chain.ID, rosterVersion)
+		root.Sign(g.runtime.Keys.Identity, g.runtime.MarketID, rosterVersion)
 	}
 	return err
 }
@@ -37,7 +37,7 @@ func (s bidService) LookupBid(ctx context.Context, request *connect.Request[tuva
 	if reader.Err != nil {
 		return nil, newArgumentError("%w", reader.Err)
 	}
-	if !trader.Verify(bid.ComputeLookupDigest(s.runtime.Chain.ID, trader, id), signature) {
+	if !trader.Verify(bid.ComputeLookupDigest(s.runtime.MarketID, trader, id), signature) {
 		return nil, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf("signature is not that of trader %s on the lookup of bid %s", trader, id))
 	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.LookupBidResponse, error) {

@@ -58,7 +58,7 @@ func (g *gateway) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, 
 	if err != nil {
 		return nil, err
 	}
-	return convert.EncodeSignedBidSet(proof.SignBidSet(set, g.runtime.Keys.Identity, g.runtime.Chain.ID, rosterVersion)), nil
+	return convert.EncodeSignedBidSet(proof.SignBidSet(set, g.runtime.Keys.Identity, g.runtime.MarketID, rosterVersion)), nil
 }
 
 func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, error) {

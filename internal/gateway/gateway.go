@@ -152,7 +152,7 @@ func (g *gateway) findRosterVersion() (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if _, found := roster.FindMember(network.RoleGateway, g.runtime.Self); found {
+		if _, found := chain.FindMember(roster, network.RoleGateway, g.runtime.Self); found {
 			return roster.Version, nil
 		}
 	}

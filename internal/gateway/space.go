@@ -44,7 +44,7 @@ func (g *gateway) startSpaceMonitor(retention time.Duration) *spaceMonitor {
 }
 
 func (m *spaceMonitor) getSpace() admission.Space {
-	gatewayCount := len(m.follower.GetChain().GetLatestRoster().Gateways)
+	gatewayCount := len(m.follower.GetChain().GetGateways())
 	return admission.Space{
 		IsLow: m.group.GetStatus().IsLowOnSpace, BytesPerSecond: computeTraderByteRate(*m.usage.Load(), m.retention, gatewayCount),
 	}

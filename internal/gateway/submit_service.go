@@ -87,13 +87,13 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 			})
 		}
 	}
-	key, networkID := s.runtime.Keys.Identity, s.runtime.Chain.ID
+	key, marketID := s.runtime.Keys.Identity, s.runtime.MarketID
 	if request.GetAcceptReceiptPaths() {
-		proof.SignReceipts(receipts, key, networkID, rosterVersion)
+		proof.SignReceipts(receipts, key, marketID, rosterVersion)
 	} else {
 		admission.ForEachChunk(receipts, func(chunk []proof.Receipt) {
 			for i := range chunk {
-				chunk[i].Sign(key, networkID, rosterVersion)
+				chunk[i].Sign(key, marketID, rosterVersion)
 			}
 		})
 	}

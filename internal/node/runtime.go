@@ -34,13 +34,15 @@ type Runtime struct {
 	Env    Environment
 	Role   network.Role
 	// Chain holds only the genesis roster.
-	Chain   *network.Chain
-	Keys    *keystore.Keys
-	Self    network.Identity
-	Data    *datadir.Directory
-	Mesh    *transport.Mesh
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Chain *network.Chain
+	// MarketID is that of a gateway's market, and zero for other roles.
+	MarketID network.Hash
+	Keys     *keystore.Keys
+	Self     network.Identity
+	Data     *datadir.Directory
+	Mesh     *transport.Mesh
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 	// Public serves anyone. Admin serves only clients on loopback.
 	Public, Admin *http.ServeMux
 
@@ -85,13 +87,23 @@ func (r *Runtime) GetStatus() *tuvalov1.NodeStatus { return r.status.collect() }
 // address for a member overrides an earlier one's.
 func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 	var peers []transport.Peer
+	addPeers := func(members []network.Member, role network.Role, marketID network.Hash) {
+		for _, member := range members {
+			peers = append(peers, transport.Peer{
+				Identity: member.Identity, Role: role, MarketID: marketID, Address: member.PeerAddress, Name: member.Name,
+			})
+			if member.Identity == r.Self {
+				r.status.name.Store(&member.Name)
+			}
+		}
+	}
 	for _, roster := range rosters {
-		for _, role := range network.Roles {
-			for _, member := range roster.GetMembers(role) {
-				peers = append(peers, transport.Peer{Identity: member.Identity, Role: role, Address: member.PeerAddress, Name: member.Name})
-				if member.Identity == r.Self {
-					r.status.name.Store(&member.Name)
-				}
+		addPeers(roster.Registries, network.RoleRegistry, network.Hash{})
+		addPeers(roster.Keypers, network.RoleKeyper, network.Hash{})
+		for _, market := range roster.ListMarkets() {
+			// Nothing spans markets, so the gateways of two markets never connect.
+			if marketID := market.ComputeID(r.Chain.ID); r.Role != network.RoleGateway || marketID == r.MarketID {
+				addPeers(market.Gateways, network.RoleGateway, marketID)
 			}
 		}
 	}
@@ -155,6 +167,9 @@ func (r *Runtime) open() error {
 			return fmt.Errorf("key directory %s belongs to %s %q, not to a %s", r.Config.KeyDirectory, role, genesis.Roster.GetMembers(role)[index].Name, r.Role)
 		}
 	}
+	if r.Role == network.RoleGateway {
+		r.MarketID = r.Chain.MarketID
+	}
 	logOutput := logqueue.NewWriter(os.Stderr)
 	r.OnClose(logOutput.Close)
 	r.Log = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: r.Config.LogLevel})).With("role", r.Role)
@@ -187,7 +202,8 @@ func (r *Runtime) open() error {
 		return err
 	}
 	r.Mesh, err = transport.New(transport.Config{
-		NetworkID: r.Chain.ID, Key: r.Keys.Identity, Role: r.Role, Listener: listener, Dial: r.Env.Dial, Log: r.Log, Metrics: r.Metrics,
+		NetworkID: r.Chain.ID, MarketID: r.MarketID, Key: r.Keys.Identity, Role: r.Role,
+		Listener: listener, Dial: r.Env.Dial, Log: r.Log, Metrics: r.Metrics,
 		MaxHandshakes: limits.peerHandshakes,
 	})
 	if err != nil {

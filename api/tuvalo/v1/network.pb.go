@@ -115,9 +115,11 @@ type Roster struct {
 	Threshold  uint32                 `protobuf:"varint,3,opt,name=threshold,proto3" json:"threshold,omitempty"`
 	Keypers    []*Member              `protobuf:"bytes,4,rep,name=keypers,proto3" json:"keypers,omitempty"`
 	Registries []*Member              `protobuf:"bytes,5,rep,name=registries,proto3" json:"registries,omitempty"`
-	Gateways   []*Member              `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Those of the default market.
+	Gateways []*Member `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// The exchange's root key. Empty until that of the genesis is replaced.
-	Exchange      []byte `protobuf:"bytes,7,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Exchange      []byte    `protobuf:"bytes,7,opt,name=exchange,proto3" json:"exchange,omitempty"`
+	Markets       []*Market `protobuf:"bytes,50,rep,name=markets,proto3" json:"markets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,84 @@ func (x *Roster) GetExchange() []byte {
 	return nil
 }
 
+func (x *Roster) GetMarkets() []*Market {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+// A named, independent group of gateways.
+type Market struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The first roster version that lists the market.
+	CreatedVersion uint64    `protobuf:"varint,2,opt,name=created_version,json=createdVersion,proto3" json:"created_version,omitempty"`
+	Gateways       []*Member `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// A retiring market admits no bids.
+	Retiring      bool `protobuf:"varint,4,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Market) Reset() {
+	*x = Market{}
+	mi := &file_tuvalo_v1_network_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Market) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Market) ProtoMessage() {}
+
+func (x *Market) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_network_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Market.ProtoReflect.Descriptor instead.
+func (*Market) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Market) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Market) GetCreatedVersion() uint64 {
+	if x != nil {
+		return x.CreatedVersion
+	}
+	return 0
+}
+
+func (x *Market) GetGateways() []*Member {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *Market) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
+}
+
 // An Ed25519 signature by the member at `index` of a list that the context defines.
 type Vote struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +292,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +304,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[2]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +317,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Vote) GetIndex() uint32 {
@@ -266,7 +346,7 @@ type RosterChange struct {
 
 func (x *RosterChange) Reset() {
 	*x = RosterChange{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +358,7 @@ func (x *RosterChange) String() string {
 func (*RosterChange) ProtoMessage() {}
 
 func (x *RosterChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +371,7 @@ func (x *RosterChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterChange.ProtoReflect.Descriptor instead.
 func (*RosterChange) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RosterChange) GetRoster() *Roster {
@@ -329,7 +409,7 @@ type EndorsedEpoch struct {
 
 func (x *EndorsedEpoch) Reset() {
 	*x = EndorsedEpoch{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +421,7 @@ func (x *EndorsedEpoch) String() string {
 func (*EndorsedEpoch) ProtoMessage() {}
 
 func (x *EndorsedEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +434,7 @@ func (x *EndorsedEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndorsedEpoch.ProtoReflect.Descriptor instead.
 func (*EndorsedEpoch) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EndorsedEpoch) GetEpoch() uint64 {
@@ -414,7 +494,7 @@ type SignedAssignment struct {
 
 func (x *SignedAssignment) Reset() {
 	*x = SignedAssignment{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +506,7 @@ func (x *SignedAssignment) String() string {
 func (*SignedAssignment) ProtoMessage() {}
 
 func (x *SignedAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +519,7 @@ func (x *SignedAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAssignment.ProtoReflect.Descriptor instead.
 func (*SignedAssignment) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SignedAssignment) GetIndex() uint64 {
@@ -503,7 +583,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +595,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +608,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Release) GetRound() uint64 {
@@ -570,7 +650,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +662,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +675,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attestation) GetKeyper() uint32 {
@@ -634,7 +714,7 @@ type BidSet struct {
 
 func (x *BidSet) Reset() {
 	*x = BidSet{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +726,7 @@ func (x *BidSet) String() string {
 func (*BidSet) ProtoMessage() {}
 
 func (x *BidSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +739,7 @@ func (x *BidSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BidSet.ProtoReflect.Descriptor instead.
 func (*BidSet) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BidSet) GetRound() uint64 {
@@ -703,7 +783,7 @@ type SignedBidSet struct {
 
 func (x *SignedBidSet) Reset() {
 	*x = SignedBidSet{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +795,7 @@ func (x *SignedBidSet) String() string {
 func (*SignedBidSet) ProtoMessage() {}
 
 func (x *SignedBidSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +808,7 @@ func (x *SignedBidSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedBidSet.ProtoReflect.Descriptor instead.
 func (*SignedBidSet) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SignedBidSet) GetBidSet() *BidSet {
@@ -771,7 +851,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +863,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_network_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_network_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +876,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Anchor) GetBidSet() *BidSet {
@@ -825,7 +905,7 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12\x10\n" +
 	"\x03url\x18\x05 \x01(\tR\x03url\x12\x1d\n" +
 	"\n" +
-	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\x87\x02\n" +
+	"non_voting\x18\x06 \x01(\bR\tnonVoting\"\xb4\x02\n" +
 	"\x06Roster\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x1c\n" +
@@ -835,7 +915,13 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"registries\x18\x05 \x03(\v2\x11.tuvalo.v1.MemberR\n" +
 	"registries\x12-\n" +
 	"\bgateways\x18\x06 \x03(\v2\x11.tuvalo.v1.MemberR\bgateways\x12\x1a\n" +
-	"\bexchange\x18\a \x01(\fR\bexchange\":\n" +
+	"\bexchange\x18\a \x01(\fR\bexchange\x12+\n" +
+	"\amarkets\x182 \x03(\v2\x11.tuvalo.v1.MarketR\amarkets\"\x90\x01\n" +
+	"\x06Market\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fcreated_version\x18\x02 \x01(\x04R\x0ecreatedVersion\x12-\n" +
+	"\bgateways\x18\x03 \x03(\v2\x11.tuvalo.v1.MemberR\bgateways\x12\x1a\n" +
+	"\bretiring\x18\x04 \x01(\bR\bretiring\":\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x95\x01\n" +
@@ -904,36 +990,39 @@ func file_tuvalo_v1_network_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_network_proto_rawDescData
 }
 
-var file_tuvalo_v1_network_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tuvalo_v1_network_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tuvalo_v1_network_proto_goTypes = []any{
 	(*Member)(nil),           // 0: tuvalo.v1.Member
 	(*Roster)(nil),           // 1: tuvalo.v1.Roster
-	(*Vote)(nil),             // 2: tuvalo.v1.Vote
-	(*RosterChange)(nil),     // 3: tuvalo.v1.RosterChange
-	(*EndorsedEpoch)(nil),    // 4: tuvalo.v1.EndorsedEpoch
-	(*SignedAssignment)(nil), // 5: tuvalo.v1.SignedAssignment
-	(*Release)(nil),          // 6: tuvalo.v1.Release
-	(*Attestation)(nil),      // 7: tuvalo.v1.Attestation
-	(*BidSet)(nil),           // 8: tuvalo.v1.BidSet
-	(*SignedBidSet)(nil),     // 9: tuvalo.v1.SignedBidSet
-	(*Anchor)(nil),           // 10: tuvalo.v1.Anchor
+	(*Market)(nil),           // 2: tuvalo.v1.Market
+	(*Vote)(nil),             // 3: tuvalo.v1.Vote
+	(*RosterChange)(nil),     // 4: tuvalo.v1.RosterChange
+	(*EndorsedEpoch)(nil),    // 5: tuvalo.v1.EndorsedEpoch
+	(*SignedAssignment)(nil), // 6: tuvalo.v1.SignedAssignment
+	(*Release)(nil),          // 7: tuvalo.v1.Release
+	(*Attestation)(nil),      // 8: tuvalo.v1.Attestation
+	(*BidSet)(nil),           // 9: tuvalo.v1.BidSet
+	(*SignedBidSet)(nil),     // 10: tuvalo.v1.SignedBidSet
+	(*Anchor)(nil),           // 11: tuvalo.v1.Anchor
 }
 var file_tuvalo_v1_network_proto_depIdxs = []int32{
 	0,  // 0: tuvalo.v1.Roster.keypers:type_name -> tuvalo.v1.Member
 	0,  // 1: tuvalo.v1.Roster.registries:type_name -> tuvalo.v1.Member
 	0,  // 2: tuvalo.v1.Roster.gateways:type_name -> tuvalo.v1.Member
-	1,  // 3: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
-	2,  // 4: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
-	2,  // 5: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
-	2,  // 6: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
-	8,  // 7: tuvalo.v1.SignedBidSet.bid_set:type_name -> tuvalo.v1.BidSet
-	8,  // 8: tuvalo.v1.Anchor.bid_set:type_name -> tuvalo.v1.BidSet
-	2,  // 9: tuvalo.v1.Anchor.signatures:type_name -> tuvalo.v1.Vote
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	2,  // 3: tuvalo.v1.Roster.markets:type_name -> tuvalo.v1.Market
+	0,  // 4: tuvalo.v1.Market.gateways:type_name -> tuvalo.v1.Member
+	1,  // 5: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
+	3,  // 6: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
+	3,  // 7: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
+	3,  // 8: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
+	9,  // 9: tuvalo.v1.SignedBidSet.bid_set:type_name -> tuvalo.v1.BidSet
+	9,  // 10: tuvalo.v1.Anchor.bid_set:type_name -> tuvalo.v1.BidSet
+	3,  // 11: tuvalo.v1.Anchor.signatures:type_name -> tuvalo.v1.Vote
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_network_proto_init() }
@@ -947,7 +1036,7 @@ func file_tuvalo_v1_network_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_network_proto_rawDesc), len(file_tuvalo_v1_network_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -84,7 +84,7 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 	for i, outcome := range outcomes {
 		bids[i] = outcome.Sealed
 	}
-	signatureErrors := bid.VerifySignatures(bids, a.Chain.ID)
+	signatureErrors := bid.VerifySignatures(bids, a.Chain.MarketID)
 	points, hasValidPoint := bid.DecodePoints(bids)
 	for i, outcome := range outcomes {
 		outcome.Hash, outcome.Point = outcome.Sealed.ComputeHash(), points[i]

@@ -91,7 +91,7 @@ func (s *Service) runOffers(ctx context.Context) error {
 			continue
 		}
 		if roster := s.follower.GetChain().GetLatestRoster(); anchor.IsVoter(roster, s.runtime.Self) {
-			offer := anchor.EncodeMessage(proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.Chain.ID, roster.Version))
+			offer := anchor.EncodeMessage(proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.MarketID, roster.Version))
 			// The peers include a removed registry node for as long as an epoch names it.
 			for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
 				s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
@@ -125,7 +125,7 @@ func (s *Service) addCountersignature(from network.Identity, signed anchor.Count
 	defer s.mutex.Unlock()
 	collector := s.collectors[round]
 	if collector == nil {
-		collector = anchor.NewCollector(s.runtime.Chain.ID, entry.Epoch.Roster)
+		collector = anchor.NewCollector(s.runtime.MarketID, entry.Epoch.Roster)
 		if s.collectors[round] = collector; len(s.collectors) > keptRoundCount {
 			delete(s.collectors, slices.Min(slices.Collect(maps.Keys(s.collectors))))
 		}

@@ -105,7 +105,7 @@ func (s *server) buildSnapshot() snapshot {
 		TriggeredRound: status.GetTriggeredRound(), ReleasedRound: status.GetReleasedRound(), ScheduledRound: status.GetLastScheduledRound(),
 		Committee: s.describeGroup(committee.Keypers), WindowRounds: windowRounds,
 		Registry: s.describeGroup(chain.GetLatestRoster().GetMembers(network.RoleRegistry)),
-		Gateways: s.describeGroup(chain.GetLatestRoster().Gateways),
+		Gateways: s.describeGroup(chain.GetGateways()),
 		Keypers:  listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
 		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
 	}

@@ -45,6 +45,8 @@ type Peer struct {
 	Identity network.Identity
 	Role     network.Role
 	Address  string
+	// MarketID is that of a gateway's market, and zero for other roles.
+	MarketID network.Hash
 	// Name is used only in warnings.
 	Name string
 }
@@ -52,11 +54,13 @@ type Peer struct {
 // Config holds the dependencies of a Mesh.
 type Config struct {
 	NetworkID network.Hash
-	Key       ed25519.PrivateKey
-	Role      network.Role
-	Listener  net.Listener
-	Dial      func(ctx context.Context, address string) (net.Conn, error)
-	Log       *slog.Logger
+	// MarketID is that of Peer for this node.
+	MarketID network.Hash
+	Key      ed25519.PrivateKey
+	Role     network.Role
+	Listener net.Listener
+	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	Log      *slog.Logger
 	// MaxHandshakes, unless 0, lowers the bound on connections that are not authenticated yet.
 	MaxHandshakes int
 	// Metrics may be nil.
@@ -171,7 +175,7 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		expected[description.Identity] = description
 	}
 	m.ownAddress.Store(new(expected[m.self].Address))
-	expected[m.self] = Peer{Identity: m.self, Role: m.config.Role}
+	expected[m.self] = Peer{Identity: m.self, Role: m.config.Role, MarketID: m.config.MarketID}
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -195,6 +199,14 @@ func (m *Mesh) SetPeers(peers []Peer) {
 }
 
 func (m *Mesh) getPeer(identity network.Identity) *peer { return (*m.peers.Load())[identity] }
+
+// GetPeerMarket returns the market ID of a gateway, or zero if identity is not a gateway among the peers.
+func (m *Mesh) GetPeerMarket(identity network.Identity) network.Hash {
+	if target := m.getPeer(identity); target != nil {
+		return target.MarketID
+	}
+	return network.Hash{}
+}
 
 // getSession returns nil unless the live lane to identity is connected.
 func (m *Mesh) getSession(identity network.Identity) *session {

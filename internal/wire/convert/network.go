@@ -68,11 +68,26 @@ func (r *Reader) readMember(message *tuvalov1.Member) network.Member {
 	}
 }
 
+func encodeMarket(market network.Market) *tuvalov1.Market {
+	return &tuvalov1.Market{
+		Name: market.Name, CreatedVersion: market.CreatedVersion, Retiring: market.Retiring,
+		Gateways: Map(market.Gateways, encodeMember),
+	}
+}
+
+func (r *Reader) readMarket(message *tuvalov1.Market) network.Market {
+	return network.Market{
+		Name: message.GetName(), CreatedVersion: message.GetCreatedVersion(), Retiring: message.GetRetiring(),
+		Gateways: Map(message.GetGateways(), r.readMember),
+	}
+}
+
 // EncodeRoster converts a roster.
 func EncodeRoster(roster network.Roster) *tuvalov1.Roster {
 	message := &tuvalov1.Roster{
 		Version: roster.Version, Previous: roster.Previous[:], Threshold: uint32(roster.Threshold),
 		Keypers: Map(roster.Keypers, encodeMember), Registries: Map(roster.Registries, encodeMember), Gateways: Map(roster.Gateways, encodeMember),
+		Markets: Map(roster.Markets, encodeMarket),
 	}
 	if roster.Exchange != (network.Identity{}) {
 		message.Exchange = roster.Exchange[:]
@@ -90,6 +105,7 @@ func (r *Reader) ReadRoster(message *tuvalov1.Roster) network.Roster {
 		Registries: Map(message.GetRegistries(), r.readMember),
 		Gateways:   Map(message.GetGateways(), r.readMember),
 		Exchange:   readOptional[network.Identity](r, "roster exchange", message.GetExchange()),
+		Markets:    Map(message.GetMarkets(), r.readMarket),
 	}
 }
 

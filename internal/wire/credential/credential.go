@@ -18,21 +18,21 @@ import (
 // MaxClockSkew is how long after its expiry a gateway still accepts a token.
 const MaxClockSkew = 5 * time.Minute
 
-func formatAudience(networkID network.Hash) string { return "tuvalo/exchange/v1/" + networkID.String() }
+func formatAudience(marketID network.Hash) string { return "tuvalo/exchange/v1/" + marketID.String() }
 
-func formatGatewayAudience(networkID network.Hash, gateway network.Identity) string {
-	return formatAudience(networkID) + "/" + gateway.String()
+func formatGatewayAudience(marketID network.Hash, gateway network.Identity) string {
+	return formatAudience(marketID) + "/" + gateway.String()
 }
 
 // IssueToken returns a token for the header "Authorization: Bearer" that every gateway accepts until lifetime has passed.
-func IssueToken(exchangeKey ed25519.PrivateKey, networkID network.Hash, lifetime time.Duration) (string, error) {
-	return signToken(exchangeKey, formatAudience(networkID), lifetime)
+func IssueToken(exchangeKey ed25519.PrivateKey, marketID network.Hash, lifetime time.Duration) (string, error) {
+	return signToken(exchangeKey, formatAudience(marketID), lifetime)
 }
 
 // IssueGatewayToken returns a token that only gateway accepts. Whoever answers at
 // that gateway's URL, such as the new owner of a removed one's, cannot use it elsewhere.
-func IssueGatewayToken(exchangeKey ed25519.PrivateKey, networkID network.Hash, gateway network.Identity, lifetime time.Duration) (string, error) {
-	return signToken(exchangeKey, formatGatewayAudience(networkID, gateway), lifetime)
+func IssueGatewayToken(exchangeKey ed25519.PrivateKey, marketID network.Hash, gateway network.Identity, lifetime time.Duration) (string, error) {
+	return signToken(exchangeKey, formatGatewayAudience(marketID, gateway), lifetime)
 }
 
 func signToken(exchangeKey ed25519.PrivateKey, audience string, lifetime time.Duration) (string, error) {
@@ -46,9 +46,9 @@ func signToken(exchangeKey ed25519.PrivateKey, audience string, lifetime time.Du
 }
 
 // verifyToken checks that signer issued token for the network or for gateway, and returns its expiry.
-func verifyToken(token string, signer network.Identity, networkID network.Hash, gateway network.Identity, now time.Time) (time.Time, error) {
+func verifyToken(token string, signer network.Identity, marketID network.Hash, gateway network.Identity, now time.Time) (time.Time, error) {
 	var claims jwt.RegisteredClaims
-	if err := verifyClaims(token, &claims, signer, now, formatAudience(networkID), formatGatewayAudience(networkID, gateway)); err != nil {
+	if err := verifyClaims(token, &claims, signer, now, formatAudience(marketID), formatGatewayAudience(marketID, gateway)); err != nil {
 		return time.Time{}, fmt.Errorf("verify the token of exchange key %s: %w", signer, err)
 	}
 	return claims.ExpiresAt.Time, nil

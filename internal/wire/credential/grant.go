@@ -96,14 +96,14 @@ func (c *grantClaims) readGrant() (Grant, error) {
 }
 
 // formatGrantAudience differs from every token's audience. A grant is no secret, so it must not pass for a token.
-func formatGrantAudience(networkID network.Hash) string {
-	return "tuvalo/grant/v1/" + networkID.String()
+func formatGrantAudience(marketID network.Hash) string {
+	return "tuvalo/grant/v1/" + marketID.String()
 }
 
 // VerifyGrant checks that root signed the grant for the network, and that it has not expired at now.
-func VerifyGrant(signed string, root network.Identity, networkID network.Hash, now time.Time) (Grant, error) {
+func VerifyGrant(signed string, root network.Identity, marketID network.Hash, now time.Time) (Grant, error) {
 	var claims grantClaims
-	if err := verifyClaims(signed, &claims, root, now, formatGrantAudience(networkID)); err != nil {
+	if err := verifyClaims(signed, &claims, root, now, formatGrantAudience(marketID)); err != nil {
 		return Grant{}, fmt.Errorf("verify the credential against the exchange's current key %s: %w", root, err)
 	}
 	grant, err := claims.readGrant()
@@ -118,19 +118,19 @@ func VerifyGrant(signed string, root network.Identity, networkID network.Hash, n
 func Authenticate(
 	bearer string,
 	root network.Identity,
-	networkID network.Hash,
+	marketID network.Hash,
 	gateway network.Identity,
 	now time.Time,
 ) (Grant, error) {
 	signedGrant, token, isDelegated := strings.Cut(bearer, grantSeparator)
 	if isDelegated {
-		grant, err := VerifyGrant(signedGrant, root, networkID, now)
+		grant, err := VerifyGrant(signedGrant, root, marketID, now)
 		if err == nil {
-			_, err = verifyToken(token, network.Identity(grant.ID), networkID, gateway, now)
+			_, err = verifyToken(token, network.Identity(grant.ID), marketID, gateway, now)
 		}
 		return grant, err
 	}
-	expiry, err := verifyToken(bearer, root, networkID, gateway, now)
+	expiry, err := verifyToken(bearer, root, marketID, gateway, now)
 	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
 		err = fmt.Errorf("the token expires at %s: %w", expiry.UTC().Format(time.RFC3339), ErrRootTokenTooLong)
 	}
@@ -152,7 +152,7 @@ type Credential struct {
 // Issue returns a new key with root's grant of scopes. It contacts no node.
 func Issue(
 	root ed25519.PrivateKey,
-	networkID network.Hash,
+	marketID network.Hash,
 	name string,
 	lifetime time.Duration,
 	scopes ...Scope,
@@ -167,7 +167,7 @@ func Issue(
 	now := time.Now()
 	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli()}
 	claims.Issuer, claims.Subject = network.GetIdentity(root).String(), network.GetIdentity(key).String()
-	claims.Audience, claims.ExpiresAt = jwt.ClaimStrings{formatGrantAudience(networkID)}, jwt.NewNumericDate(now.Add(lifetime))
+	claims.Audience, claims.ExpiresAt = jwt.ClaimStrings{formatGrantAudience(marketID)}, jwt.NewNumericDate(now.Add(lifetime))
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(root)
 	return Credential{key, signed}, err
 }

@@ -12,7 +12,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/network.proto.
  */
 export const file_tuvalo_v1_network: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCLAAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlchIQCghleGNoYW5nZRgHIAEoDCIoCgRWb3RlEg0KBWluZGV4GAEgASgNEhEKCXNpZ25hdHVyZRgCIAEoDCJwCgxSb3N0ZXJDaGFuZ2USIQoGcm9zdGVyGAEgASgLMhEudHV2YWxvLnYxLlJvc3RlchIiCglhcHByb3ZhbHMYAiADKAsyDy50dXZhbG8udjEuVm90ZRIZChFleGNoYW5nZV9hcHByb3ZhbBgDIAEoDCKhAQoNRW5kb3JzZWRFcG9jaBINCgVlcG9jaBgBIAEoBBIWCg5yb3N0ZXJfdmVyc2lvbhgCIAEoBBITCgtyb3N0ZXJfaGFzaBgDIAEoDBISCgpwdWJsaWNfa2V5GAQgASgMEhkKEXZlcmlmaWNhdGlvbl9rZXlzGAUgAygMEiUKDGVuZG9yc2VtZW50cxgGIAMoCzIPLnR1dmFsby52MS5Wb3RlIqoBChBTaWduZWRBc3NpZ25tZW50Eg0KBWluZGV4GAEgASgEEhMKC2ZpcnN0X3JvdW5kGAIgASgEEhIKCmxhc3Rfcm91bmQYAyABKAQSDQoFZXBvY2gYBCABKAQSEgoKZXBvY2hfaGFzaBgFIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgGIAEoBBIjCgpzaWduYXR1cmVzGAcgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoHUmVsZWFzZRINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoBBILCgNrZXkYAyABKAwSEQoJc2lnbmF0dXJlGAQgASgMIkQKC0F0dGVzdGF0aW9uEg4KBmtleXBlchgBIAEoDRISCgpoZWxkX2F0X21zGAIgASgEEhEKCXNpZ25hdHVyZRgDIAEoDCJMCgZCaWRTZXQSDQoFcm91bmQYASABKAQSEQoJYmlkX2NvdW50GAIgASgEEgwKBHJvb3QYAyABKAwSEgoKb3JkZXJfaGFzaBgEIAEoDCJuCgxTaWduZWRCaWRTZXQSIgoHYmlkX3NldBgBIAEoCzIRLnR1dmFsby52MS5CaWRTZXQSDwoHZ2F0ZXdheRgCIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgDIAEoBBIRCglzaWduYXR1cmUYBCABKAwiUQoGQW5jaG9yEiIKB2JpZF9zZXQYASABKAsyES50dXZhbG8udjEuQmlkU2V0EiMKCnNpZ25hdHVyZXMYAiADKAsyDy50dXZhbG8udjEuVm90ZUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z");
+  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCLkAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlchIQCghleGNoYW5nZRgHIAEoDBIiCgdtYXJrZXRzGDIgAygLMhEudHV2YWxvLnYxLk1hcmtldCJmCgZNYXJrZXQSDAoEbmFtZRgBIAEoCRIXCg9jcmVhdGVkX3ZlcnNpb24YAiABKAQSIwoIZ2F0ZXdheXMYAyADKAsyES50dXZhbG8udjEuTWVtYmVyEhAKCHJldGlyaW5nGAQgASgIIigKBFZvdGUSDQoFaW5kZXgYASABKA0SEQoJc2lnbmF0dXJlGAIgASgMInAKDFJvc3RlckNoYW5nZRIhCgZyb3N0ZXIYASABKAsyES50dXZhbG8udjEuUm9zdGVyEiIKCWFwcHJvdmFscxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlEhkKEWV4Y2hhbmdlX2FwcHJvdmFsGAMgASgMIqEBCg1FbmRvcnNlZEVwb2NoEg0KBWVwb2NoGAEgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAIgASgEEhMKC3Jvc3Rlcl9oYXNoGAMgASgMEhIKCnB1YmxpY19rZXkYBCABKAwSGQoRdmVyaWZpY2F0aW9uX2tleXMYBSADKAwSJQoMZW5kb3JzZW1lbnRzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUiqgEKEFNpZ25lZEFzc2lnbm1lbnQSDQoFaW5kZXgYASABKAQSEwoLZmlyc3Rfcm91bmQYAiABKAQSEgoKbGFzdF9yb3VuZBgDIAEoBBINCgVlcG9jaBgEIAEoBBISCgplcG9jaF9oYXNoGAUgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAYgASgEEiMKCnNpZ25hdHVyZXMYByADKAsyDy50dXZhbG8udjEuVm90ZSJHCgdSZWxlYXNlEg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEgsKA2tleRgDIAEoDBIRCglzaWduYXR1cmUYBCABKAwiRAoLQXR0ZXN0YXRpb24SDgoGa2V5cGVyGAEgASgNEhIKCmhlbGRfYXRfbXMYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMIkwKBkJpZFNldBINCgVyb3VuZBgBIAEoBBIRCgliaWRfY291bnQYAiABKAQSDAoEcm9vdBgDIAEoDBISCgpvcmRlcl9oYXNoGAQgASgMIm4KDFNpZ25lZEJpZFNldBIiCgdiaWRfc2V0GAEgASgLMhEudHV2YWxvLnYxLkJpZFNldBIPCgdnYXRld2F5GAIgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAMgASgEEhEKCXNpZ25hdHVyZRgEIAEoDCJRCgZBbmNob3ISIgoHYmlkX3NldBgBIAEoCzIRLnR1dmFsby52MS5CaWRTZXQSIwoKc2lnbmF0dXJlcxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM");
 
 /**
  * @generated from message tuvalo.v1.Member
@@ -88,6 +88,8 @@ export type Roster = Message<"tuvalo.v1.Roster"> & {
   registries: Member[];
 
   /**
+   * Those of the default market.
+   *
    * @generated from field: repeated tuvalo.v1.Member gateways = 6;
    */
   gateways: Member[];
@@ -98,6 +100,11 @@ export type Roster = Message<"tuvalo.v1.Roster"> & {
    * @generated from field: bytes exchange = 7;
    */
   exchange: Uint8Array;
+
+  /**
+   * @generated from field: repeated tuvalo.v1.Market markets = 50;
+   */
+  markets: Market[];
 };
 
 /**
@@ -106,6 +113,44 @@ export type Roster = Message<"tuvalo.v1.Roster"> & {
  */
 export const RosterSchema: GenMessage<Roster> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_network, 1);
+
+/**
+ * A named, independent group of gateways.
+ *
+ * @generated from message tuvalo.v1.Market
+ */
+export type Market = Message<"tuvalo.v1.Market"> & {
+  /**
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * The first roster version that lists the market.
+   *
+   * @generated from field: uint64 created_version = 2;
+   */
+  createdVersion: bigint;
+
+  /**
+   * @generated from field: repeated tuvalo.v1.Member gateways = 3;
+   */
+  gateways: Member[];
+
+  /**
+   * A retiring market admits no bids.
+   *
+   * @generated from field: bool retiring = 4;
+   */
+  retiring: boolean;
+};
+
+/**
+ * Describes the message tuvalo.v1.Market.
+ * Use `create(MarketSchema)` to create a new message.
+ */
+export const MarketSchema: GenMessage<Market> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_network, 2);
 
 /**
  * An Ed25519 signature by the member at `index` of a list that the context defines.
@@ -129,7 +174,7 @@ export type Vote = Message<"tuvalo.v1.Vote"> & {
  * Use `create(VoteSchema)` to create a new message.
  */
 export const VoteSchema: GenMessage<Vote> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 2);
+  messageDesc(file_tuvalo_v1_network, 3);
 
 /**
  * @generated from message tuvalo.v1.RosterChange
@@ -158,7 +203,7 @@ export type RosterChange = Message<"tuvalo.v1.RosterChange"> & {
  * Use `create(RosterChangeSchema)` to create a new message.
  */
 export const RosterChangeSchema: GenMessage<RosterChange> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 3);
+  messageDesc(file_tuvalo_v1_network, 4);
 
 /**
  * @generated from message tuvalo.v1.EndorsedEpoch
@@ -200,7 +245,7 @@ export type EndorsedEpoch = Message<"tuvalo.v1.EndorsedEpoch"> & {
  * Use `create(EndorsedEpochSchema)` to create a new message.
  */
 export const EndorsedEpochSchema: GenMessage<EndorsedEpoch> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 4);
+  messageDesc(file_tuvalo_v1_network, 5);
 
 /**
  * @generated from message tuvalo.v1.SignedAssignment
@@ -247,7 +292,7 @@ export type SignedAssignment = Message<"tuvalo.v1.SignedAssignment"> & {
  * Use `create(SignedAssignmentSchema)` to create a new message.
  */
 export const SignedAssignmentSchema: GenMessage<SignedAssignment> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 5);
+  messageDesc(file_tuvalo_v1_network, 6);
 
 /**
  * @generated from message tuvalo.v1.Release
@@ -279,7 +324,7 @@ export type Release = Message<"tuvalo.v1.Release"> & {
  * Use `create(ReleaseSchema)` to create a new message.
  */
 export const ReleaseSchema: GenMessage<Release> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 6);
+  messageDesc(file_tuvalo_v1_network, 7);
 
 /**
  * @generated from message tuvalo.v1.Attestation
@@ -306,7 +351,7 @@ export type Attestation = Message<"tuvalo.v1.Attestation"> & {
  * Use `create(AttestationSchema)` to create a new message.
  */
 export const AttestationSchema: GenMessage<Attestation> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 7);
+  messageDesc(file_tuvalo_v1_network, 8);
 
 /**
  * Commits to the bids of a closed round and to their order.
@@ -344,7 +389,7 @@ export type BidSet = Message<"tuvalo.v1.BidSet"> & {
  * Use `create(BidSetSchema)` to create a new message.
  */
 export const BidSetSchema: GenMessage<BidSet> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 8);
+  messageDesc(file_tuvalo_v1_network, 9);
 
 /**
  * A gateway's statement of a bid set.
@@ -378,7 +423,7 @@ export type SignedBidSet = Message<"tuvalo.v1.SignedBidSet"> & {
  * Use `create(SignedBidSetSchema)` to create a new message.
  */
 export const SignedBidSetSchema: GenMessage<SignedBidSet> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 9);
+  messageDesc(file_tuvalo_v1_network, 10);
 
 /**
  * Shows that a bid set was fixed before its round's trigger time.
@@ -404,5 +449,5 @@ export type Anchor = Message<"tuvalo.v1.Anchor"> & {
  * Use `create(AnchorSchema)` to create a new message.
  */
 export const AnchorSchema: GenMessage<Anchor> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_network, 10);
+  messageDesc(file_tuvalo_v1_network, 11);
 
