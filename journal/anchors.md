@@ -59,3 +59,17 @@ The two changes were measured only together.
 - The leader times the cutoff from clock queries, not from the last tick, whose delay it cannot know.
 - One voter's offer is enough. Waiting for a majority's would keep one liar from spoiling an anchor, but followers learn of the commit 40 ms later.
 - Across regions a bid still needs 80 ms for its probe. At a period of 200 ms, 2.3% of the bids, which were sent up to the cutoff, were too late.
+
+## Three holes in the clock rule
+
+A review by a model found three ways to get a late countersignature. Each is now a test in `protocol/anchor/clocks_test.go`.
+
+| Hole | Cause | Fix |
+|---|---|---|
+| A suspended node signed a minute late, with a correct wall clock | Samples aged by the monotonic clock, which stops in a suspension. The node took its own clock for a fast one | A sample also records the local wall clock. What that clock has gained on the monotonic one since then is added to the upper bound |
+| A node signed a round that it had ticked | Only the current samples were consulted | The ticked round is a floor |
+| A slow clock overruled both sampled peers | With three samples, the lower bound was the node's own clock, so it always lay within the bounds | It must exceed the third lowest clock's lower bound |
+
+`CLOCK_BOOTTIME` would cover a suspension but not a paused virtual machine. Refusing whenever the own clock is past the trigger
+time is simpler, but one steadily fast clock would then use up the only spare signer, and stop all anchors of a three-node registry.
+With the chosen rule a node abstains only after a forward step, until it has replaced its samples: 0.5 s, or 3 s if a peer is down.

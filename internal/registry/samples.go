@@ -95,7 +95,7 @@ func (c *clock) takeSample(ctx context.Context, peer network.Identity) time.Dura
 		// must not tick, and needs the clocks to countersign the rounds of its last epochs.
 		kind = transport.KindClockRequest
 	}
-	sent := c.getUptime()
+	sentWall, sent := c.runtime.Env.Now(), c.getUptime()
 	response, err := c.runtime.Mesh.Call(ctx, peer, kind, nil)
 	if err != nil {
 		return 0
@@ -104,6 +104,7 @@ func (c *clock) takeSample(ctx context.Context, peer network.Identity) time.Dura
 	if err != nil {
 		return 0
 	}
+	sample.SentWall = sentWall
 	c.useTicker(func(*network.Chain, trigger.Reading) { c.ticker.AddSample(peer, sample) })
 	wakeup.Signal(c.wakeTicker)
 	return c.getUptime() - sent

@@ -4,7 +4,7 @@
 // A Cutoff tells the gateways' leader when to close a round. The voting gateways then offer its bid
 // set to the Countersigner of each registry node, and a Collector turns their answers into an anchor.
 //
-// Invariants, which hold while a minority of the registry nodes lies or has wrong clocks:
+// Invariants, which hold while the registry nodes that lie or have a wrong clock are together a minority:
 //   - A correct registry node countersigns at most one bid set per round, also across restarts.
 //   - It does so only before the round's trigger time.
 package anchor
@@ -56,6 +56,10 @@ func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster
 		return Countersignature{}, ErrRepeated
 	} else if isSigned {
 		return Countersignature{}, fmt.Errorf("gateway %s has offered another bid set", earlier.Offer.Gateway)
+	}
+	// The node's own tick may have completed a trigger, whatever the clocks say now.
+	if ticked := c.ticker.GetTickedRound(); offer.Round <= ticked {
+		return Countersignature{}, fmt.Errorf("the node has ticked round %d", ticked)
 	}
 	if err := c.checkTime(roster, chain.Genesis.GetTriggerTime(offer.Round), now); err != nil {
 		return Countersignature{}, err

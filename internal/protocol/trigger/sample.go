@@ -13,6 +13,8 @@ const sampleSize = 16
 type Sample struct {
 	Wall           time.Time
 	Sent, Received time.Duration
+	// SentWall is the local wall clock at Sent. Only Ticker.BoundTrueTime uses it.
+	SentWall time.Time
 	// RosterVersion is the latest version that the peer knew.
 	RosterVersion uint64
 }

@@ -72,14 +72,33 @@ func (t *Ticker) BoundTrueTime(roster *network.Roster, now Reading) (earliest, l
 		return time.Time{}, time.Time{}, false
 	}
 	// The highest clocks of a majority include a correct one, and so do the lowest.
-	earliest, latest = lower[len(lower)-roster.GetRegistryMajority()], upper[roster.GetRegistryMajority()-1]
-	// A peer's clock is known only to within the network delay, and the node's own exactly. It
-	// narrows the interval unless the majority contradicts it. See journal/anchors.md.
-	if own := now.Wall.Round(0).Add(clockSkew); own.After(earliest) && own.Before(latest) {
-		latest = own
+	majority, own := roster.GetRegistryMajority(), now.Wall.Round(0)
+	earliest, latest = lower[len(lower)-majority], upper[majority-1]
+	if own.After(latest) {
+		// Either this clock is fast, or the samples are older than the monotonic clock says.
+		latest = latest.Add(min(own.Sub(latest), t.boundSuspension(now)))
+	} else if narrowed := own.Add(clockSkew); narrowed.After(lower[majority-1]) && narrowed.Before(latest) {
+		// A peer's clock is known only to within the network delay, and the node's own exactly. It narrows
+		// the interval unless it is behind a clock that may be the lowest correct one. See journal/anchors.md.
+		latest = narrowed
 	}
 	return earliest, latest, true
 }
+
+// boundSuspension returns how long the machine may have been suspended since it requested a live sample.
+// The monotonic clock stops meanwhile, so a suspension looks like a forward step of the wall clock.
+func (t *Ticker) boundSuspension(now Reading) (longest time.Duration) {
+	for _, sample := range t.samples {
+		if now.Uptime-sample.Received <= SampleLifetime {
+			wallAge, monotonicAge := now.Wall.Round(0).Sub(sample.SentWall), now.Uptime-sample.Sent
+			longest = max(longest, wallAge-monotonicAge)
+		}
+	}
+	return longest
+}
+
+// GetTickedRound returns the highest round that Advance has returned.
+func (t *Ticker) GetTickedRound() network.Round { return t.ticked }
 
 func (t *Ticker) listRosterBounds(roster *network.Roster, now Reading) (lower, upper []time.Time) {
 	for _, member := range roster.Registries {

@@ -75,9 +75,10 @@ func (r *registryNode) sampleClock(peer *node) {
 	if peer == r.node || peer.role != network.RoleRegistry {
 		return
 	}
-	sent := r.readClocks().Uptime
+	sent, sentWall := r.readClocks().Uptime, r.readClocks().Wall
 	r.call(peer, func(respond func(func())) {
 		sample := trigger.Sample{Wall: peer.registry.readClocks().Wall, Sent: sent, RosterVersion: peer.view.chain.GetLatestRoster().Version}
+		sample.SentWall = sentWall
 		if !peer.registry.ticker.MaySample(r.Member.Identity) {
 			return
 		}
