@@ -145,9 +145,18 @@ type NodeStatus struct {
 	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
 	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
 	// What an operator should correct, although the node does its job.
-	Warnings      []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Warnings []string `protobuf:"bytes,43,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The bytes of bids that a gateway lets wait for their commit.
+	IntakeWindowBytes uint64 `protobuf:"varint,60,opt,name=intake_window_bytes,json=intakeWindowBytes,proto3" json:"intake_window_bytes,omitempty"`
+	// Whether slow commits have made a gateway refuse bids in the last 10 s.
+	IntakeLimited bool `protobuf:"varint,61,opt,name=intake_limited,json=intakeLimited,proto3" json:"intake_limited,omitempty"`
+	// While intake_limited is set, the name of the gateway whose link or disk those commits wait for.
+	IntakeLimitingPeer string `protobuf:"bytes,62,opt,name=intake_limiting_peer,json=intakeLimitingPeer,proto3" json:"intake_limiting_peer,omitempty"`
+	// The largest cutoff margin that a gateway needed to offer any of its last 60 bid sets in time, or 0 before
+	// the first. An anchor needs only one gateway's offer, so the lowest value among a market's voters counts.
+	NeededMarginMs uint32 `protobuf:"varint,63,opt,name=needed_margin_ms,json=neededMarginMs,proto3" json:"needed_margin_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -353,6 +362,34 @@ func (x *NodeStatus) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetIntakeWindowBytes() uint64 {
+	if x != nil {
+		return x.IntakeWindowBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetIntakeLimited() bool {
+	if x != nil {
+		return x.IntakeLimited
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIntakeLimitingPeer() string {
+	if x != nil {
+		return x.IntakeLimitingPeer
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetNeededMarginMs() uint32 {
+	if x != nil {
+		return x.NeededMarginMs
+	}
+	return 0
 }
 
 type DkgStatus struct {
@@ -839,7 +876,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\x97\b\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xca\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -869,7 +906,11 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
-	"\bwarnings\x18+ \x03(\tR\bwarningsB\x15\n" +
+	"\bwarnings\x18+ \x03(\tR\bwarnings\x12.\n" +
+	"\x13intake_window_bytes\x18< \x01(\x04R\x11intakeWindowBytes\x12%\n" +
+	"\x0eintake_limited\x18= \x01(\bR\rintakeLimited\x120\n" +
+	"\x14intake_limiting_peer\x18> \x01(\tR\x12intakeLimitingPeer\x12(\n" +
+	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMsB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
 	"\x11_history_completeB\x18\n" +
 	"\x16_oldest_roster_version\"\xb2\x01\n" +
