@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 )
 
 const maxErrorSize = 64 << 10
@@ -31,11 +33,18 @@ func newHTTPClient(options Options) *http.Client {
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment
 	}
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := options.Dial(ctx, network, address)
+		if err == nil {
+			congestion.SelectForThroughput(conn) // The connection may carry bids to another region.
+		}
+		return conn, err
+	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{
 			Protocols:           new(http.Protocols),
 			TLSClientConfig:     options.TLS.Clone(),
-			DialContext:         options.Dial,
+			DialContext:         dial,
 			TLSHandshakeTimeout: connectTimeout,
 			IdleConnTimeout:     time.Minute,
 			MaxIdleConnsPerHost: maxActiveBatches,

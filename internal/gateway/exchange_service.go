@@ -9,6 +9,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -78,6 +79,7 @@ func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, 
 }
 
 func (s exchangeService) OpenRound(ctx context.Context, request *connect.Request[tuvalov1.OpenRoundRequest], stream *connect.ServerStream[tuvalov1.OpenRoundResponse]) error {
+	node.ExpectLargeResponses(ctx)
 	return s.serveStripe(request.Msg, func(stripe opening.Stripe) error {
 		summary, err := s.opener.OpenStripe(ctx, stripe, func(bids []opening.Bid) error {
 			return sendWithTimeout(ctx, stream, &tuvalov1.OpenRoundResponse{Bids: encodeOpenedBids(bids)})
@@ -94,6 +96,7 @@ func (s exchangeService) OpenRound(ctx context.Context, request *connect.Request
 }
 
 func (s exchangeService) StreamBidKeys(ctx context.Context, request *connect.Request[tuvalov1.StreamBidKeysRequest], stream *connect.ServerStream[tuvalov1.StreamBidKeysResponse]) error {
+	node.ExpectLargeResponses(ctx)
 	return s.serveStripe(request.Msg, func(stripe opening.Stripe) error {
 		return s.opener.StreamKeys(ctx, stripe, func(message opening.KeyMessage) (err error) {
 			response := &tuvalov1.StreamBidKeysResponse{SealedBids: message.SealedBids, Indexes: message.Indexes, Keys: message.Keys}

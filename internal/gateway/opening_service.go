@@ -8,6 +8,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -53,6 +54,7 @@ func (s openingService) GetSealedBids(ctx context.Context, request *connect.Requ
 	if count < 1 || count > maxRequestSealedBids {
 		return nil, newArgumentError("count is %d, expected 1 to %d", count, maxRequestSealedBids)
 	}
+	node.ExpectLargeResponses(ctx)
 	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
 	if err != nil {
 		return nil, convertError(err)

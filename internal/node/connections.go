@@ -69,6 +69,7 @@ func newLimit(listener, resource string, capacity int64, metrics prometheus.Regi
 
 // connection is what the requests of one accepted connection share.
 type connection struct {
+	socket net.Conn
 	client fairshare.Client
 	lease  *fairshare.Lease
 	// uncountedResponses have been left to the server to send since the connection was last idle.
@@ -86,7 +87,7 @@ func limitConnections(server *http.Server, pool *fairshare.Pool) {
 			socket = stream.NetConn() // Closing the TLS stream would wait to send an alert.
 		}
 		client := fairshare.ParseClient(conn.RemoteAddr().String())
-		accepted := &connection{client: client, lease: pool.NewLease(client, func() { socket.Close() })}
+		accepted := &connection{socket: socket, client: client, lease: pool.NewLease(client, func() { socket.Close() })}
 		connections.Store(conn, accepted)
 		accepted.lease.Grow(1)
 		return context.WithValue(ctx, connectionKey{}, accepted)

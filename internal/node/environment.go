@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 )
 
 // Environment is everything outside the process that a node depends on. The
@@ -25,10 +27,10 @@ func NewEnvironment() Environment {
 		FS:  vfs.Default,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{Control: configureSocket}).DialContext(ctx, "tcp", address)
+			return (&net.Dialer{Control: congestion.SelectForLatency}).DialContext(ctx, "tcp", address)
 		},
 		Listen: func(address string) (net.Listener, error) {
-			return (&net.ListenConfig{Control: configureSocket}).Listen(context.Background(), "tcp", address)
+			return (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
 		},
 	}
 }

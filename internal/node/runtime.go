@@ -126,9 +126,7 @@ func Run(ctx context.Context, role network.Role, config Config, env Environment,
 	}
 	runtime.Log.Info("node started", "version", GetVersion(), "network_id", runtime.Chain.ID, "identity", runtime.Self,
 		"peer", config.PeerListen, "public", config.PublicListen, "admin", config.AdminListen)
-	if err := checkCongestionControl(); err != nil {
-		runtime.Log.Warn("TCP keeps the host's congestion control, which may delay rounds between regions", "error", err)
-	}
+	runtime.checkCongestionControl()
 	defer runtime.Log.Info("node stopped")
 
 	group, groupContext := errgroup.WithContext(ctx)

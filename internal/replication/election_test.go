@@ -168,3 +168,11 @@ func TestSlowLinkCausesNoLastingElections(t *testing.T) {
 		c.t.Logf("%d of 20 proposals failed", failureCount)
 	})
 }
+
+func TestLeaderWithStalledRaftLanesIsReplaced(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		c.network.update(func() { c.network.stalledSenders = []int{leader} })
+		c.propose(c.waitLeader(c.listOthers(leader)...), 1)
+	})
+}

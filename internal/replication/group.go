@@ -43,6 +43,7 @@ type Mesh interface {
 	Handle(kind transport.Kind, handler func(from network.Identity, payload []byte))
 	HandleCall(kind transport.Kind, handler func(ctx context.Context, from network.Identity, request []byte) ([]byte, error))
 	IsConnected(peer network.Identity) bool
+	IsRaftLaneStalled(peer network.Identity) bool
 	GetWireLevel(peer network.Identity) int
 }
 

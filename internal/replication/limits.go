@@ -14,6 +14,8 @@ const (
 	// Proposals and reads that the leader has accepted and not yet answered.
 	maxRequestCount  = 16384
 	maxProposalBytes = 64 << 20
+	// reservedControlCount of those requests are left for control commands, so that no load keeps a round from closing.
+	reservedControlCount = 1024
 
 	maxInboxMessages = 4096
 	maxQueuedAppends = 4096

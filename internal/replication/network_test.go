@@ -22,6 +22,8 @@ type testNetwork struct {
 	lossPercent   int
 	// timePerByte limits the rate of each link.
 	timePerByte time.Duration
+	// stalledSenders are the nodes whose Raft lanes their peers report as stalled.
+	stalledSenders []int
 	// filter decides on each message when it arrives.
 	filter func(from, to int, kind transport.Kind, payload []byte) verdict
 	// changed is closed when held messages should be offered to filter again.
@@ -154,6 +156,12 @@ func (n *testNetwork) transmit(from, to network.Identity, kind transport.Kind, p
 }
 
 func (m *testMesh) IsConnected(peer network.Identity) bool { return m.findRemote(peer) != nil }
+
+func (m *testMesh) IsRaftLaneStalled(peer network.Identity) bool {
+	m.network.mutex.Lock()
+	defer m.network.mutex.Unlock()
+	return slices.Contains(m.network.stalledSenders, int(peer[0]))
+}
 
 func (*testMesh) GetWireLevel(network.Identity) int { return transport.WireLevel }
 

@@ -19,11 +19,12 @@ import (
 // identity to a Raft ID, measures the round trip, and carries the facts that
 // elections, recovery and bootstrap decide on.
 
-// envelope holds a Raft message or a status.
+// envelope holds a Raft message, a status, or the index of a command that a follower requests.
 type envelope struct {
-	from   network.Identity
-	raft   *raftpb.Message
-	status *peerpb.ReplicationStatus
+	from           network.Identity
+	raft           *raftpb.Message
+	status         *peerpb.ReplicationStatus
+	requestedIndex uint64
 }
 
 type peer struct {
@@ -35,8 +36,8 @@ type peer struct {
 	fenceRequestedAt time.Time
 	// roundTrips holds recent samples. Their minimum excludes pauses.
 	roundTrips []time.Duration
-	// largeAppendAt is when the peer was last sent an append of largeAppendSize or more.
-	largeAppendAt time.Time
+	// lastLargeAppend is the leader's term and the preceding index of the last large append that the peer was sent.
+	lastLargeAppend raftlog.Position
 	// transfer is set while a snapshot is being sent to the peer.
 	transfer *snapshotTransfer
 }
@@ -109,10 +110,8 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 			r.node.ReportUnreachable(message.GetTo())
 		}
 	case p == nil:
-	case message.GetType() == raftpb.MsgAppResp:
-		mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
 	default:
-		// Behind a burst of commands, heartbeats would look like a silent leader and votes would prolong an election.
+		// Behind commands, heartbeats would look like a silent leader, and votes and acknowledgements would come late.
 		mesh.SendUrgent(p.identity, transport.KindRaftMessage, marshalMessage(message))
 	}
 }

@@ -45,6 +45,16 @@ func (p *pendingRequests) resolveProposals(entries []*raftpb.Entry, results [][]
 	})
 }
 
+// findCommand returns the command of the newest pending proposal at index, or nil.
+func (p *pendingRequests) findCommand(index uint64) []byte {
+	for _, proposal := range slices.Backward(p.proposals) {
+		if proposal.index == index {
+			return proposal.command
+		}
+	}
+	return nil
+}
+
 // addReads returns the context of the one Raft read that serves all of batch.
 func (p *pendingRequests) addReads(batch []*request) []byte {
 	p.readSequence++

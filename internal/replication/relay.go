@@ -2,7 +2,6 @@ package replication
 
 import (
 	"encoding/binary"
-	"math"
 	"sync"
 	"time"
 
@@ -65,31 +64,41 @@ func (g *Group) handleCommand(from network.Identity, command []byte) {
 	}
 }
 
-// handleCommandRequest serves a follower's miss from the log. The follower checks the hash,
-// and asks again if the entry was not synced yet.
 func (g *Group) handleCommandRequest(from network.Identity, payload []byte) {
-	r := g.getReplica()
-	if r == nil || g.checkSender(from) != nil || len(payload) != 8 {
+	if g.checkSender(from) == nil && len(payload) == 8 {
+		g.enqueueEnvelope(envelope{from: from, requestedIndex: binary.BigEndian.Uint64(payload)})
+	}
+}
+
+// sendRequestedCommand serves a follower's miss. The follower checks the hash.
+func (r *replica) sendRequestedCommand(follower network.Identity, index uint64) {
+	if index > r.last.Index || !r.compactor.RecordRequest(follower, index) {
 		return
 	}
-	index := min(binary.BigEndian.Uint64(payload), math.MaxUint64-1)
-	// The log stays open only while the loop runs.
-	_ = r.runInLoop(r.ctx, func() {
-		if entries, err := r.raftLog.Entries(index, index+1, 0); err == nil {
-			g.config.Mesh.Send(from, transport.KindCommand, entries[0].GetData())
+	// An entry that is not in the log yet has not been applied, so its proposal is pending.
+	command := r.pending.findCommand(index)
+	if command == nil {
+		entries, err := r.raftLog.Entries(index, index+1, 0)
+		if err != nil {
+			return
 		}
-	})
+		command = entries[0].GetData()
+	}
+	r.group.config.Mesh.Send(follower, transport.KindCommand, command)
 }
 
 // sendAppend sends a MsgApp in its compact form if possible, and reports whether it is queued.
 func (r *replica) sendAppend(p *peer, message *raftpb.Message) bool {
-	mesh, to := r.group.config.Mesh, p.identity
+	mesh := r.group.config.Mesh
+	r.trimRepeatedProbe(p, message)
 	if compact := r.compactor.Compact(time.Now(), message); compact != nil {
-		return mesh.Send(to, transport.KindCompactAppend, marshalMessage(compact))
+		return mesh.Send(p.identity, transport.KindCompactAppend, marshalMessage(compact))
 	}
-	payload := marshalMessage(message)
-	if len(payload) >= largeAppendSize {
-		p.largeAppendAt = time.Now()
-	}
-	return mesh.Send(to, transport.KindRaftMessage, payload)
+	return mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
+}
+
+// tickAssembler runs on every tick.
+func (r *replica) tickAssembler() {
+	roundTrip := r.getFarthestRoundTrip()
+	r.group.useAssembler(func(assembler *relay.Assembler, now time.Time) { assembler.Tick(now, roundTrip) })
 }

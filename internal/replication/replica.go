@@ -234,7 +234,7 @@ func (r *replica) handleTick() {
 		r.checkLeaderTimeout()
 	}
 	r.handleReady()
-	r.group.useAssembler((*relay.Assembler).Tick)
+	r.tickAssembler()
 	r.updatePlacement()
 	r.updateRetainedIndex()
 	r.cancelUselessSnapshots()
@@ -266,11 +266,14 @@ func (r *replica) reviewPeers() {
 func (r *replica) receiveEnvelopes(first envelope) {
 	hasStatus := false
 	for message, remaining := first, min(len(r.group.inbox), 64); ; remaining-- {
-		if message.status != nil {
+		switch {
+		case message.status != nil:
 			r.receiveStatus(message.from, message.status)
 			hasStatus = true
-		} else {
+		case message.raft != nil:
 			r.receiveRaftMessage(message.from, message.raft)
+		default:
+			r.sendRequestedCommand(message.from, message.requestedIndex)
 		}
 		if remaining == 0 {
 			break
@@ -289,16 +292,9 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 		return
 	}
 	switch message.GetType() {
-	case raftpb.MsgHeartbeatResp:
-		if !r.isProbeInFlight(p) {
-			r.stepMessage(message)
-			// The next response of this batch must see the probe that this one has caused.
-			r.handleReady()
-		}
-		return
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		// Heartbeats have their own connection. Statuses share that of the appends, and show that it works too.
-		if message.GetType() == raftpb.MsgHeartbeat && time.Since(p.receivedAt) > peerTimeout {
+		// Heartbeats have their own connection. A leader whose appends cannot arrive must be replaced.
+		if message.GetType() == raftpb.MsgHeartbeat && r.group.config.Mesh.IsRaftLaneStalled(from) {
 			return
 		}
 		if message.GetTerm() >= r.term && message.GetFrom() == r.leaderID {

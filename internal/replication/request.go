@@ -180,7 +180,8 @@ func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, pendin
 	}
 	pending.response = make(chan response, 1)
 	count, size := g.requestCount.Add(1), g.proposalBytes.Add(int64(len(pending.command)))
-	if count > maxRequestCount || size > maxProposalBytes {
+	isControl := len(pending.command) > 0 && len(pending.command) <= transport.MaxControlCommandSize
+	if count > maxRequestCount || !isControl && (count > maxRequestCount-reservedControlCount || size > maxProposalBytes) {
 		g.answerRequest(pending, outcomeOverloaded, nil)
 		return <-pending.response
 	}

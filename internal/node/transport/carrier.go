@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -59,6 +61,9 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	if err != nil {
 		conn.close()
 		return nil, err
+	}
+	if lane != Live {
+		congestion.SelectForThroughput(socket)
 	}
 	return conn, nil
 }
@@ -117,6 +122,13 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
 	}
 	lease.Release()
-	source.serve(newFramedConnection(stream, socket, lane), lane)
+	var frames io.ReadWriter = stream
+	switch lane {
+	case Bulk:
+		congestion.SelectForThroughput(socket) // Only this lane has large responses.
+	case Raft:
+		frames = raftLaneStream{stream, source}
+	}
+	source.serve(newFramedConnection(frames, socket, lane), lane)
 	return nil
 }

@@ -49,6 +49,7 @@ func (p *peer) serve(conn connection, lane Lane) {
 			current.links[Live].queue.push(frame{frameType: framePing})
 		}
 		wakeup.Signal(p.redial)
+		p.raftLaneSilentIntervals.Store(0) // The peer is about to dial that lane too.
 		if p.liveInboundCount.Add(1) > 1 {
 			p.symptoms.replacement.record("")
 		}
@@ -66,7 +67,7 @@ func (s *inbound) admitFrame(header frame, size int) error {
 	if header.frameType != frameMessage && header.frameType != frameRequest {
 		return admitControl(header, size)
 	}
-	if !header.kind.isAllowedOn(s.lane) && (header.kind != KindSnapshotChunk || s.lane < laneCount) {
+	if !header.kind.isAllowedOn(s.lane, size) {
 		return fmt.Errorf("%s may not be sent on lane %d", header.kind, s.lane)
 	}
 	return header.kind.check(s.peer.Role, s.peer.mesh.config.Role, size)

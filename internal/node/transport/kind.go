@@ -14,7 +14,7 @@ const MaxMessageSize = 16 << 20
 // transfers never queue ahead of live traffic.
 type Lane uint8
 
-// The lanes. Live is connected at all times and the others on first use.
+// The lanes. Live is connected at all times, Raft between the replicas of a group, and Bulk on first use.
 const (
 	Live Lane = iota
 	Bulk
@@ -150,11 +150,6 @@ var kindSpecs = [256]kindSpec{
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},
-}
-
-func (k Kind) isAllowedOn(lane Lane) bool {
-	isUrgent := k == KindRaftMessage && lane == Live
-	return lane == kindSpecs[k].lane || isUrgent
 }
 
 func (k Kind) String() string {

@@ -25,7 +25,7 @@ func TestKindsAboveThePeersWireLevelAreNotSent(t *testing.T) {
 }
 
 func TestUnknownKindKeepsTheConnection(t *testing.T) {
-	cluster := startCluster(t, network.RoleGateway, network.RoleGateway)
+	cluster := startCluster(t, network.RoleKeyper, network.RoleGateway)
 	sender, target := cluster.Meshes[0], cluster.Peers[1].Identity
 	cluster.Meshes[1].HandleCall(transport.KindTestLive, echo)
 	connectionCount := cluster.CountConnections(0, 1)

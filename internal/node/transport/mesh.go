@@ -223,12 +223,12 @@ func (m *Mesh) IsConnected(identity network.Identity) bool { return m.getSession
 // Send queues a message without blocking and reports whether it did. The caller
 // must not modify payload afterwards.
 func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
-	return m.sendOnLane(to, kindSpecs[kind].lane, kind, payload)
+	return m.sendOnLane(to, kind.selectLane(len(payload), m.GetWireLevel(to)), kind, payload)
 }
 
 // SendUrgent is Send for a small message that may overtake earlier ones of its kind.
 func (m *Mesh) SendUrgent(to network.Identity, kind Kind, payload []byte) bool {
-	if kind.isAllowedOn(Live) {
+	if kind.isAllowedOn(Live, len(payload)) {
 		return m.sendOnLane(to, Live, kind, payload)
 	}
 	return m.Send(to, kind, payload)
@@ -260,7 +260,7 @@ func (m *Mesh) Call(ctx context.Context, to network.Identity, kind Kind, request
 	if current := m.getSession(to); current != nil && !kind.isKnownAt(current.level) {
 		err = ErrUnsupportedKind
 	} else if current != nil {
-		response, err = current.getLink(kindSpecs[kind].lane).call(ctx, kind, request)
+		response, err = current.getLink(kind.selectLane(len(request), current.level)).call(ctx, kind, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("call %s on peer %.8s: %w", kind, to, err)
@@ -302,6 +302,9 @@ func (m *Mesh) monitorSilence(ctx context.Context) {
 		}
 		for _, target := range *m.peers.Load() {
 			target.checkSilence()
+			if target.Identity != m.self && isSameGroup(target.Role, m.config.Role) {
+				target.checkRaftLane()
+			}
 		}
 	}
 }

@@ -36,6 +36,8 @@ type peer struct {
 	redial          chan struct{}
 	session         atomic.Pointer[session]
 	silentIntervals atomic.Int32
+	// raftLaneSilentIntervals counts monitor intervals since bytes arrived on the Raft lane that the peer has dialled.
+	raftLaneSilentIntervals atomic.Int32
 	// liveInboundCount is the number of connections from the peer that are being served on the live lane.
 	liveInboundCount atomic.Int32
 	symptoms         peerSymptoms

@@ -14,15 +14,12 @@ const (
 	maxSenderBytes = 32 << 20
 	maxSenderItems = 4096
 
-	// requestDelay is how long a missing command may take to arrive from its proposer.
-	// Asking the leader sooner would load its link just when the links are slow.
-	requestDelay = 50 * time.Millisecond
-	// requestRetryInterval exceeds a round trip between regions.
-	requestRetryInterval = 250 * time.Millisecond
-	// proposerTimeout is the silence after which a proposer's commands are not waited for.
-	proposerTimeout = 250 * time.Millisecond
-	// appendTimeout is the wait after which the queue is dropped, and Raft retransmits.
-	appendTimeout = time.Second
+	// A follower waits for a proposer during minRequestDelay and requestDelayRoundTrips. TCP needs
+	// between one and three round trips to replace a lost packet.
+	minRequestDelay        = 50 * time.Millisecond
+	requestDelayRoundTrips = 4
+	// appendTimeout is the time without progress after which the queue is dropped, and Raft retransmits.
+	appendTimeout = 2 * time.Second
 )
 
 // Assembler is the follower's side. Set both callbacks before use. It is not safe for concurrent use.
@@ -37,12 +34,16 @@ type Assembler struct {
 
 type sender struct {
 	// commands are those that no append has named yet, oldest first.
-	commands      []cachedCommand
-	commandBytes  int
-	lastCommandAt time.Time
+	commands     []cachedCommand
+	commandBytes int
+	// isOverdue is set from a request for one of this proposer's commands until it next sends one.
+	// Its commands are not waited for meanwhile.
+	isOverdue bool
 	// appends is empty, or starts with an incomplete append.
 	appends     []*queuedAppend
 	appendBytes int
+	// advancedAt is when the first append became the first, or last got a command.
+	advancedAt time.Time
 }
 
 type cachedCommand struct {
@@ -52,16 +53,15 @@ type cachedCommand struct {
 }
 
 type queuedAppend struct {
-	message    *raftpb.Message
-	size       int
-	receivedAt time.Time
-	misses     []miss
+	message *raftpb.Message
+	size    int
+	misses  []miss
 }
 
 type miss struct {
-	entry     *raftpb.Entry
-	hash      network.Hash
-	requestAt time.Time
+	entry       *raftpb.Entry
+	reference   Reference
+	isRequested bool
 }
 
 func (a *Assembler) getSender(identity network.Identity) *sender {
@@ -78,8 +78,8 @@ func (a *Assembler) getSender(identity network.Identity) *sender {
 // reference is NewReference(sender, command), which the caller can compute without a lock.
 func (a *Assembler) AddCommand(now time.Time, reference Reference, command []byte) {
 	source := a.getSender(reference.Proposer)
-	source.lastCommandAt = now
-	if a.resolveMiss(reference.Hash, command) {
+	source.isOverdue = false
+	if a.resolveMiss(now, reference.Hash, command) {
 		return
 	}
 	source.commands = append(source.commands, cachedCommand{reference.Hash, command, now})
@@ -90,14 +90,17 @@ func (a *Assembler) AddCommand(now time.Time, reference Reference, command []byt
 }
 
 // resolveMiss gives command to the first entry that waits for it, and reports whether there is one.
-func (a *Assembler) resolveMiss(hash network.Hash, command []byte) bool {
+func (a *Assembler) resolveMiss(now time.Time, hash network.Hash, command []byte) bool {
 	for identity, leader := range a.senders {
 		for _, queued := range leader.appends {
-			if offset := slices.IndexFunc(queued.misses, func(m miss) bool { return m.hash == hash }); offset >= 0 {
+			if offset := slices.IndexFunc(queued.misses, func(m miss) bool { return m.reference.Hash == hash }); offset >= 0 {
 				restoreEntry(queued.misses[offset].entry, command)
 				queued.misses = slices.Delete(queued.misses, offset, offset+1)
 				queued.size += len(command)
 				leader.appendBytes += len(command)
+				if queued == leader.appends[0] {
+					leader.advancedAt = now
+				}
 				a.deliverComplete(identity, leader)
 				return true
 			}
@@ -108,7 +111,7 @@ func (a *Assembler) resolveMiss(hash network.Hash, command []byte) bool {
 
 // AddAppend handles any append, with or without references, and takes ownership of it.
 func (a *Assembler) AddAppend(now time.Time, from network.Identity, message *raftpb.Message) {
-	queued := &queuedAppend{message: message, receivedAt: now}
+	queued := &queuedAppend{message: message}
 	for _, entry := range message.GetEntries() {
 		if entry.GetType() == entryReference && !a.resolveReference(queued, entry) {
 			return
@@ -119,9 +122,12 @@ func (a *Assembler) AddAppend(now time.Time, from network.Identity, message *raf
 	if leader.appendBytes+queued.size > maxSenderBytes || len(leader.appends) == maxSenderItems {
 		leader.dropAppends()
 	}
+	if len(leader.appends) == 0 {
+		leader.advancedAt = now
+	}
 	leader.appends = append(leader.appends, queued)
 	leader.appendBytes += queued.size
-	a.requestMisses(now, from, queued)
+	a.requestOverdue(from, queued)
 	a.deliverComplete(from, leader)
 }
 
@@ -131,41 +137,47 @@ func (a *Assembler) resolveReference(queued *queuedAppend, entry *raftpb.Entry) 
 	if !isValid {
 		return false
 	}
-	requestAt := queued.receivedAt
 	if proposer := a.senders[reference.Proposer]; proposer != nil {
 		offset := slices.IndexFunc(proposer.commands, func(c cachedCommand) bool { return c.hash == reference.Hash })
 		if offset >= 0 {
 			restoreEntry(entry, proposer.takeCommand(offset))
 			return true
 		}
-		if queued.receivedAt.Sub(proposer.lastCommandAt) < proposerTimeout {
-			requestAt = requestAt.Add(requestDelay)
-		}
 	}
-	queued.misses = append(queued.misses, miss{entry, reference.Hash, requestAt})
+	queued.misses = append(queued.misses, miss{entry: entry, reference: reference})
 	return true
 }
 
-// Tick requests overdue commands and drops whatever has expired.
-func (a *Assembler) Tick(now time.Time) {
+// Tick requests overdue commands and drops whatever has expired. roundTrip is that to the farthest replica.
+func (a *Assembler) Tick(now time.Time, roundTrip time.Duration) {
 	for identity, source := range a.senders {
 		for len(source.commands) > 0 && now.Sub(source.commands[0].receivedAt) > commandLifetime {
 			source.takeCommand(0)
 		}
-		if len(source.appends) > 0 && now.Sub(source.appends[0].receivedAt) > appendTimeout {
+		switch waited := now.Sub(source.advancedAt); {
+		case len(source.appends) == 0:
+		case waited > appendTimeout:
 			source.dropAppends()
-		}
-		for _, queued := range source.appends {
-			a.requestMisses(now, identity, queued)
+		case waited >= minRequestDelay+requestDelayRoundTrips*roundTrip:
+			for _, missing := range source.appends[0].misses {
+				if !missing.isRequested {
+					a.getSender(missing.reference.Proposer).isOverdue = true
+				}
+			}
+			a.requestOverdue(identity, source.appends...)
 		}
 	}
 }
 
-func (a *Assembler) requestMisses(now time.Time, leader network.Identity, queued *queuedAppend) {
-	for offset := range queued.misses {
-		if missing := &queued.misses[offset]; !now.Before(missing.requestAt) {
-			missing.requestAt = now.Add(requestRetryInterval)
-			a.Request(leader, missing.entry.GetIndex())
+// requestOverdue requests the commands that appends lack from overdue proposers.
+func (a *Assembler) requestOverdue(leader network.Identity, appends ...*queuedAppend) {
+	for _, queued := range appends {
+		for offset := range queued.misses {
+			missing := &queued.misses[offset]
+			if proposer := a.senders[missing.reference.Proposer]; proposer != nil && proposer.isOverdue && !missing.isRequested {
+				missing.isRequested = true
+				a.Request(leader, missing.entry.GetIndex())
+			}
 		}
 	}
 }

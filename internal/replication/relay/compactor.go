@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Compactor is the leader's side. Its zero value is empty. It is not safe for concurrent use.
@@ -21,6 +23,8 @@ type relayedEntry struct {
 	// replacement is the entry with a reference as its data.
 	replacement *raftpb.Entry
 	addedAt     time.Time
+	// requesters have been sent a copy of the command.
+	requesters []network.Identity
 }
 
 // Add records the reference of a new log entry. Indexes increase within a term.
@@ -29,7 +33,7 @@ func (c *Compactor) Add(now time.Time, term, index uint64, reference Reference) 
 		*c = Compactor{term: term, sentIndexes: map[uint64]uint64{}}
 	}
 	replacement := &raftpb.Entry{Term: &term, Index: &index, Type: entryReference.Enum(), Data: reference.encode()}
-	c.entries = append(c.entries, relayedEntry{replacement, now})
+	c.entries = append(c.entries, relayedEntry{replacement: replacement, addedAt: now})
 }
 
 // Compact returns an append with references in place of the commands that its
@@ -56,6 +60,21 @@ func (c *Compactor) Compact(now time.Time, message *raftpb.Message) *raftpb.Mess
 		Type: message.Type, To: message.To, From: message.From, Term: message.Term,
 		LogTerm: message.LogTerm, Index: message.Index, Commit: message.Commit, Entries: entries,
 	}
+}
+
+// RecordRequest reports whether follower should be sent the command at index, which it has requested.
+// A follower of wire level 2 repeats its request while the first copy is still on a slow link.
+func (c *Compactor) RecordRequest(follower network.Identity, index uint64) bool {
+	position, isRelayed := slices.BinarySearchFunc(c.entries, index, compareIndex)
+	if !isRelayed {
+		return true
+	}
+	entry := &c.entries[position]
+	if slices.Contains(entry.requesters, follower) {
+		return false
+	}
+	entry.requesters = append(entry.requesters, follower)
+	return true
 }
 
 func compareIndex(entry relayedEntry, index uint64) int {

@@ -13,6 +13,8 @@
 //     entry depends on its proposer staying up.
 //   - A follower gets a reference to an entry at most once. Whatever made the first
 //     attempt fail cannot make the retransmission fail.
+//   - A follower requests a command at most once, and only after its appends have stopped
+//     advancing. A copy of what is merely slow would load the links just when they are full.
 //   - The appends of one leader reach Raft in order. Otherwise one late command would
 //     make Raft reject, and the leader resend, everything that follows it.
 //   - The cache and the queue are bounded for each sender.
@@ -35,8 +37,8 @@ const (
 
 	// referenceLifetime is how long a leader expects its followers to have a command.
 	referenceLifetime = 2 * time.Second
-	// commandLifetime is how long they keep it. The difference covers the append's transit.
-	commandLifetime = referenceLifetime + time.Second
+	// commandLifetime is how long they keep it. The difference covers the append's transit on a slow link.
+	commandLifetime = referenceLifetime + 8*time.Second
 )
 
 // Reference names a command that Proposer has sent to every replica.

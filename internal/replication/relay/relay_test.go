@@ -12,7 +12,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const testTerm = 3
+const (
+	testTerm      = 3
+	testRoundTrip = 80 * time.Millisecond
+	requestDelay  = minRequestDelay + requestDelayRoundTrips*testRoundTrip
+)
 
 var leader, proposer = network.Identity{1}, network.Identity{2}
 
@@ -72,7 +76,7 @@ func (s *script) sendCommand(from network.Identity, command []byte) {
 
 func (s *script) advanceTime(duration time.Duration) {
 	s.now = s.now.Add(duration)
-	s.assembler.Tick(s.now)
+	s.assembler.Tick(s.now, testRoundTrip)
 }
 
 func TestAppendsWaitInOrderForALateCommand(t *testing.T) {
@@ -88,22 +92,43 @@ func TestAppendsWaitInOrderForALateCommand(t *testing.T) {
 	require.Empty(t, s.requested)
 }
 
-func TestMissesAreRequestedFromTheLeader(t *testing.T) {
+func TestMissesAreRequestedFromTheLeaderOnce(t *testing.T) {
 	s := newScript(t)
 	s.sendAppend(1)
-	require.Equal(t, []uint64{1}, s.requested, "a silent proposer is not waited for")
+	s.advanceTime(2 * testRoundTrip)
+	require.Empty(t, s.requested, "TCP is still retransmitting the command")
+	s.advanceTime(requestDelay)
+	s.sendAppend(2)
+	require.Equal(t, []uint64{1, 2}, s.requested, "an overdue proposer is not waited for")
 	s.sendCommand(leader, getCommand(1))
+	s.advanceTime(requestDelay)
+	s.advanceTime(requestDelay)
+	require.Equal(t, []uint64{1, 2}, s.requested)
 
 	s.sendCommand(proposer, getCommand(3))
-	s.sendAppend(2)
-	require.Equal(t, []uint64{1}, s.requested)
-	s.advanceTime(requestDelay)
-	s.advanceTime(requestRetryInterval)
-	require.Equal(t, []uint64{1, 2, 2}, s.requested)
-
 	s.advanceTime(appendTimeout)
 	s.sendAppend(3)
 	require.Equal(t, []uint64{1, 3}, s.delivered, "an unanswered miss must not block the queue for good")
+}
+
+func TestSlowProposerThatKeepsSendingCausesNoRequest(t *testing.T) {
+	s := newScript(t)
+	for index := uint64(1); index <= 16; index++ {
+		s.sendAppend(index)
+	}
+	for index := uint64(1); index <= 16; index++ {
+		s.advanceTime(requestDelay * 3 / 4)
+		s.sendCommand(proposer, getCommand(index))
+	}
+	require.Len(t, s.delivered, 16)
+	require.Empty(t, s.requested)
+}
+
+func TestRepeatedRequestGetsOneCopy(t *testing.T) {
+	s := newScript(t)
+	require.True(t, s.compactor.RecordRequest(network.Identity{3}, 1))
+	require.False(t, s.compactor.RecordRequest(network.Identity{3}, 1))
+	require.True(t, s.compactor.RecordRequest(network.Identity{4}, 1))
 }
 
 func TestOnlyARecentFirstTransmissionIsCompact(t *testing.T) {

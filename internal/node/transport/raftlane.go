@@ -1,0 +1,87 @@
+package transport
+
+import (
+	"io"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The Raft lane carries a group's commands, so on a slow link it has a queue. This file keeps the group's
+// control messages out of that queue, and tells a slow lane from one that delivers nothing.
+
+const (
+	// MaxControlCommandSize bounds a forwarded command that overtakes the Raft lane. A round's close is
+	// smaller, and a single bid is larger.
+	MaxControlCommandSize = 128
+	// controlWireLevel is the first wire level that accepts all control messages on the live lane, and pings the Raft lane.
+	controlWireLevel = 3
+
+	// These count monitor intervals. raftLaneStallAfter covers two retransmissions of one packet between regions.
+	raftLaneStallAfter = 3
+	raftLaneTimeout    = 10
+)
+
+// isControl reports whether a message or request of a kind of the Raft lane must not wait for commands.
+func (k Kind) isControl(size int) bool {
+	switch k {
+	case KindReplicaStatus, KindReadIndex, KindCommandRequest:
+		return true
+	case KindPropose:
+		return size <= MaxControlCommandSize
+	}
+	return false
+}
+
+// selectLane returns the lane for size bytes to a peer of a wire level.
+func (k Kind) selectLane(size, level int) Lane {
+	if level >= controlWireLevel && k.isControl(size) {
+		return Live
+	}
+	return kindSpecs[k].lane
+}
+
+func (k Kind) isAllowedOn(lane Lane, size int) bool {
+	// Only the sender knows which Raft messages are urgent.
+	mayOvertake := k == KindRaftMessage || k.isControl(size)
+	return lane == kindSpecs[k].lane || (lane == Live && mayOvertake)
+}
+
+// IsRaftLaneStalled reports whether the Raft lane from a replica of this node's group has stopped delivering.
+// Any bytes count, so a lane that takes long over one large message has not.
+func (m *Mesh) IsRaftLaneStalled(identity network.Identity) bool {
+	source := m.getPeer(identity)
+	return source == nil || source.raftLaneSilentIntervals.Load() > raftLaneStallAfter
+}
+
+// checkRaftLane runs in every monitor interval for each replica of the node's group.
+func (p *peer) checkRaftLane() {
+	silentIntervals, current := p.raftLaneSilentIntervals.Add(1), p.session.Load()
+	if current == nil || current.level < controlWireLevel {
+		return
+	}
+	// The ping also keeps the lane connected, so a new leader's first append needs no handshake.
+	current.getLink(Raft).queue.push(frame{frameType: framePing})
+	if silentIntervals%raftLaneTimeout == 0 {
+		// The peer cannot see that its lane is dead. Without its live connection it dials all lanes again.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if closeLive := p.closeInbound[Live]; closeLive != nil {
+			closeLive()
+		}
+	}
+}
+
+// raftLaneStream records that bytes arrive on a peer's Raft lane.
+type raftLaneStream struct {
+	io.ReadWriter
+	source *peer
+}
+
+func (s raftLaneStream) Read(buffer []byte) (int, error) {
+	count, err := s.ReadWriter.Read(buffer)
+	if count > 0 {
+		s.source.raftLaneSilentIntervals.Store(0)
+		s.source.silentIntervals.Store(0)
+	}
+	return count, err
+}

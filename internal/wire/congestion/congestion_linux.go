@@ -1,0 +1,60 @@
+package congestion
+
+import (
+	"fmt"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// minDistantRoundTrip separates regions from one site. Within a site CUBIC recovers from a loss quickly
+// enough, and BBR's pauses would only add latency.
+const minDistantRoundTrip = 5 * time.Millisecond
+
+func setAlgorithm(socket int, algorithm Algorithm) error {
+	return unix.SetsockoptString(socket, unix.IPPROTO_TCP, unix.TCP_CONGESTION, string(algorithm))
+}
+
+// SelectForLatency is the Control function of a dialer or listener. Accepted sockets inherit the setting.
+func SelectForLatency(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(socket uintptr) {
+		_ = setAlgorithm(int(socket), CUBIC) // CheckAlgorithm reports a refusal once.
+	})
+}
+
+// SelectForThroughput makes what this end of an established connection sends tolerate packet loss.
+func SelectForThroughput(conn net.Conn) { selectIfDistant(conn, minDistantRoundTrip) }
+
+func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
+	socketConn, isSocket := conn.(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	raw, err := socketConn.SyscallConn()
+	if err != nil {
+		return
+	}
+	// The next read reports a closed socket, and CheckAlgorithm a refusal.
+	_ = raw.Control(func(socket uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minRoundTrip {
+			_ = setAlgorithm(int(socket), BBR)
+		}
+	})
+}
+
+// CheckAlgorithm fails if the host does not let this process select algorithm.
+func CheckAlgorithm(algorithm Algorithm) error {
+	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(socket)
+	if err := setAlgorithm(socket, algorithm); err != nil {
+		return fmt.Errorf("select %s: %w (load the module tcp_%[1]s, and add %[1]s to the sysctl "+
+			"net.ipv4.tcp_allowed_congestion_control)", algorithm, err)
+	}
+	return nil
+}
