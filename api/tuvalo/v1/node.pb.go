@@ -127,6 +127,8 @@ type NodeStatus struct {
 	Dkg              *DkgStatus `protobuf:"bytes,14,opt,name=dkg,proto3" json:"dkg,omitempty"`
 	// "leader", "follower", "learner" or "recovering". Empty for keypers.
 	RaftState string `protobuf:"bytes,15,opt,name=raft_state,json=raftState,proto3" json:"raft_state,omitempty"`
+	// Rises with every election. 0 for keypers.
+	RaftTerm uint64 `protobuf:"varint,80,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	// Rounds below `released_round` that the node still has to fetch.
 	MissingRoundCount uint64 `protobuf:"varint,16,opt,name=missing_round_count,json=missingRoundCount,proto3" json:"missing_round_count,omitempty"`
 	// The data format of the node's Raft group. It rises once every member is upgraded. 0 for keypers.
@@ -292,6 +294,13 @@ func (x *NodeStatus) GetRaftState() string {
 		return x.RaftState
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRaftTerm() uint64 {
+	if x != nil {
+		return x.RaftTerm
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetMissingRoundCount() uint64 {
@@ -876,7 +885,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xca\t\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xe7\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -896,7 +905,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x12spare_keyper_count\x18\r \x01(\x05H\x00R\x10spareKeyperCount\x88\x01\x01\x12&\n" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
-	"raft_state\x18\x0f \x01(\tR\traftState\x12.\n" +
+	"raft_state\x18\x0f \x01(\tR\traftState\x12\x1b\n" +
+	"\traft_term\x18P \x01(\x04R\braftTerm\x12.\n" +
 	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12#\n" +
 	"\ractive_format\x18\x19 \x01(\rR\factiveFormat\x12.\n" +
 	"\x10history_complete\x18\x11 \x01(\bH\x01R\x0fhistoryComplete\x88\x01\x01\x12%\n" +

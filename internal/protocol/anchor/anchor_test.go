@@ -162,9 +162,10 @@ func TestCutoffFollowsTheRegistrysClocksWithinItsLimit(t *testing.T) {
 	}
 	cutoff.AddQuery(query)
 	_, wait := cutoff.FindLastRound(genesis, margin, round, uptime+100*time.Millisecond)
-	require.Equal(t, 700*time.Millisecond, wait)
-	require.Equal(t, round, findLast(margin, 799*time.Millisecond))
-	require.Equal(t, round+1, findLast(margin, 800*time.Millisecond))
+	// The answer may have taken no time, so only 40 ms later is the cutoff certain to have passed.
+	require.Equal(t, 740*time.Millisecond, wait)
+	require.Equal(t, round, findLast(margin, 839*time.Millisecond))
+	require.Equal(t, round+1, findLast(margin, 840*time.Millisecond))
 	require.Equal(t, round+1, findLast(margin, time.Hour), "no further trigger")
 	require.Equal(t, round, findLast(0, time.Hour))
 }

@@ -35,8 +35,9 @@ func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, t
 		return triggered, ClockQueryInterval
 	}
 	best := slices.MinFunc(c.samples, func(a, b trigger.Sample) int { return cmp.Compare(a.GetRoundTrip(), b.GetRoundTrip()) })
-	// The clock was read about half a round trip before its answer arrived.
-	horizon := best.Wall.Add(best.GetRoundTrip()/2 + uptime - best.Received + margin)
+	// The clock was read before its answer arrived, so this is a lower bound. Adding half of the round trip
+	// would refuse bids before the published cutoff whenever the request is slower than the answer.
+	horizon := best.Wall.Add(uptime - best.Received + margin)
 	last = max(genesis.GetDueRound(horizon), triggered)
 	// Whatever the estimate, no round closes more than the margin and one period beyond the trigger.
 	if limit := min(triggered+1+network.Round(margin/genesis.GetPeriod()), genesis.GetMaxRound()); last >= limit {

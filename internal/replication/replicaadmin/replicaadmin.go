@@ -48,7 +48,7 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 }
 
 func fillStatus(replica replication.Status, status *tuvalov1.NodeStatus) {
-	status.ActiveFormat = replica.ActiveFormat
+	status.ActiveFormat, status.RaftTerm = replica.ActiveFormat, replica.Term
 	switch {
 	case replica.IsLeader:
 		status.RaftState = "leader"

@@ -16,10 +16,10 @@ type bidKey struct {
 func (c *checker) checkSubmissions() {
 	for index := range c.Bids {
 		bid := &c.Bids[index]
-		switch seenAt := c.sightings[bid.Round].seenAt; {
+		switch seenAt := c.firstObservations[bid.Round].seenAt; {
 		case bid.Outcome == OutcomeAcknowledged && seenAt != 0 && seenAt < bid.SentAt:
 			c.report("bid_after_key", "bid %x was acknowledged although it was sent %s after the key of round %d was seen", bid.ID, bid.SentAt.Sub(seenAt), bid.Round)
-		case bid.Outcome == OutcomeTooLate && bid.AnsweredAt.Add(c.ClockTolerance) < c.getEarliestClose(bid.Round):
+		case bid.Outcome == OutcomeTooLate && bid.AnsweredAt.Add(c.ClockTolerance) < c.GetTriggerTime(bid.Round).Add(-c.CutoffMargin):
 			c.report("wrong_refusal", "bid %x was refused as too late before the cutoff of round %d", bid.ID, bid.Round)
 		case bid.Outcome == OutcomeRefused, bid.Outcome == OutcomeUnscheduled && !c.isAfterOutage(bid.AnsweredAt):
 			c.report("wrong_refusal", "bid %x for round %d: %s", bid.ID, bid.Round, bid.Error)
@@ -86,7 +86,7 @@ func (c *checker) checkOpening(round network.Round, opened []OpenedBid, sent []*
 			c.report("refused_bid_opened", "round %d holds bid %x, which was refused: %s", round, actual.ID, bid.Error)
 		case actual.Invalid || actual.PayloadHash != bid.PayloadHash:
 			c.report("wrong_plaintext", "bid %x of round %d did not open to the sealed bytes (invalid: %t)", actual.ID, round, actual.Invalid)
-		case c.sightings[round].seenAt < bid.SentAt && bid.Outcome == OutcomeUnknown:
+		case c.firstObservations[round].seenAt < bid.SentAt && bid.Outcome == OutcomeUnknown:
 			c.report("bid_after_key", "round %d holds bid %x, which was sent after its key was seen", round, actual.ID)
 		}
 		delete(pending, key)

@@ -21,15 +21,15 @@ type Violation struct {
 	Detail string `json:"detail"`
 }
 
-// sighting is the first time that any client saw a round's release.
-type sighting struct {
+// firstObservation is the first time that any client saw a round's release.
+type firstObservation struct {
 	release network.Release
 	seenAt  Instant
 }
 
 type checker struct {
 	*History
-	sightings map[network.Round]sighting
+	firstObservations map[network.Round]firstObservation
 	// openedBids holds the first opening of each round.
 	openedBids map[network.Round][]OpenedBid
 
@@ -39,14 +39,15 @@ type checker struct {
 
 // Check returns every violation in history.
 func Check(history *History) []Violation {
-	c := &checker{History: history, sightings: map[network.Round]sighting{}, openedBids: map[network.Round][]OpenedBid{}}
+	c := &checker{History: history, firstObservations: map[network.Round]firstObservation{}, openedBids: map[network.Round][]OpenedBid{}}
 	c.checkAssignments()
-	c.collectSightings()
+	c.collectFirstObservations()
 	c.checkReleases()
 	c.checkQueries()
 	c.checkStreams()
 	c.checkSubmissions()
 	c.checkOpenings()
+	c.checkOpeningDeadlines()
 	c.checkFollowUps()
 	c.checkProofs()
 	c.checkAnchors()

@@ -85,6 +85,13 @@ func TestEachCheckFindsItsMutation(t *testing.T) {
 		{"bid_after_key", func(h *History) { h.Bids[0].SentAt = h.GetTriggerTime(2) }},
 		{"bid_after_key", func(h *History) { h.Bids[0].SentAt, h.Bids[0].Outcome = h.GetTriggerTime(2), OutcomeUnknown }},
 		{"wrong_refusal", func(h *History) { h.Bids[0].Outcome = OutcomeTooLate }},
+		{"wrong_refusal", func(h *History) {
+			h.CutoffMargin = 200 * time.Millisecond
+			h.Bids[0].Outcome, h.Bids[0].AnsweredAt = OutcomeTooLate, h.GetTriggerTime(1).Add(-h.CutoffMargin)-1
+		}},
+		{"late_opening", func(h *History) {
+			h.Openings[2].ReceivedAt = h.Openings[2].ReceivedAt.Add(OpeningDeadline + time.Millisecond)
+		}},
 		{"wrong_refusal", func(h *History) { h.Bids[0].Outcome = OutcomeRefused }},
 		{"wrong_refusal", func(h *History) { h.Bids[0].Outcome = OutcomeUnscheduled }},
 		{"refused_bid_opened", func(h *History) { h.Bids[0].Outcome = OutcomeOverloaded }},

@@ -35,6 +35,8 @@ type History struct {
 	ClockTolerance time.Duration
 	// Outages lists when the conditions of promise 3 did not hold, in order of time.
 	Outages []Outage
+	// GatewayOutages lists when no majority of the gateways was up and connected, which suspends only promise 8.
+	GatewayOutages []Outage
 	// BidRetention is how long after its trigger time a round must keep its bids. 0 means for the whole run.
 	BidRetention time.Duration
 	// CutoffMargin is the margin that the gateways published.
@@ -56,7 +58,7 @@ type History struct {
 	Crashes []string
 }
 
-// Outage is an interval without a connected threshold of keypers or a registry majority.
+// Outage is an interval without a connected threshold of keypers or majority of a Raft group.
 type Outage struct {
 	Start, End Instant
 	// BelowThreshold is set if no key can be computed during the interval.
@@ -170,10 +172,12 @@ type Opening struct {
 	Release    network.Release
 	ReceivedAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
-	Live   bool
-	Node   string
-	Bids   []OpenedBid
-	Anchor *proof.Anchor
+	Live bool
+	Node string
+	Bids []OpenedBid
+	// ByteCount is the size of the payloads of a live opening.
+	ByteCount int
+	Anchor    *proof.Anchor
 }
 
 // OpenedBid is one bid of an opening.
@@ -202,17 +206,6 @@ func (h *History) GetTriggerTime(round network.Round) Instant {
 	return Instant(h.Genesis.Time.UnixNano()).Add(time.Duration(round-1) * time.Duration(h.Genesis.PeriodMillis) * time.Millisecond)
 }
 
-// cutoffTolerance allows for the error of a gateway's estimate of the registry's clocks.
-const cutoffTolerance = 100 * time.Millisecond
-
-// getEarliestClose returns the instant before which round must take bids.
-func (h *History) getEarliestClose(round network.Round) Instant {
-	if h.CutoffMargin == 0 {
-		return h.GetTriggerTime(round)
-	}
-	return h.GetTriggerTime(round).Add(-h.CutoffMargin - cutoffTolerance)
-}
-
 // IsExpirable reports whether a gateway may have deleted the bids of round at instant.
 func (h *History) IsExpirable(round network.Round, instant Instant) bool {
 	return h.BidRetention > 0 && instant.Add(h.ClockTolerance) >= h.GetTriggerTime(round).Add(h.BidRetention)
@@ -221,9 +214,14 @@ func (h *History) IsExpirable(round network.Round, instant Instant) bool {
 // GetEarliestRelease returns the first instant from which round was due and the
 // conditions of promise 3 held for ReleaseDeadline.
 func (h *History) GetEarliestRelease(round network.Round) Instant {
-	start := h.GetTriggerTime(round)
-	for _, outage := range h.Outages {
-		if outage.End > start && outage.Start < start.Add(ReleaseDeadline) {
+	return skipOutages(h.Outages, h.GetTriggerTime(round), ReleaseDeadline)
+}
+
+// skipOutages returns the first instant from start on that is followed by duration without an outage.
+// The outages are in order of their starts.
+func skipOutages(outages []Outage, start Instant, duration time.Duration) Instant {
+	for _, outage := range outages {
+		if outage.End > start && outage.Start < start.Add(duration) {
 			start = outage.End
 		}
 	}

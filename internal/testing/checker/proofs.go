@@ -83,7 +83,7 @@ func (c *checker) checkOpenedAt(proof *Proof) {
 		c.report("early_opened_at", "round %d: opened_at is %s before the round can have opened", round, early)
 	}
 	// A fault soon after the release can keep its signers from the registry's clocks.
-	seenAt := c.sightings[round].seenAt
+	seenAt := c.firstObservations[round].seenAt
 	isDelayed := slices.ContainsFunc(c.Outages, func(outage Outage) bool {
 		return outage.End > seenAt && outage.Start < openedAt
 	})

@@ -9,15 +9,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// collectSightings checks that all clients saw one release per round (promise 2).
-func (c *checker) collectSightings() {
+// collectFirstObservations checks that all clients saw one release per round (promise 2).
+func (c *checker) collectFirstObservations() {
 	add := func(source string, release network.Release, seenAt Instant) {
-		first, seen := c.sightings[release.Round]
+		first, seen := c.firstObservations[release.Round]
 		if seen && first.release != release {
 			c.report("conflicting_release", "round %d: %s returned %+v, another source %+v", release.Round, source, release, first.release)
 		}
 		if !seen || (seenAt != 0 && seenAt < first.seenAt) {
-			c.sightings[release.Round] = sighting{release, seenAt}
+			c.firstObservations[release.Round] = firstObservation{release, seenAt}
 		}
 	}
 	for _, stream := range c.Streams {
@@ -42,7 +42,7 @@ func (c *checker) collectSightings() {
 func (c *checker) checkReleases() {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for round, first := range c.sightings {
+	for round, first := range c.firstObservations {
 		group.Go(func() error {
 			if assignment := c.findAssignment(round); assignment == nil {
 				c.report("invalid_release", "round %d has a release but no assignment", round)
@@ -70,7 +70,7 @@ func (c *checker) checkReleases() {
 // checkQueries checks that a round that anyone has seen is never denied (promise 2).
 func (c *checker) checkQueries() {
 	for _, query := range c.Queries {
-		first := c.sightings[query.Round]
+		first := c.firstObservations[query.Round]
 		switch {
 		case query.Release != nil && query.Release.Round != query.Round:
 			c.report("wrong_round", "%s answered round %d with round %d", query.Node, query.Round, query.Release.Round)

@@ -38,6 +38,7 @@ type Faults struct {
 	ClockOffset time.Duration
 	// Unreachable lists peer addresses to which nothing gets through.
 	Unreachable []string
+	Link        Link
 	Replay      Replay
 	// CheatsAbsentKeypers makes a keyper deal bad shares to those that it is not connected to.
 	CheatsAbsentKeypers bool
@@ -86,7 +87,7 @@ func Run(ctx context.Context, role network.Role, config node.Config, setup func(
 		return err
 	}
 	env := injector.real
-	env.Dial = injector.dial
+	env.Dial, env.Listen = injector.dial, injector.listen
 	env.Now = func() time.Time { return time.Now().Round(0).Add(injector.current.Load().ClockOffset) }
 	if injector.current.Load().WrapDisk {
 		if injector.disk, err = faultfs.NewFS(config.DataDirectory); err != nil {

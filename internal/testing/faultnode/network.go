@@ -34,7 +34,18 @@ func (i *Injector) dial(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	closed := make(chan struct{})
-	return &blockableConn{Conn: conn, injector: i, address: address, closed: closed, markClosed: sync.OnceFunc(func() { close(closed) })}, nil
+	return &blockableConn{Conn: newSlowConn(conn, i.getLink), injector: i, address: address, closed: closed, markClosed: sync.OnceFunc(func() { close(closed) })}, nil
+}
+
+func (i *Injector) getLink() Link { return i.current.Load().Link }
+
+// listen slows the accepted connections too, because they carry the node's responses.
+func (i *Injector) listen(address string) (net.Listener, error) {
+	listener, err := i.real.Listen(address)
+	if err != nil {
+		return nil, err
+	}
+	return slowListener{listener, i.getLink}, nil
 }
 
 type blockableConn struct {

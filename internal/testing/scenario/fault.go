@@ -18,6 +18,7 @@ const (
 	actionPause     = "pause"
 	actionPartition = "partition"
 	actionSlowDisk  = "slow_disk"
+	actionSlowLink  = "slow_link"
 	actionFullDisk  = "full_disk"
 	actionClockStep = "clock_step"
 	actionReplay    = "trigger_replay"
@@ -41,7 +42,7 @@ const (
 var (
 	openerActions   = []string{actionKill, actionStop, actionPause}
 	stoppingActions = []string{actionKill, actionStop, actionPowerLoss}
-	actions         = append([]string{actionPause, actionPartition, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup, actionBadDealer}, stoppingActions...)
+	actions         = append([]string{actionPause, actionPartition, actionSlowLink, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup, actionBadDealer}, stoppingActions...)
 	targetPattern   = regexp.MustCompile(`^(registry|keyper|gateway|opener):(all|leader|follower|(\d{1,4})(?:-(\d{1,4}))?)$`)
 )
 
@@ -59,6 +60,9 @@ type Fault struct {
 	Disk      string        `toml:"disk"`
 	OneWay    bool          `toml:"one_way"`
 	SyncDelay node.Duration `toml:"sync_delay"`
+	// Delay and BytesPerSecond apply to what a target sends on each peer connection.
+	Delay          node.Duration `toml:"delay"`
+	BytesPerSecond int           `toml:"bytes_per_second"`
 	// Offset is a signed duration.
 	Offset            string `toml:"offset"`
 	TriggersPerSecond int    `toml:"triggers_per_second"`
@@ -82,6 +86,10 @@ func (f *Fault) validate(duration time.Duration) (err error) {
 		return fmt.Errorf(`targets is missing, for example targets = ["keyper:0-20"]`)
 	case (f.SyncDelay.Duration > 0) != (f.Action == actionSlowDisk):
 		return fmt.Errorf("sync_delay goes with the action %q", actionSlowDisk)
+	case f.BytesPerSecond < 0:
+		return fmt.Errorf("bytes_per_second is %d, expected a positive number", f.BytesPerSecond)
+	case (f.Delay.Duration > 0 || f.BytesPerSecond > 0) != (f.Action == actionSlowLink):
+		return fmt.Errorf("delay, bytes_per_second or both go with the action %q", actionSlowLink)
 	case (f.Offset != "") != (f.Action == actionClockStep):
 		return fmt.Errorf("offset goes with the action %q", actionClockStep)
 	case (f.TriggersPerSecond > 0) != (f.Action == actionReplay):

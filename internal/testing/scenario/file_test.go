@@ -33,6 +33,7 @@ func TestLoadFileNamesTheCause(t *testing.T) {
 		`fault 1: action is "explode"`:      "[[fault]]\naction = 'explode'",
 		`target "keyper" is not a role`:     "[[fault]]\naction = 'kill'\ntargets = ['keyper']",
 		"sync_delay goes with":              "[[fault]]\naction = 'slow_disk'\ntargets = ['keyper:all']",
+		"bytes_per_second or both go with":  "[[fault]]\naction = 'slow_link'\ntargets = ['gateway:all']",
 		"window 1: from 0s to 1m0s":         "[[window]]\nto = '1m'",
 		"expect 1 needs a value":            "[[expect]]\nvalue = 'refused_count'",
 		`line 2: unknown key "bids_per_se"`: "bids_per_se = 1",

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -127,6 +128,10 @@ func (t *timeline) addFault(faults *faultnode.Faults, member *devnet.Node, fault
 		faults.Replay.Triggers, err = t.signOldTriggers()
 	case isTarget:
 		faults.SyncDelay += fault.SyncDelay.Duration
+		faults.Link.Delay += fault.Delay.Duration
+		if limit := fault.BytesPerSecond; limit > 0 {
+			faults.Link.BytesPerSecond = min(limit, cmp.Or(faults.Link.BytesPerSecond, limit))
+		}
 		faults.ClockOffset += fault.clockOffset
 		faults.DiskFull = faults.DiskFull || fault.Action == actionFullDisk
 		faults.CheatsAbsentKeypers = faults.CheatsAbsentKeypers || fault.Action == actionBadDealer

@@ -17,7 +17,11 @@ func (f Figure) MarshalJSON() ([]byte, error) {
 	if math.IsInf(float64(f), 0) || math.IsNaN(float64(f)) {
 		return []byte("null"), nil
 	}
-	return json.Marshal(math.Round(float64(f)*1000) / 1000)
+	scale := 1e3
+	if math.Abs(float64(f)) < 1 {
+		scale = 1e6 // Shares are compared with bounds such as 0.001.
+	}
+	return json.Marshal(math.Round(float64(f)*scale) / scale)
 }
 
 // Latency summarises a set of latencies in milliseconds, by nearest rank.
@@ -91,6 +95,11 @@ type Summary struct {
 	TooLateCount int `json:"too_late_count"`
 	RefusedCount int `json:"refused_count"`
 	UnknownCount int `json:"unknown_count"`
+	// These four are fractions of all bids, and add up to 1.
+	AcknowledgedShare Figure `json:"acknowledged_share"`
+	TooLateShare      Figure `json:"too_late_share"`
+	RefusedShare      Figure `json:"refused_share"`
+	UnknownShare      Figure `json:"unknown_share"`
 	// AnchoredShare is the fraction of the rounds that opened with an anchor.
 	AnchoredCount  int    `json:"anchored_count"`
 	AnchoredShare  Figure `json:"anchored_share"`
@@ -106,6 +115,10 @@ type Summary struct {
 	ReleaseMs    Latency `json:"release_ms"`
 	AckMs        Latency `json:"ack_ms"`
 	SubscriberMs Latency `json:"subscriber_ms"`
+	// AckMs covers every bid. Each of these covers only the bids with its outcome.
+	AcknowledgedMs Latency `json:"acknowledged_ms"`
+	TooLateMs      Latency `json:"too_late_ms"`
+	RefusedMs      Latency `json:"refused_ms"`
 	// These add the cutoff margin, which traders lose from their bidding time.
 	OpenFromCutoffMs    Latency `json:"open_from_cutoff_ms"`
 	ReleaseFromCutoffMs Latency `json:"release_from_cutoff_ms"`
@@ -116,6 +129,7 @@ type Summary struct {
 func summarizeInterval(history *checker.History, rounds []RoundResult, start, end checker.Instant) Summary {
 	var summary Summary
 	var opens, releases, acks, sendLags, subscribers []Figure
+	answers := map[checker.Outcome][]Figure{}
 	contains := func(instant checker.Instant) bool { return start < instant && instant <= end }
 	for index, round := range rounds {
 		due := history.GetTriggerTime(round.Round)
@@ -148,6 +162,7 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 			continue
 		}
 		sendLags = append(sendLags, measureMillis(bid.ScheduledAt, bid.SentAt))
+		answers[bid.Outcome] = append(answers[bid.Outcome], measureMillis(bid.ScheduledAt, max(bid.AnsweredAt, bid.ScheduledAt)))
 		switch bid.Outcome {
 		case checker.OutcomeAcknowledged:
 			summary.AcknowledgedCount++
@@ -171,6 +186,11 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 	}
 	summary.OpenMs, summary.ReleaseMs, summary.AckMs = summarize(opens), summarize(releases), summarize(acks)
 	summary.SubscriberMs, summary.SendLagMs = summarize(subscribers), summarize(sendLags)
+	summary.AcknowledgedMs, summary.TooLateMs = summarize(answers[checker.OutcomeAcknowledged]), summarize(answers[checker.OutcomeTooLate])
+	summary.RefusedMs = summarize(slices.Concat(answers[checker.OutcomeOverloaded], answers[checker.OutcomeUnscheduled], answers[checker.OutcomeRefused]))
+	computeShare := func(count int) Figure { return Figure(count) / Figure(max(len(acks), 1)) }
+	summary.AcknowledgedShare, summary.TooLateShare = computeShare(summary.AcknowledgedCount), computeShare(summary.TooLateCount)
+	summary.RefusedShare, summary.UnknownShare = computeShare(summary.RefusedCount), computeShare(summary.UnknownCount)
 	margin := Figure(history.CutoffMargin.Milliseconds())
 	summary.CutoffMarginMs, summary.AnchoredShare = margin, Figure(summary.AnchoredCount)/Figure(max(summary.RoundCount, 1))
 	summary.OpenFromCutoffMs, summary.ReleaseFromCutoffMs = summary.OpenMs.addMillis(margin), summary.ReleaseMs.addMillis(margin)

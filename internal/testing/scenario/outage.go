@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -10,25 +9,41 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 )
 
+// outageEntry is one table of an outage file.
+type outageEntry struct {
+	Start          time.Time `toml:"start"`
+	End            time.Time `toml:"end"`
+	BelowThreshold bool      `toml:"below_threshold"`
+	// GatewaysOnly marks a time in which rounds were released, but the gateways had no majority.
+	GatewaysOnly bool `toml:"gateways_only"`
+}
+
 // loadOutages reads the outages that were inflicted on a running network, in order of time.
-func loadOutages(path string) ([]checker.Outage, error) {
+func loadOutages(path string) (outages, gatewayOutages []checker.Outage, err error) {
 	var file struct {
-		Outages []struct {
-			Start          time.Time `toml:"start"`
-			End            time.Time `toml:"end"`
-			BelowThreshold bool      `toml:"below_threshold"`
-		} `toml:"outage"`
+		Entries []outageEntry `toml:"outage"`
 	}
 	if err := node.LoadTOML(path, &file); err != nil {
-		return nil, fmt.Errorf("outage file %s: %w", path, err)
+		return nil, nil, fmt.Errorf("outage file %s: %w", path, err)
 	}
-	var outages []checker.Outage
-	for index, outage := range file.Outages {
-		if outage.Start.IsZero() || !outage.End.After(outage.Start) {
-			return nil, fmt.Errorf("outage file %s: outage %d needs a start and a later end", path, index+1)
+	for index, entry := range file.Entries {
+		if entry.Start.IsZero() || !entry.End.After(entry.Start) {
+			return nil, nil, fmt.Errorf("outage file %s: outage %d needs a start and a later end", path, index+1)
 		}
-		outages = append(outages, checker.Outage{Start: checker.Instant(outage.Start.UnixNano()), End: checker.Instant(outage.End.UnixNano()), BelowThreshold: outage.BelowThreshold})
+		if entry.GatewaysOnly && entry.BelowThreshold {
+			return nil, nil, fmt.Errorf("outage file %s: outage %d has both gateways_only and below_threshold", path, index+1)
+		}
 	}
-	slices.SortFunc(outages, func(first, second checker.Outage) int { return cmp.Compare(first.Start, second.Start) })
-	return outages, nil
+	slices.SortFunc(file.Entries, func(first, second outageEntry) int { return first.Start.Compare(second.Start) })
+	for _, entry := range file.Entries {
+		outage := checker.Outage{
+			Start: checker.Instant(entry.Start.UnixNano()), End: checker.Instant(entry.End.UnixNano()), BelowThreshold: entry.BelowThreshold,
+		}
+		if entry.GatewaysOnly {
+			gatewayOutages = append(gatewayOutages, outage)
+		} else {
+			outages = append(outages, outage)
+		}
+	}
+	return outages, gatewayOutages, nil
 }

@@ -91,6 +91,9 @@ func (r *recorder) openRounds(ctx context.Context) error {
 func (r *recorder) recordOpening(opened *client.OpenedRound) func() {
 	opening := checker.Opening{Release: opened.Release, ReceivedAt: checker.Now(), Live: true, Bids: make([]checker.OpenedBid, len(opened.Bids))}
 	opening.Anchor = opened.Anchor
+	for index := range opened.Bids {
+		opening.ByteCount += len(opened.Bids[index].Payload)
+	}
 	r.record(func(history *checker.History) { history.Openings = append(history.Openings, opening) })
 	return func() {
 		for index, bid := range opened.Bids {

@@ -30,6 +30,9 @@ type Report struct {
 // WindowReport holds the figures of one window or of the whole run.
 type WindowReport struct {
 	Summary
+	// ElectionCount is the increase of the gateways' Raft term, and RegistryElectionCount that of the registry's.
+	ElectionCount         Figure `json:"election_count"`
+	RegistryElectionCount Figure `json:"registry_election_count"`
 	// Resources is missing for a network that the run did not start.
 	Resources map[network.Role]Resources `json:"resources,omitempty"`
 	// Metrics can be named in expectations but are too many to print.

@@ -60,8 +60,9 @@ type runner struct {
 	timeline  *timeline
 	endpoints []adminEndpoint
 	start     checker.Instant
-	// scrapes holds the metrics at each boundary of a window.
+	// scrapes and terms hold the metrics and Raft terms at each boundary of a window.
 	scrapes map[time.Duration][]*nodeMetrics
+	terms   map[time.Duration]raftTerms
 }
 
 // Run runs scenario. A broken promise is in the report; an error means that the run itself failed.
@@ -259,8 +260,12 @@ func (r *runner) scrapeWindows(ctx context.Context) {
 	}
 	slices.Sort(offsets)
 	r.scrapes = map[time.Duration][]*nodeMetrics{}
+	r.terms = map[time.Duration]raftTerms{}
 	for _, offset := range slices.Compact(offsets) {
 		sleepUntil(ctx, r.start.Add(offset+r.options.Genesis.GetPeriod()/2))
-		r.scrapes[offset] = scrapeNodes(ctx, r.endpoints)
+		var queries sync.WaitGroup
+		queries.Go(func() { r.scrapes[offset] = scrapeNodes(ctx, r.endpoints) })
+		queries.Go(func() { r.terms[offset] = r.recorder.fetchTerms(ctx) })
+		queries.Wait()
 	}
 }

@@ -86,7 +86,7 @@ func (r *runner) createReport(ctx context.Context, incomplete []error) (*Report,
 	var outageErr error
 	if r.options.OutageFile != "" {
 		// A bad file must not discard the record of a long run, so it is checked without outages.
-		history.Outages, outageErr = loadOutages(r.options.OutageFile)
+		history.Outages, history.GatewayOutages, outageErr = loadOutages(r.options.OutageFile)
 	}
 
 	report := &Report{History: history, Violations: checker.Check(history), Rounds: listRounds(history), Recoveries: r.timeline.recoveries, Windows: map[string]WindowReport{}}
@@ -97,7 +97,10 @@ func (r *runner) createReport(ctx context.Context, incomplete []error) (*Report,
 	}
 	report.ViolationCount = len(report.Violations)
 	summarizeWindow := func(from, to time.Duration) WindowReport {
-		return createWindowReport(summarizeInterval(history, report.Rounds, r.start.Add(from), r.start.Add(to)), r.scrapes[from], r.scrapes[to])
+		window := createWindowReport(summarizeInterval(history, report.Rounds, r.start.Add(from), r.start.Add(to)), r.scrapes[from], r.scrapes[to])
+		window.ElectionCount = countElections(r.terms[from].gateways, r.terms[to].gateways)
+		window.RegistryElectionCount = countElections(r.terms[from].registry, r.terms[to].registry)
+		return window
 	}
 	for _, window := range r.scenario.Windows {
 		report.Windows[window.Name] = summarizeWindow(window.From.Duration, window.To.Duration)

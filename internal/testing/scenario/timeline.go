@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,10 +40,12 @@ type timeline struct {
 
 	mutex sync.Mutex
 	// active maps each fault in force to its targets.
-	active     map[*Fault][]*devnet.Node
-	outage     *checker.Outage
-	recoveries map[string]Recovery
-	crashes    []string
+	active map[*Fault][]*devnet.Node
+	outage *checker.Outage
+	// gatewayOutageStart is 0 while the gateways have a majority.
+	gatewayOutageStart checker.Instant
+	recoveries         map[string]Recovery
+	crashes            []string
 }
 
 // run returns once every fault has been applied and undone.
@@ -176,13 +179,13 @@ func (t *timeline) isAffected(target *devnet.Node, actions ...string) bool {
 	return false
 }
 
-// updateOutage records whether the conditions of promise 3 hold. It is called
+// updateOutage records whether the conditions of promises 3 and 8 hold. It is called
 // after a fault is applied and before it is undone, so an outage is never
 // recorded as longer than it was. The caller holds the mutex.
 func (t *timeline) updateOutage() {
 	running, usable := map[network.Role]int{}, map[network.Role]int{}
 	for _, member := range t.cluster.GetNodes() {
-		if t.isAffected(member, actionKill, actionStop, actionPowerLoss, actionPause) {
+		if member.NonVoting || t.isAffected(member, actionKill, actionStop, actionPowerLoss, actionPause) {
 			continue
 		}
 		running[member.Role]++
@@ -194,6 +197,15 @@ func (t *timeline) updateOutage() {
 	isOutage := usable[network.RoleKeyper] < roster.Threshold || usable[network.RoleRegistry] < roster.GetRegistryMajority()
 	belowThreshold, now := running[network.RoleKeyper] < roster.Threshold, checker.Now()
 	withoutRegistry := running[network.RoleRegistry] < roster.GetRegistryMajority()
+	voterCount := len(slices.DeleteFunc(slices.Clone(roster.Gateways), func(member network.Member) bool { return member.NonVoting }))
+	if hasMajority := usable[network.RoleGateway] > voterCount/2; !hasMajority {
+		t.gatewayOutageStart = cmp.Or(t.gatewayOutageStart, now)
+	} else if t.gatewayOutageStart != 0 {
+		t.recorder.record(func(history *checker.History) {
+			history.GatewayOutages = append(history.GatewayOutages, checker.Outage{Start: t.gatewayOutageStart, End: now})
+		})
+		t.gatewayOutageStart = 0
+	}
 	if t.outage != nil && (!isOutage || t.outage.BelowThreshold != belowThreshold || t.outage.WithoutRegistry != withoutRegistry) {
 		t.outage.End = now
 		t.recorder.record(func(history *checker.History) { history.Outages = append(history.Outages, *t.outage) })

@@ -1,0 +1,45 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// OpeningDeadline is the bound of promise 8, without the time of a round's own pairings and bytes.
+	OpeningDeadline = 3 * time.Second
+	// These two rates define that time: about one core with AVX-512, and a link of 100 Mbit/s.
+	pairingDuration = 100 * time.Microsecond
+	byteDuration    = 80 * time.Nanosecond
+)
+
+// checkOpeningDeadlines checks that each released round opened in time (promise 8).
+//
+// Rounds are delivered in order, so no deadline precedes that of the previous round. The times of
+// their pairings and bytes add up only within a backlog. Otherwise a network that falls further
+// behind with every round would pass.
+func (c *checker) checkOpeningDeadlines() {
+	outages := slices.Concat(c.Outages, c.GatewayOutages)
+	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
+	var liveDeadline, backlogDeadline, backlogEnd Instant
+	for _, opening := range c.Openings {
+		if !opening.Live {
+			continue
+		}
+		round := opening.Release.Round
+		due, releasedAt := c.GetTriggerTime(round), c.firstObservations[round].seenAt
+		workDuration := time.Duration(len(opening.Bids))*pairingDuration + time.Duration(opening.ByteCount)*byteDuration
+		start := skipOutages(outages, releasedAt, OpeningDeadline+workDuration)
+		liveDeadline = max(liveDeadline, start.Add(OpeningDeadline+workDuration))
+		if isInBacklog := skipOutages(outages, due, OpeningDeadline) > due || start < backlogEnd; isInBacklog {
+			backlogDeadline, backlogEnd = max(backlogDeadline, start.Add(OpeningDeadline)).Add(workDuration), opening.ReceivedAt
+		} else {
+			backlogDeadline = 0
+		}
+		if excess := opening.ReceivedAt.Sub(max(liveDeadline, backlogDeadline)); excess > 0 {
+			c.report("late_opening", "round %d with %d bids opened %s after its release, which is %s late",
+				round, len(opening.Bids), opening.ReceivedAt.Sub(releasedAt).Round(time.Millisecond), excess.Round(time.Millisecond))
+		}
+	}
+}
