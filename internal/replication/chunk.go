@@ -12,33 +12,26 @@ import (
 //
 //	mutation: kind (1) | key size (uvarint) | key | value size (uvarint) | value
 
-type mutationKind byte
+// mutationSet is the only kind.
+const mutationSet = 1
 
-const (
-	mutationSet mutationKind = iota + 1
-	// Only a leader of wire level 1 sends mutationDelete.
-	mutationDelete
-)
-
-type mutation struct {
-	kind       mutationKind
-	key, value []byte
-}
+type mutation struct{ key, value []byte }
 
 var errMalformedMutation = errors.New("mutation is truncated or has an unknown kind")
 
 func appendMutation(buffer []byte, m mutation) []byte {
-	buffer = append(binary.AppendUvarint(append(buffer, byte(m.kind)), uint64(len(m.key))), m.key...)
+	buffer = append(binary.AppendUvarint(append(buffer, mutationSet), uint64(len(m.key))), m.key...)
 	return append(binary.AppendUvarint(buffer, uint64(len(m.value))), m.value...)
 }
 
 // parseMutations returns slices of data.
 func parseMutations(data []byte) (mutations []mutation, err error) {
 	for len(data) > 0 {
-		m := mutation{kind: mutationKind(data[0])}
-		if data = data[1:]; m.kind != mutationSet && m.kind != mutationDelete {
+		if data[0] != mutationSet {
 			return nil, errMalformedMutation
 		}
+		data = data[1:]
+		var m mutation
 		for _, field := range []*[]byte{&m.key, &m.value} {
 			size, prefixSize := binary.Uvarint(data)
 			if prefixSize <= 0 || size > uint64(len(data)-prefixSize) {
@@ -57,7 +50,7 @@ func readRange(state iterable, firstKey []byte, maxSize int) (*peerpb.RepairRang
 	result, isFull := &peerpb.RepairRange{}, false
 	err := scanRange(state, firstKey, nil, func(key, value []byte) (bool, error) {
 		if isFull = len(result.Mutations) >= maxSize; !isFull && string(key) != appliedStateKey {
-			result.Mutations = appendMutation(result.Mutations, mutation{mutationSet, key, value})
+			result.Mutations = appendMutation(result.Mutations, mutation{key, value})
 			result.NextKey = append(append(result.NextKey[:0], key...), 0)
 		}
 		return !isFull, nil
@@ -80,11 +73,7 @@ func (s *stateDatabase) writeMutations(
 	batch := s.db.NewBatch()
 	defer batch.Close()
 	for _, m := range mutations {
-		if m.kind == mutationSet {
-			err = errors.Join(err, batch.Set(m.key, m.value, nil))
-		} else {
-			err = errors.Join(err, batch.Delete(m.key, nil))
-		}
+		err = errors.Join(err, batch.Set(m.key, m.value, nil))
 	}
 	if applied != nil {
 		err = errors.Join(err, writeAppliedState(batch, applied))

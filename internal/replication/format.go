@@ -19,8 +19,12 @@ import (
 // while every member reports it, a replica marks its data directory before it stores the activation, and
 // from then on it ignores any peer that reports a lower one.
 
-// firstFormat is the format of a group that has activated none.
-const firstFormat = 1
+const (
+	// firstFormat is the format of a group that has activated none.
+	firstFormat = 1
+	// minPeerFormat is supported by every version that can connect, so its activation waits for no absent member.
+	minPeerFormat = 2
+)
 
 // FormatActivator is a StateMachine whose behaviour depends on the group's format.
 type FormatActivator interface {
@@ -83,7 +87,7 @@ func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isCha
 	commonFormat := r.group.config.MaxFormat
 	for _, member := range membership.GetMembers() {
 		report := r.getMemberReport(member)
-		commonFormat = min(commonFormat, report.MaxFormat)
+		commonFormat = min(commonFormat, max(minPeerFormat, report.MaxFormat))
 		if !bytes.Equal(member.GetSettings(), report.Settings) {
 			member.Settings, isChanged = report.Settings, true
 		}

@@ -29,10 +29,10 @@ func (c *cluster) readDirectoryFormat(index int) uint32 {
 	return binary.BigEndian.Uint32(data[4:])
 }
 
-func (c *cluster) waitActivated(indexes ...int) {
+func (c *cluster) waitActivated(format uint32, indexes ...int) {
 	for _, index := range indexes {
-		c.waitUntil("format 2", func() bool { return c.getStatus(index).ActiveFormat == 2 && c.getStatus(index).CaughtUp })
-		require.EqualValues(c.t, 2, c.readDirectoryFormat(index))
+		c.waitUntil("the format", func() bool { return c.getStatus(index).ActiveFormat == format && c.getStatus(index).CaughtUp })
+		require.EqualValues(c.t, format, c.readDirectoryFormat(index))
 		require.NoError(c.t, c.getGroup(index).View(func(state pebble.Reader) error {
 			_, closer, err := state.Get([]byte(formatKey))
 			if err == nil {
@@ -47,34 +47,48 @@ func TestNewGroupStartsWithTheNewestFormat(t *testing.T) {
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
 		c.useFormats([]uint32{2, 2, 2})
 		c.start(0, 1, 2)
-		c.waitActivated(0, 1, 2)
+		c.waitActivated(2, 0, 1, 2)
+	})
+}
+
+// Gateways accept no bid in format 1, so a lost member must not keep the group in it.
+func TestFormatOneEndsWithoutAnAbsentMember(t *testing.T) {
+	runStoppedCluster(t, 5, 1, func(c *cluster) {
+		c.start(0, 1, 2, 3, 4)
+		c.waitHealthy()
+		c.kill(0, 1, 2, 3, 4)
+		c.useFormats([]uint32{3, 3, 3, 3, 3})
+		c.start(0, 1, 2, 3)
+		c.waitActivated(2, 0, 1, 2, 3)
+		c.start(4)
+		c.waitActivated(3, 0, 1, 2, 3, 4)
 	})
 }
 
 func TestFormatIsActivatedOnlyWhileEveryMemberSupportsIt(t *testing.T) {
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
-		maxFormats := []uint32{2, 2, 0}
+		maxFormats := []uint32{3, 3, 2}
 		c.useFormats(maxFormats)
 		c.start(0, 1, 2)
 		c.waitHealthy()
-		isActivated := func() bool { return c.getStatus(0).ActiveFormat > 1 }
+		isActivated := func() bool { return c.getStatus(0).ActiveFormat > 2 }
 		c.requireNever("an activation beside an old release", isActivated)
 		c.kill(2)
 		c.requireNever("an activation without a member", isActivated)
-		require.EqualValues(c.t, 1, c.readDirectoryFormat(0), "a downgrade must be possible until the activation")
+		require.EqualValues(c.t, 2, c.readDirectoryFormat(0), "a downgrade must be possible until the activation")
 
-		maxFormats[2] = 2
+		maxFormats[2] = 3
 		c.start(2)
-		c.waitActivated(0, 1, 2)
+		c.waitActivated(3, 0, 1, 2)
 
 		c.wipe(2)
-		maxFormats[2] = 0
+		maxFormats[2] = 2
 		c.start(2)
 		c.requireNever("an old release that receives entries", func() bool { return c.getStatus(2).AppliedIndex > 0 })
 		c.kill(2)
-		maxFormats[2] = 2
+		maxFormats[2] = 3
 		c.start(2)
-		c.waitActivated(2)
+		c.waitActivated(3, 2)
 	})
 }
 

@@ -320,8 +320,9 @@ func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) 
 func (h *historyTest) runSteps(count int) {
 	h.Start(h.ListDesired()...)
 	trader := h.sealing.DeriveKey("trader")
-	require.NoError(h, h.gateways[h.WaitHealthy()].log.EnrollTraders(h.Context(),
-		[]bidlog.Trader{{Identity: network.GetIdentity(trader)}}))
+	_, err := h.gateways[h.WaitHealthy()].log.ChangeTraders(h.Context(),
+		bidlog.TraderChange{Traders: []bidlog.Trader{{Identity: network.GetIdentity(trader)}}})
+	require.NoError(h, err)
 	for ; count > 0 && !h.Failed(); count-- {
 		if leader := h.findLeader(); leader != nil {
 			h.runRound(leader, func(round network.Round) *bid.Encapsulation { return h.sealing.NewSealer(round).Encapsulate(trader) })

@@ -56,7 +56,7 @@ func TestMalformedSnapshotChunkDoesNotStopTheReplica(t *testing.T) {
 
 // FuzzParseMutations checks that whatever parses survives another encoding.
 func FuzzParseMutations(f *testing.F) {
-	f.Add(appendMutation(appendMutation(nil, mutation{mutationSet, []byte("key"), make([]byte, 200)}), mutation{kind: mutationDelete, key: []byte("k")}))
+	f.Add(appendMutation(appendMutation(nil, mutation{[]byte("key"), make([]byte, 200)}), mutation{key: []byte("k")}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		mutations, err := parseMutations(data)
 		if err != nil {

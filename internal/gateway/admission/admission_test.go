@@ -116,7 +116,7 @@ func TestLaggingGatewayRefusesNothingFalsely(t *testing.T) {
 	cluster.Submit(bids[1])
 	requireVerdicts(t, admitter, getBytes(bids[0], bids[1]), stored, stored)
 
-	require.NoError(t, cluster.Leader.RevokeTraders(t.Context(), []network.Identity{network.GetIdentity(trader)}))
+	cluster.RevokeTrader(trader)
 	empty, _, _ := newAdmitter(t, cluster)
 	requireVerdicts(t, empty, getBytes(bids...), stored, stored, bidlog.VerdictNotEnrolled)
 }

@@ -38,7 +38,6 @@ import (
 
 var (
 	benchmarkDirectory = flag.String("directory", "", "data directory that the benchmarks reuse and keep; default: a temporary one")
-	benchmarkFormat    = flag.Uint("format", bidlog.SegmentFormat, "format of the benchmarks' bid log")
 	usesRandomIDs      = flag.Bool("random-ids", false, "use random bid IDs instead of time-ordered ones")
 	roundBidCount      = flag.Int("round-bids", 20_480, "bids in each round of the benchmarks")
 	retentionRounds    = flag.Uint64("retention", 1<<40, "retention of the benchmarks, in rounds")
@@ -78,7 +77,7 @@ func startSoleReplica(b *testing.B) *soleReplica {
 	machine := bidlog.NewMachine(store)
 	group, err := replication.Open(replication.Config{
 		Directory: directory, Mesh: mesh, Self: self, InitialMembers: []replication.Member{{Identity: self}}, Bootstrap: true,
-		Machine: machine, History: syncedHistory{store}, MaxFormat: uint32(*benchmarkFormat), Log: logger,
+		Machine: machine, History: syncedHistory{store}, MaxFormat: bidlog.SegmentFormat, Log: logger,
 	})
 	require.NoError(b, err)
 	var tasks errgroup.Group
@@ -92,10 +91,8 @@ func startSoleReplica(b *testing.B) *soleReplica {
 		binary.BigEndian.PutUint16(traders[i].Identity[:], uint16(i))
 	}
 	wait.Until(b, func() error {
-		if err := replica.EnrollTraders(b.Context(), traders); err != nil || replica.GetProgress().Format == uint64(*benchmarkFormat) {
-			return err
-		}
-		return errors.New("the format is not active")
+		_, err := replica.ChangeTraders(b.Context(), bidlog.TraderChange{Traders: traders})
+		return err
 	})
 	return replica
 }

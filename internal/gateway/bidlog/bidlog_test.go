@@ -59,7 +59,7 @@ func testDuplicateIsTestedBeforeCloseAndRevocation(t *testing.T, cluster *bidlog
 
 	cluster.CloseRounds(5, 4)
 	cluster.CloseRounds(3, 2) // A delayed close does not reopen a round.
-	require.NoError(t, cluster.Leader.RevokeTraders(t.Context(), []network.Identity{network.GetIdentity(trader)}))
+	cluster.RevokeTrader(trader)
 	cluster.Leader.Restart()
 	requireVerdicts(t, cluster.Submit(stored, conflicting, cluster.Seal(early, bid.ID{2}, nil), cluster.Seal(later, bid.ID{3}, nil)),
 		bidlog.VerdictDuplicate, bidlog.VerdictIDConflict, bidlog.VerdictTooLate, bidlog.VerdictNotEnrolled)

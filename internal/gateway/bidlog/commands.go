@@ -17,7 +17,7 @@ const (
 	commandAttest       // RoundAttestation
 	commandAdvance      // KeyperCursor
 	commandExpire       // expireItem
-	// commandSubmitAbsent is the lowest absentAt (8) of its bids, then the items of commandSubmit.
+	// commandSubmitAbsent is 8 ignored bytes, then the items of commandSubmit.
 	commandSubmitAbsent
 
 	// These need SegmentFormat.
@@ -33,7 +33,7 @@ const (
 type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result []byte, err error)
 
 var commandHandlers = map[byte]commandHandler{
-	commandSubmit:           (*Machine).applySubmitUnchecked,
+	commandSubmit:           (*Machine).applyLegacySubmit,
 	commandMarkIncomplete:   (*Machine).applyMarkIncomplete,
 	commandDiscard:          (*Machine).applyDiscard,
 	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),

@@ -3,7 +3,6 @@ package bidlog
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,23 +11,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// Nothing proposes these commands. They remain in a Raft log of format 1, which a start replays.
+
 // An item of commandSubmit is: bid hash, decoded U, size (4), sealed bid.
 const submitPrefixSize = hashSize + pointSize + 4
-
-func encodeLegacySubmit(submissions []*Submission) []byte {
-	size, absentAt := 1+8, network.Round(math.MaxUint64)
-	for _, submission := range submissions {
-		size += submitPrefixSize + len(submission.Sealed.Bytes())
-		absentAt = min(absentAt, submission.absence.closedThrough)
-	}
-	command := appendUint64(append(make([]byte, 0, size), commandSubmitAbsent), absentAt)
-	for _, submission := range submissions {
-		sealed := submission.Sealed.Bytes()
-		command = append(append(command, submission.Hash[:]...), submission.Point[:]...)
-		command = append(binary.BigEndian.AppendUint32(command, uint32(len(sealed))), sealed...)
-	}
-	return command
-}
 
 // legacyItem is a Submission whose point stays encoded.
 type legacyItem struct {
@@ -56,18 +42,14 @@ func decodeLegacySubmit(body []byte) (items []legacyItem, valid bool) {
 	return items, true
 }
 
-func (m *Machine) applySubmitUnchecked(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return m.applyLegacySubmit(batch, body, 0)
-}
-
 func (m *Machine) applySubmitAbsent(batch *pebble.Batch, body []byte) ([]byte, error) {
 	if len(body) < 8 {
 		return nil, nil
 	}
-	return m.applyLegacySubmit(batch, body[8:], decodeRound(body))
+	return m.applyLegacySubmit(batch, body[8:])
 }
 
-func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte, absentAt network.Round) (_ []byte, err error) {
+func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte) (_ []byte, err error) {
 	items, valid := decodeLegacySubmit(body)
 	if !valid {
 		return nil, nil
@@ -77,15 +59,12 @@ func (m *Machine) applyLegacySubmit(batch *pebble.Batch, body []byte, absentAt n
 		return verdicts, nil // The command was in flight during the activation, and its IDs may be in a segment.
 	}
 	for i, item := range items {
-		var record Record
-		if !m.recentIDs.isStillAbsent(item.sealed, absentAt) {
-			if record, err = readLegacyRecord(batch, item.sealed.Trader, item.sealed.ID); err != nil {
-				return nil, err
-			}
+		record, err := readLegacyRecord(batch, item.sealed.Trader, item.sealed.ID)
+		if err != nil {
+			return nil, err
 		}
 		verdict, open, err := m.admitBid(batch, item.sealed, m.getAdmissionStatus(&m.progress, item.sealed, item.hash, record))
 		if err == nil && open != nil {
-			m.recentIDs.addID(item.sealed, m.progress.ClosedThrough)
 			err = writeLegacyBid(batch, item, open.bidCount-1)
 		}
 		if err != nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 )
 
 // Group is the part of replication.Group that a Log uses.
@@ -43,6 +45,17 @@ func (l *Log) WaitCurrent(ctx context.Context) error {
 		return fmt.Errorf("catch up with the bid log's leader: %w", err)
 	}
 	return nil
+}
+
+// requireSegments fails between a start on data of LegacyFormat and the group's activation of SegmentFormat.
+func (l *Log) requireSegments(ctx context.Context) error {
+	if l.GetProgress().Format != LegacyFormat {
+		return nil
+	}
+	if err := l.WaitCurrent(ctx); err != nil || l.GetProgress().Format != LegacyFormat {
+		return err
+	}
+	return fmt.Errorf("%w: the gateways are checking their data of format 1", replication.ErrUnavailable)
 }
 
 // viewWithProgress passes read a snapshot and the watermarks of that snapshot.

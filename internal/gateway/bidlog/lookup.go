@@ -122,7 +122,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	for i, submission := range submissions {
 		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
 		if submission.absence = (absence{}); findings.Records[i].Round == 0 {
-			submission.absence = absence{progress.Format, findings.Sequence, progress.ClosedThrough}
+			submission.absence = absence{progress.Format, findings.Sequence}
 		}
 	}
 	return statuses, nil

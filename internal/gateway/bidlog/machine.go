@@ -23,8 +23,6 @@ type Machine struct {
 	// changedRounds lists the open rounds that the current command has changed.
 	changedRounds []network.Round
 	window        idWindow
-	// recentIDs is used in LegacyFormat only.
-	recentIDs *recentIDs
 
 	traders     traderTable
 	incomplete  incompleteRounds
@@ -62,7 +60,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	m.openRounds, m.changedRounds = map[network.Round]*openRound{}, nil
-	m.attested, m.recentIDs = true, newRecentIDs(m.progress.ClosedThrough)
+	m.attested = true
 	m.Committed(0)
 	return nil
 }

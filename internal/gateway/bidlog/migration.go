@@ -43,7 +43,6 @@ func (m *Machine) ActivateFormat(batch *pebble.Batch, format uint32) error {
 	m.initializeCutoff()
 	progress.LegacyAttestationsFrom, _, err = findRound(batch, prefixAttestations, 1)
 	clear(m.openRounds)
-	m.recentIDs = nil
 	return errors.Join(err, iterator.Close(), writeProgress(batch, *progress))
 }
 

@@ -37,13 +37,13 @@ type Submission struct {
 }
 
 // absence describes the state in which ReadAdmissionStatuses did not find a bid's ID. It is zero otherwise.
-type absence struct {
-	format, sequence uint64
-	closedThrough    network.Round
-}
+type absence struct{ format, sequence uint64 }
 
 // Submit replicates submissions and returns their verdicts. After an error the outcome is unknown.
 func (l *Log) Submit(ctx context.Context, submissions []*Submission) ([]Verdict, error) {
+	if err := l.requireSegments(ctx); err != nil {
+		return nil, fmt.Errorf("replicate %d bids: %w: %w", len(submissions), ErrNotProposed, err)
+	}
 	verdicts := slices.Repeat([]Verdict{verdictCheckAgain}, len(submissions))
 	for {
 		if err := l.proposeUndecided(ctx, submissions, verdicts); err != nil {
@@ -73,20 +73,16 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 		}
 		return selected, indexes
 	}
-	encode := encodeLegacySubmit
-	if l.GetProgress().Format == SegmentFormat {
-		encode = encodeAppend
-		isUnchecked := func(submission *Submission) bool { return submission.absence.format != SegmentFormat }
-		if unchecked, indexes := selectUndecided(isUnchecked); len(unchecked) > 0 {
-			statuses, err := l.ReadAdmissionStatuses(unchecked)
-			if err != nil {
-				return err
-			}
-			for i, status := range statuses {
-				// This replica may lag, so only a stored ID decides here.
-				if status.Verdict == VerdictDuplicate || status.Verdict == VerdictIDConflict {
-					verdicts[indexes[i]] = status.Verdict
-				}
+	isUnchecked := func(submission *Submission) bool { return submission.absence.format != SegmentFormat }
+	if unchecked, indexes := selectUndecided(isUnchecked); len(unchecked) > 0 {
+		statuses, err := l.ReadAdmissionStatuses(unchecked)
+		if err != nil {
+			return err
+		}
+		for i, status := range statuses {
+			// This replica may lag, so only a stored ID decides here.
+			if status.Verdict == VerdictDuplicate || status.Verdict == VerdictIDConflict {
+				verdicts[indexes[i]] = status.Verdict
 			}
 		}
 	}
@@ -94,7 +90,7 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	if len(proposed) == 0 {
 		return nil
 	}
-	result, err := l.group.Propose(ctx, encode(proposed))
+	result, err := l.group.Propose(ctx, encodeAppend(proposed))
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Clients retry and hedge, and a copy of a request can be delayed for any time. Two records keep such a copy
@@ -54,13 +52,8 @@ type ChangeResult struct {
 
 // ChangeTraders commits change. Revoked traders' stored bids stay.
 func (l *Log) ChangeTraders(ctx context.Context, change TraderChange) (ChangeResult, error) {
-	if l.GetProgress().Format == LegacyFormat {
-		if err := l.WaitCurrent(ctx); err != nil {
-			return ChangeResult{}, err
-		}
-	}
-	if l.GetProgress().Format == LegacyFormat {
-		return l.changeTradersUnguarded(ctx, change)
+	if err := l.requireSegments(ctx); err != nil {
+		return ChangeResult{}, err
 	}
 	header := changeHeader{change.ID, change.KnownRevision, change.IsRevocation}
 	command, headerErr := binary.Append([]byte{commandChangeTraders}, binary.BigEndian, header)
@@ -76,18 +69,6 @@ func (l *Log) ChangeTraders(ctx context.Context, change TraderChange) (ChangeRes
 		return ChangeResult{}, fmt.Errorf("result of a trader change has %d bytes, expected at least 9", len(encoded))
 	}
 	return ChangeResult{binary.BigEndian.Uint64(encoded), encoded[8] != 0, decodeItems[bool](encoded[9:])}, nil
-}
-
-// changeTradersUnguarded uses the commands that released gateways know, while one of them is still a member.
-func (l *Log) changeTradersUnguarded(ctx context.Context, change TraderChange) (result ChangeResult, _ error) {
-	var identities []network.Identity
-	for _, trader := range change.Traders {
-		identities, result.WasEnrolled = append(identities, trader.Identity), append(result.WasEnrolled, l.IsEnrolled(trader.Identity))
-	}
-	if change.IsRevocation {
-		return result, l.RevokeTraders(ctx, identities)
-	}
-	return result, l.EnrollTraders(ctx, change.Traders)
 }
 
 // applyTraderChange returns the fields of a ChangeResult, with one byte for each bool.

@@ -67,16 +67,6 @@ func scanTraders(state pebble.Reader, after []byte, visit func(Trader) bool) err
 	})
 }
 
-// EnrollTraders enrols traders, or replaces their rate limits.
-func (l *Log) EnrollTraders(ctx context.Context, traders []Trader) error {
-	return proposeItems(ctx, l, commandEnroll, traders...)
-}
-
-// RevokeTraders refuses the traders' new bids. Their stored bids stay.
-func (l *Log) RevokeTraders(ctx context.Context, identities []network.Identity) error {
-	return proposeItems(ctx, l, commandRevoke, identities...)
-}
-
 // IsEnrolled reports whether this replica, which may lag, knows identity as a trader.
 func (l *Log) IsEnrolled(identity network.Identity) bool {
 	_, isEnrolled := l.machine.traders.getRateLimit(identity)

@@ -8,6 +8,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"log/slog"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -145,8 +146,24 @@ func (r *Replica) View(read func(pebble.Reader) error) error {
 // EnrollTrader enrols and returns the trader that label names.
 func (c *Cluster) EnrollTrader(label string, bidsPerSecond uint32) ed25519.PrivateKey {
 	key := c.DeriveKey(label)
-	require.NoError(c.t, c.Leader.EnrollTraders(context.Background(), []bidlog.Trader{{Identity: network.GetIdentity(key), BidsPerSecond: bidsPerSecond}}))
+	c.changeTrader(bidlog.Trader{Identity: network.GetIdentity(key), BidsPerSecond: bidsPerSecond}, false)
 	return key
+}
+
+// RevokeTrader revokes the trader with the given key.
+func (c *Cluster) RevokeTrader(key ed25519.PrivateKey) {
+	c.changeTrader(bidlog.Trader{Identity: network.GetIdentity(key)}, true)
+}
+
+func (c *Cluster) changeTrader(trader bidlog.Trader, isRevocation bool) {
+	if c.Leader.GetProgress().Format == bidlog.LegacyFormat {
+		c.changeLegacyTrader(trader, isRevocation)
+		return
+	}
+	_, err := c.Leader.ChangeTraders(context.Background(), bidlog.TraderChange{
+		ID: bid.NewID(), KnownRevision: math.MaxUint64, IsRevocation: isRevocation, Traders: []bidlog.Trader{trader},
+	})
+	require.NoError(c.t, err)
 }
 
 // NewSealer returns a sealer for round under its scheduled epoch.
@@ -179,6 +196,9 @@ func (c *Cluster) SealMany(encapsulation *bid.Encapsulation, count int) []*bidlo
 
 // Submit replicates submissions and returns their verdicts.
 func (c *Cluster) Submit(submissions ...*bidlog.Submission) []bidlog.Verdict {
+	if c.Leader.GetProgress().Format == bidlog.LegacyFormat {
+		return c.submitLegacy(submissions)
+	}
 	verdicts, err := c.Leader.Submit(context.Background(), submissions)
 	require.NoError(c.t, err)
 	return verdicts
