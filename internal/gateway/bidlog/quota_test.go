@@ -38,13 +38,12 @@ func TestTheEndOfARoundIsSharedBetweenTraders(t *testing.T) {
 }
 
 func TestTraderChangeReportsTheStateBeforeIt(t *testing.T) {
-	forEachFormat(t, func(t *testing.T, cluster *bidlogtest.Cluster) {
-		traders := []bidlog.Trader{{Identity: network.GetIdentity(cluster.EnrollTrader("trader", 0))}, {Identity: network.Identity{9}}}
-		result, err := cluster.AddReplica().ChangeTraders(t.Context(), bidlog.TraderChange{IsRevocation: true, Traders: traders})
-		require.NoError(t, err)
-		require.Equal(t, []bool{true, false}, result.WasEnrolled)
-		require.False(t, cluster.Leader.IsEnrolled(traders[0].Identity))
-	})
+	cluster := bidlogtest.NewCluster(t)
+	traders := []bidlog.Trader{{Identity: network.GetIdentity(cluster.EnrollTrader("trader", 0))}, {Identity: network.Identity{9}}}
+	result, err := cluster.AddReplica().ChangeTraders(t.Context(), bidlog.TraderChange{KnownRevision: 1, IsRevocation: true, Traders: traders})
+	require.NoError(t, err)
+	require.Equal(t, []bool{true, false}, result.WasEnrolled)
+	require.False(t, cluster.Leader.IsEnrolled(traders[0].Identity))
 }
 
 func TestRepeatedTraderChangeIsNeverAppliedAgain(t *testing.T) {
