@@ -211,7 +211,7 @@ func testRetentionStartsWhenTheRoundOpensAndKeepsTheRoot(t *testing.T, cluster *
 	}
 	expected := map[byte]int{'m': 1, 't': 1, 'r': 3, 'o': 2, 'i': 1, 'h': 1, 'b': 1}
 	if log.GetProgress().Format == bidlog.SegmentFormat {
-		expected = map[byte]int{'m': 1, 't': 1, 'o': 1, 'e': 2, 'w': 1}
+		expected = map[byte]int{'m': 1, 't': 1, 'o': 1, 'e': 2, 'w': 1, 'v': 2, 'x': 2}
 	}
 	if !maps.Equal(keyCounts, expected) {
 		t.Fatalf("keys per prefix are %v, expected %v", keyCounts, expected)

@@ -126,11 +126,14 @@ func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, w
 		runtime.OnClose(store.Close)
 		runtime.Go("segment store", store.Run)
 		machine := bidlog.NewMachine(store)
+		members := replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role)
 		group, err := replication.Open(replication.Config{
 			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
-			InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role), MaxFormat: bidlog.SegmentFormat,
+			InitialMembers: members, MaxFormat: bidlog.SegmentFormat,
 		})
 		if err == nil {
+			// The fixture's roster 1 has the same gateways. A leader that knows only an older one activates no format.
+			group.SetMembers(1, members)
 			log = bidlog.NewLog(machine, group)
 			runtime.OnClose(group.Close)
 			runtime.Go("bid log", group.Run)
