@@ -10,13 +10,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -61,26 +61,16 @@ func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequ
 		c.preferred.CompareAndSwap(peer, nil)
 	}
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var first atomic.Pointer[bidstore.Findings]
-	var calls sync.WaitGroup
 	peers := c.ListPeers()
-	failures := make([]error, len(peers))
-	for i, peer := range peers {
-		calls.Go(func() {
-			findings, err := callPeer(ctx, peer)
-			if failures[i] = err; err == nil && first.CompareAndSwap(nil, &findings) {
-				c.preferred.Store(&peer)
-				cancel()
-			}
-		})
+	err := fmt.Errorf("all %d other gateways have failed", len(peers))
+	for result := range transport.CallAll(ctx, peers, callPeer) {
+		if result.Err == nil {
+			c.preferred.Store(&result.Peer)
+			return result.Value, nil
+		}
+		err = errors.Join(err, result.Err)
 	}
-	calls.Wait()
-	if findings := first.Load(); findings != nil {
-		return *findings, nil
-	}
-	return bidstore.Findings{}, errors.Join(fmt.Errorf("all %d other gateways have failed", len(peers)), errors.Join(failures...))
+	return bidstore.Findings{}, err
 }
 
 func parseResponse(response []byte, nameCount int) (findings bidstore.Findings, err error) {

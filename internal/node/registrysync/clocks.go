@@ -2,7 +2,6 @@ package registrysync
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -26,27 +25,23 @@ func (f *Follower) QueryClocks(ctx context.Context) *trigger.ClockQuery {
 	defer cancel()
 	roster := f.GetChain().GetLatestRoster()
 	query := trigger.NewClockQuery(roster)
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
+	var registries []network.Identity
 	for _, member := range roster.Registries {
-		calls.Go(func() {
-			sample, ok := f.waitClockSample(ctx, member.Identity)
-			if !ok {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if query.AddSample(member.Identity, sample); query.IsConfirmed() {
-				cancel()
-			}
-		})
+		registries = append(registries, member.Identity)
 	}
-	calls.Wait()
+	for result := range transport.CallAll(ctx, registries, f.waitClockSample) {
+		if result.Err != nil {
+			continue
+		}
+		if query.AddSample(result.Peer, result.Value); query.IsConfirmed() {
+			break
+		}
+	}
 	return query
 }
 
-// waitClockSample asks node until it answers. ok is false if ctx ends first.
-func (f *Follower) waitClockSample(ctx context.Context, node network.Identity) (sample trigger.Sample, ok bool) {
+// waitClockSample asks node until it answers. It fails only if ctx ends first.
+func (f *Follower) waitClockSample(ctx context.Context, node network.Identity) (sample trigger.Sample, _ error) {
 	for {
 		sent := GetUptime()
 		response, err := f.config.Mesh.Call(ctx, node, transport.KindClockRequest, nil)
@@ -54,7 +49,7 @@ func (f *Follower) waitClockSample(ctx context.Context, node network.Identity) (
 			sample, err = trigger.ParseSample(response, sent, GetUptime())
 		}
 		if err == nil || !wakeup.Sleep(ctx, clockRetryInterval) {
-			return sample, err == nil
+			return sample, err
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -45,38 +44,18 @@ func CallAny(
 	if err != nil {
 		return err
 	}
-	type outcome struct {
-		peer     network.Identity
-		response []byte
-		err      error
-	}
-	outcomes := make(chan outcome, len(peers))
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-
+	call := func(ctx context.Context, peer network.Identity) ([]byte, error) {
+		return mesh.Call(ctx, peer, kind, encoded)
+	}
 	err = fmt.Errorf("%s: no peer is available", kind)
-	for started, finished := 0, 0; finished < len(peers); {
-		var hedge <-chan time.Time
-		if started < len(peers) {
-			peer := peers[started]
-			calls.Go(func() {
-				response, err := mesh.Call(ctx, peer, kind, encoded)
-				outcomes <- outcome{peer, response, err}
-			})
-			started, hedge = started+1, time.After(hedgeDelay)
+	for result := range transport.CallHedged(ctx, peers, hedgeDelay, call) {
+		if err = result.Err; err == nil {
+			err = accept(result.Peer, result.Value)
 		}
-		select {
-		case <-hedge:
-		case result := <-outcomes:
-			finished++
-			if err = result.err; err == nil {
-				err = accept(result.peer, result.response)
-			}
-			if err == nil || ctx.Err() != nil {
-				return err
-			}
+		if err == nil || ctx.Err() != nil {
+			break
 		}
 	}
 	return err
