@@ -59,6 +59,41 @@ func BenchmarkPausedGateway(b *testing.B) {
 	}
 }
 
+// BenchmarkWatchWithPausedNodes pauses all gateways and 5 of 16 keypers under 20 watches,
+// and reports the latest release of the next 8 rounds. Use -benchtime 1x.
+func BenchmarkWatchWithPausedNodes(b *testing.B) {
+	const watchCount, roundCount = 20, 8
+	cluster := devnettest.Start(b, devnet.Options{KeyperCount: 16, GatewayCount: 5, Period: time.Second})
+	ctx := devnettest.NewContext(b)
+	paused := slices.Concat(cluster.GetNodes(network.RoleGateway), cluster.GetNodes(network.RoleKeyper)[:5])
+	latencies := make([]time.Duration, watchCount)
+	for b.Loop() {
+		first := cluster.Genesis.GetDueRound(time.Now()) + 2
+		var watches errgroup.Group
+		for index := range watchCount {
+			connection, _ := devnettest.Connect(b, cluster)
+			watches.Go(func() error {
+				for release, err := range connection.WatchReleases(ctx, first) {
+					if err != nil || release.Round > first+roundCount {
+						return err
+					}
+					latencies[index] = max(latencies[index], time.Since(cluster.Genesis.GetTriggerTime(release.Round)))
+				}
+				return nil
+			})
+		}
+		time.Sleep(time.Until(cluster.Genesis.GetTriggerTime(first)) + 500*time.Millisecond)
+		for _, node := range paused {
+			check(0, node.Pause())
+		}
+		check(0, watches.Wait())
+		for _, node := range paused {
+			check(0, node.Resume())
+		}
+	}
+	b.ReportMetric(slices.Max(latencies).Seconds()*1000, "max-ms")
+}
+
 // BenchmarkSubmit measures the throughput of one client with 2,048 closed-loop submitters.
 func BenchmarkSubmit(b *testing.B) {
 	cluster := devnettest.Start(b, devnet.Options{GatewayCount: 5})

@@ -16,11 +16,16 @@ const (
 	// hedgeDelay is how long a node may be silent before another one is asked too.
 	hedgeDelay = 150 * time.Millisecond
 	// maxHedgeWait bounds how long a wrong local clock can postpone a hedge.
-	maxHedgeWait      = 2 * time.Second
-	maxActiveAttempts = 8
-	attemptTimeout    = 10 * time.Second
-	minBackoff        = 10 * time.Millisecond
-	maxBackoff        = 250 * time.Millisecond
+	maxHedgeWait = 2 * time.Second
+	// maxActiveAttempts applies until an answer is due. maxOverdueAttempts is above the
+	// 26 nodes that may be silent while rounds are released: 5 gateways and 21 keypers.
+	maxActiveAttempts  = 8
+	maxOverdueAttempts = 32
+	// refusalLifetime is above maxBackoff, so a node that goes on refusing renews its refusal in time.
+	refusalLifetime = time.Second
+	attemptTimeout  = 10 * time.Second
+	minBackoff      = 10 * time.Millisecond
+	maxBackoff      = 250 * time.Millisecond
 )
 
 // callPlan says which nodes one call asks, and when.
@@ -33,7 +38,7 @@ type callPlan struct {
 	dueAt time.Time
 	// extraDelay is added to hedgeDelay.
 	extraDelay time.Duration
-	// allowHedge, if set, is asked before a further node joins a silent one.
+	// allowHedge, if set, makes further nodes join a silent one singly, and is asked before each.
 	allowHedge func() bool
 	// refusalCount is the number of distinct nodes whose equal refusals end the
 	// call; 0 means a majority. The call also ends once every node has refused.
@@ -52,21 +57,45 @@ func isRefusal(err error) bool {
 	return false
 }
 
+// getNextWidth returns how many nodes to ask at once, after activeCount have been silent for the hedge delay.
+func (p *callPlan) getNextWidth(activeCount int) int {
+	switch {
+	case activeCount == 0:
+		return 1
+	case p.allowHedge == nil && time.Now().After(p.dueAt):
+		// One further node per hedge delay would take 4 s to pass the nodes that may be silent.
+		return min(2*activeCount, maxOverdueAttempts)
+	case activeCount < maxActiveAttempts && (p.allowHedge == nil || p.allowHedge()):
+		return activeCount + 1
+	}
+	return activeCount
+}
+
 // refusals holds each node's latest refusal in one call. Nothing authenticates a
 // refusal, so that of a single proxy or faulty node must not decide the call.
-type refusals map[*endpoint]error
+type refusals map[*endpoint]timedError
 
-// findDecision returns the most frequent refusal once requiredCount nodes (0 means a
-// majority) have given its code, or all nodeCount nodes have refused. Otherwise it returns nil.
+type timedError struct {
+	err        error
+	receivedAt time.Time
+}
+
+// findDecision returns the most frequent refusal once requiredCount nodes (0 means a majority) have
+// given its code, or all nodeCount nodes have refused. Otherwise it returns nil. Only recent refusals
+// count: in a long call, the passing faults of one node after another would add up to a majority.
 func (r refusals) findDecision(requiredCount, nodeCount int) (decision error) {
-	counts, highestCount := map[connect.Code]int{}, 0
+	counts, highestCount, totalCount := map[connect.Code]int{}, 0, 0
 	for _, refusal := range r {
-		code := connect.CodeOf(refusal)
+		if time.Since(refusal.receivedAt) > refusalLifetime {
+			continue
+		}
+		totalCount++
+		code := connect.CodeOf(refusal.err)
 		if counts[code]++; counts[code] > highestCount {
-			decision, highestCount = refusal, counts[code]
+			decision, highestCount = refusal.err, counts[code]
 		}
 	}
-	if highestCount < cmp.Or(requiredCount, nodeCount/2+1) && len(r) < nodeCount {
+	if highestCount < cmp.Or(requiredCount, nodeCount/2+1) && totalCount < nodeCount {
 		return nil
 	}
 	return decision
@@ -75,7 +104,7 @@ func (r refusals) findDecision(requiredCount, nodeCount int) (decision error) {
 // markFailed demotes the nodes that refused what another one answered. A schedule that lags is no fault.
 func (r refusals) markFailed() {
 	for node, refusal := range r {
-		if connect.CodeOf(refusal) != connect.CodeOutOfRange {
+		if connect.CodeOf(refusal.err) != connect.CodeOutOfRange {
 			node.markFailed()
 		}
 	}
@@ -90,7 +119,7 @@ func (b *backoff) getNext() time.Duration {
 }
 
 // callNodes returns the first result that attempt produces without an error. It
-// moves to the next node at once after a failure, and asks a further node
+// moves to the next node at once after a failure, and asks further nodes
 // whenever all have been silent for the hedge delay. Attempts must be
 // idempotent and verify their own answers. None outlives the call.
 func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt func(context.Context, *endpoint) (T, error)) (T, error) {
@@ -102,7 +131,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 	var (
 		zero      T
 		attempts  sync.WaitGroup
-		outcomes  = make(chan outcome, maxActiveAttempts)
+		outcomes  = make(chan outcome, maxOverdueAttempts)
 		startedAt = map[*endpoint]time.Time{} // Active attempts only.
 		tried     = map[*endpoint]bool{}      // In the current pass over the nodes.
 		refused   = refusals{}
@@ -143,10 +172,11 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		case <-ctx.Done():
 			return zero, explainTimeout(ctx, lastError)
 		case <-timer.C:
-			mayStart := len(startedAt) == 0 || (len(startedAt) < maxActiveAttempts && (plan.allowHedge == nil || plan.allowHedge()))
-			if mayStart && !startNext() {
+			width := plan.getNextWidth(len(startedAt))
+			if len(startedAt) < width && !startNext() {
 				clear(tried)
-				startNext()
+			}
+			for len(startedAt) < width && startNext() {
 			}
 			timer.Reset(getHedgeDelay())
 		case result := <-outcomes:
@@ -172,7 +202,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			if !isRefusal(result.err) {
 				result.node.markFailed()
 			} else {
-				refused[result.node] = lastError
+				refused[result.node] = timedError{lastError, time.Now()}
 				if decision := refused.findDecision(plan.refusalCount, len(plan.listNodes())); decision != nil {
 					return zero, decision
 				}

@@ -74,16 +74,13 @@ func (e *endpoint) fetchStatus(ctx context.Context, networkID network.Hash) (*tu
 type endpointPool struct {
 	getChain   func() *network.Chain
 	httpClient *http.Client
-	rotation   atomic.Uint32
 
 	mutex     sync.Mutex
 	endpoints map[network.Member]*endpoint
 }
 
 func newEndpointPool(getChain func() *network.Chain, options Options) *endpointPool {
-	pool := &endpointPool{getChain: getChain, httpClient: newHTTPClient(options), endpoints: map[network.Member]*endpoint{}}
-	pool.rotation.Store(rand.Uint32())
-	return pool
+	return &endpointPool{getChain: getChain, httpClient: newHTTPClient(options), endpoints: map[network.Member]*endpoint{}}
 }
 
 func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
@@ -127,9 +124,9 @@ func (p *endpointPool) listCandidates(roles ...network.Role) []*endpoint {
 	return p.orderGroups(convert.Map(roles, p.getChain().GetLatestRoster().GetMembers))
 }
 
-// orderGroups lists each member once: healthy ones by group and in rotation, then failed ones, the oldest failure first.
+// orderGroups lists each member once: healthy ones by group and at random, then failed ones, the oldest failure first.
 func (p *endpointPool) orderGroups(groups [][]network.Member) []*endpoint {
-	rotation, isListed := p.rotation.Add(1), map[*endpoint]bool{}
+	isListed := map[*endpoint]bool{}
 	var healthy, failed []*endpoint
 	for _, members := range groups {
 		first := len(healthy)
@@ -145,10 +142,9 @@ func (p *endpointPool) orderGroups(groups [][]network.Member) []*endpoint {
 				failed = append(failed, node)
 			}
 		}
-		if group := healthy[first:]; len(group) > 1 {
-			offset := rotation % uint32(len(group))
-			copy(group, slices.Concat(group[offset:], group[:offset]))
-		}
+		// Neighbours in the roster may share a region, and so fail together.
+		group := healthy[first:]
+		rand.Shuffle(len(group), func(i, j int) { group[i], group[j] = group[j], group[i] })
 	}
 	slices.SortFunc(failed, func(a, b *endpoint) int { return cmp.Compare(a.failedAt.Load(), b.failedAt.Load()) })
 	return append(healthy, failed...)

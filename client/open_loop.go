@@ -23,6 +23,8 @@ const (
 	leafBatchSize = 1 << 16
 	// overdueInterval is how often a round that is past its trigger time follows roster changes and reports its errors.
 	overdueInterval = 2 * time.Second
+	// currentErrorAge is above the longest delay between two retries of a request.
+	currentErrorAge = 1200 * time.Millisecond
 )
 
 // restartError ends an opening that has to be repeated with other gateways.
@@ -70,7 +72,7 @@ type opening struct {
 	bids                                  []OpenedBid
 	isChecking, isDecrypting, isDecrypted bool
 	refused                               refusals
-	lastError                             error
+	lastError                             timedError
 }
 
 func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, gateways []*endpoint, throttle *throttle) *opening {
@@ -104,7 +106,7 @@ func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error
 	defer o.tasks.Wait()
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()
-	o.lastError = lastError
+	o.lastError = timedError{lastError, time.Now()}
 	for _, gateway := range o.gateways {
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
 	}
@@ -115,7 +117,7 @@ func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error
 		var err error
 		select {
 		case <-ctx.Done():
-			return nil, explainTimeout(ctx, o.lastError)
+			return nil, fmt.Errorf("wait for %s: %w", o.describeMissingStep(), explainTimeout(ctx, o.lastError.err))
 		case handle := <-o.events:
 			err = handle()
 		case <-overdue.C:
@@ -217,12 +219,12 @@ func (o *opening) createResult() *OpenedRound {
 
 // handleGatewayError ends the opening if enough gateways have refused the round, or if it was to use only this one.
 func (o *opening) handleGatewayError(gateway *endpoint, err error) error {
-	o.lastError = fmt.Errorf("%s: %w", gateway.member.Name, err)
+	o.lastError = timedError{fmt.Errorf("%s: %w", gateway.member.Name, err), time.Now()}
 	if !isRefusal(err) {
 		gateway.markFailed()
 	}
 	if len(o.gateways) == 1 && o.hasOtherRoster() {
-		return restartError{o.lastError}
+		return restartError{o.lastError.err}
 	}
 	if !isRefusal(err) {
 		return nil
@@ -235,9 +237,31 @@ func (o *opening) hasOtherRoster() bool {
 	return !slices.Equal(o.gateways, o.exchange.client.bulkNodes.getMembers(network.RoleGateway))
 }
 
+// describeMissingStep names the first thing that the round is waiting for.
+func (o *opening) describeMissingStep() string {
+	switch {
+	case o.bidSet == nil:
+		return "the gateways' close"
+	case o.roundKey.Get() == nil:
+		return "the keypers' round key"
+	case o.summary == nil:
+		return "the keypers' signature"
+	case o.bids == nil:
+		return "the sealed bids"
+	}
+	return "the bid keys"
+}
+
 func (o *opening) handleOverdue() error {
-	if o.lastError != nil {
-		o.exchange.logWarning("a round is overdue and is being retried", "", "round", o.target.Round, "error", o.lastError)
+	attributes := []any{"round", o.target.Round, "waiting_for", o.describeMissingStep()}
+	// A fault that lasts recurs with every retry, so an older error is not the cause.
+	hasCurrentError := o.lastError.err != nil && time.Since(o.lastError.receivedAt) < currentErrorAge
+	if hasCurrentError {
+		attributes = append(attributes, "error", o.lastError.err)
+	}
+	// The later rounds of OpenRounds wait for the oldest. A released round without errors is merely large.
+	if o.throttle.isOldest() && (hasCurrentError || o.summary == nil) {
+		o.exchange.logWarning("a round is overdue and is being retried", o.describeMissingStep(), attributes...)
 	}
 	// Starting again discards what has been fetched, so it is only for an opening that has no gateway left to ask.
 	if o.hasOtherRoster() && (o.summary == nil || !slices.ContainsFunc(o.gateways, (*endpoint).isHealthy)) {

@@ -57,6 +57,8 @@ func (t *throttle) setAllowance(next allowance) {
 	}
 }
 
+func (t *throttle) isOldest() bool { return *t.allowance.Load() == unlimited }
+
 // pendingRound is a round of OpenRounds that has not been yielded.
 type pendingRound struct {
 	*throttle
@@ -80,7 +82,13 @@ func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq
 			round, started := next, &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{})}
 			requests.Go(func() {
 				defer close(started.done)
-				started.opened, started.err = e.openRound(ctx, round, started.throttle)
+				// An error ahead of the round's turn may have passed by then, so it does not end the sequence.
+				for {
+					started.opened, started.err = e.openRound(ctx, round, started.throttle)
+					if started.err == nil || started.isOldest() || !wakeup.Wait(ctx, started.changed, overdueInterval) {
+						return
+					}
+				}
 			})
 			pending, next = append(pending, started), next+1
 		}

@@ -50,9 +50,15 @@ func (c *Client) GetRelease(ctx context.Context, round network.Round) (network.R
 	if time.Until(c.genesis.GetTriggerTime(round)) > 2*distanceTimeout {
 		c.measureDistances(ctx)
 	}
+	return c.pollRelease(ctx, entry, round, c.genesis.GetTriggerTime(round))
+}
+
+// pollRelease asks ever more nodes for the release of round once dueAt has passed.
+func (c *Client) pollRelease(ctx context.Context, entry *network.ScheduleEntry, round network.Round, dueAt time.Time,
+) (network.Release, error) {
 	// The verified assignment shows that the round exists, so no subset of nodes may deny it.
 	listNodes := func() []*endpoint { return c.listReleaseNodes(round) }
-	plan := callPlan{listNodes: listNodes, width: releaseWidth, dueAt: c.genesis.GetTriggerTime(round), refusalCount: math.MaxInt}
+	plan := callPlan{listNodes: listNodes, width: releaseWidth, dueAt: dueAt, refusalCount: math.MaxInt}
 	release, err := callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (network.Release, error) {
 		release, err := fetchRelease(ctx, node, &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}})
 		if err != nil {

@@ -62,11 +62,13 @@ func writeScriptedAnswer(writer http.ResponseWriter, request *http.Request, answ
 // The TypeScript SDK's tests read the same table.
 func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 	var table struct {
-		HedgeDelay        int64   `json:"hedge_delay_ms"`
-		AttemptTimeout    int64   `json:"attempt_timeout_ms"`
-		MaxActiveAttempts int     `json:"max_active_attempts"`
-		MaxBackoffs       []int64 `json:"max_backoffs_ms"`
-		Cases             []struct {
+		HedgeDelay         int64   `json:"hedge_delay_ms"`
+		AttemptTimeout     int64   `json:"attempt_timeout_ms"`
+		MaxActiveAttempts  int     `json:"max_active_attempts"`
+		MaxOverdueAttempts int     `json:"max_overdue_attempts"`
+		RefusalLifetime    int64   `json:"refusal_lifetime_ms"`
+		MaxBackoffs        []int64 `json:"max_backoffs_ms"`
+		Cases              []struct {
 			Name, Outcome string
 			Answers       []string
 		}
@@ -77,6 +79,8 @@ func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 	require.Equal(t, table.HedgeDelay, hedgeDelay.Milliseconds())
 	require.Equal(t, table.AttemptTimeout, attemptTimeout.Milliseconds())
 	require.Equal(t, table.MaxActiveAttempts, maxActiveAttempts)
+	require.Equal(t, table.MaxOverdueAttempts, maxOverdueAttempts)
+	require.Equal(t, table.RefusalLifetime, refusalLifetime.Milliseconds())
 	var retry backoff
 	for _, maximum := range table.MaxBackoffs {
 		require.InDelta(t, 0.75*float64(maximum), retry.getNext().Milliseconds(), 0.25*float64(maximum))

@@ -26,8 +26,6 @@ const (
 	maxQueuedBatches = 32
 	// chunkSize releases share one pairing check, which is a tenth of their cost.
 	chunkSize = 6
-	// After minSilentStreams streams in a row have delivered nothing, a proxy may be buffering them.
-	minSilentStreams = 2
 	// maxPrefetchedRounds keeps the prefetched schedule entries within the cache.
 	maxPrefetchedRounds = 900
 )
@@ -45,27 +43,36 @@ func (c *Client) WatchReleases(ctx context.Context, first network.Round) iter.Se
 	}
 }
 
-// releaseBatch holds unverified releases of consecutive rounds from one stream.
+// releaseBatch holds unverified releases of consecutive rounds from one stream or poll.
 type releaseBatch struct {
 	releases []network.Release
 	// abort ends the stream that delivered them.
-	abort context.CancelCauseFunc
+	abort    context.CancelCauseFunc
+	isPolled bool
 }
 
-// releaseWatch merges the streams of releaseWidth nodes.
+// releaseWatch merges the streams of releaseWidth nodes. While those are overdue, it also polls all
+// nodes for each round, which passes paused nodes and proxies that buffer streams.
 type releaseWatch struct {
 	client  *Client
 	batches chan *releaseBatch
+	tasks   sync.WaitGroup
 	// next is the first round that has not been yielded.
 	next      atomic.Uint64
 	streaming sync.Map // Keys are the endpoints that have a stream.
 	lastError atomic.Pointer[error]
+
+	// The fields below belong to the goroutine that yields.
+	lastRelease network.Release
+	// The next release is expected at dueAt, and from a stream at streamDueAt. Both count
+	// from earlier arrivals, so that a wrong local clock affects only the first round.
+	dueAt, streamDueAt time.Time
 }
 
 func (c *Client) watchReleases(ctx context.Context, next network.Round, yield func(network.Release) bool) error {
-	var streams sync.WaitGroup
+	watch := &releaseWatch{client: c, batches: make(chan *releaseBatch, maxQueuedBatches)}
 	ctx, cancel := c.bindContext(ctx)
-	defer streams.Wait()
+	defer watch.tasks.Wait()
 	defer cancel()
 	if next == 0 {
 		latest, err := c.GetLatestRelease(ctx)
@@ -75,12 +82,13 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 		next = latest.Round + 1
 	}
 	c.measureDistances(ctx)
-	watch := &releaseWatch{client: c, batches: make(chan *releaseBatch, maxQueuedBatches)}
 	watch.next.Store(uint64(next))
+	untilTrigger := max(time.Until(c.genesis.GetTriggerTime(next)), 0)
+	watch.dueAt, watch.streamDueAt = time.Now().Add(untilTrigger), time.Now().Add(min(untilTrigger, attemptTimeout))
 	for index := range min(releaseWidth, len(c.listReleaseNodes(next))) {
-		streams.Go(func() { watch.maintainStream(ctx, index == 0 && c.pinned == nil) })
+		watch.tasks.Go(func() { watch.maintainStream(ctx, index == 0 && c.pinned == nil) })
 	}
-	streams.Go(func() { watch.prefetchEntries(ctx) })
+	watch.tasks.Go(func() { watch.prefetchEntries(ctx) })
 	var pending []*releaseBatch
 	for {
 		// Fetching the entry before the wait keeps a key change off the live path.
@@ -88,7 +96,7 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 		if err != nil {
 			return err
 		}
-		if pending, err = watch.receiveBatches(ctx, pending, next); err != nil {
+		if pending, err = watch.receiveBatches(ctx, entry, pending, next); err != nil {
 			return err
 		}
 		for _, chunk := range c.verifyChunks(entry, pending, next) {
@@ -98,12 +106,40 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 				break
 			}
 			for _, release := range chunk.releases {
+				watch.recordRelease(release, chunk.source.isPolled)
 				if !yield(release) {
 					return nil
 				}
 				next++
 				watch.next.Store(uint64(next))
 			}
+		}
+	}
+}
+
+// recordRelease sets the times at which the successor of a verified release is expected.
+func (w *releaseWatch) recordRelease(release network.Release, isPolled bool) {
+	now, period := time.Now(), w.client.genesis.GetPeriod()
+	w.lastRelease = release
+	if isPolled {
+		// The search for this release must not postpone that for the next.
+		w.dueAt = now.Add(min(w.dueAt.Sub(now), 0) + period)
+	} else {
+		w.dueAt, w.streamDueAt = now.Add(period), now.Add(period)
+	}
+}
+
+// pollOverdueRelease delivers the release of round, unless ctx ends before the streams are overdue.
+func (w *releaseWatch) pollOverdueRelease(ctx context.Context, entry *network.ScheduleEntry, round network.Round,
+	dueAt, streamDueAt time.Time,
+) {
+	for delay := time.Until(streamDueAt) + hedgeDelay; wakeup.Sleep(ctx, delay); delay = hedgeDelay {
+		if release, err := w.client.pollRelease(ctx, entry, round, dueAt); err == nil {
+			select {
+			case w.batches <- &releaseBatch{releases: []network.Release{release}, abort: func(error) {}, isPolled: true}:
+			case <-ctx.Done():
+			}
+			return
 		}
 	}
 }
@@ -125,7 +161,13 @@ func (w *releaseWatch) prefetchEntries(ctx context.Context) {
 }
 
 // receiveBatches waits until a batch holds next, and adds those that have arrived by then.
-func (w *releaseWatch) receiveBatches(ctx context.Context, pending []*releaseBatch, next network.Round) ([]*releaseBatch, error) {
+func (w *releaseWatch) receiveBatches(ctx context.Context, entry *network.ScheduleEntry, pending []*releaseBatch,
+	next network.Round,
+) ([]*releaseBatch, error) {
+	pollContext, stopPolling := context.WithCancel(ctx)
+	defer stopPolling()
+	dueAt, streamDueAt := w.dueAt, w.streamDueAt
+	w.tasks.Go(func() { w.pollOverdueRelease(pollContext, entry, next, dueAt, streamDueAt) })
 	for {
 		pending = slices.DeleteFunc(pending, func(batch *releaseBatch) bool { return batch.releases[len(batch.releases)-1].Round < next })
 		if findBatch(pending, next) == nil {
@@ -140,6 +182,10 @@ func (w *releaseWatch) receiveBatches(ctx context.Context, pending []*releaseBat
 		select {
 		case batch := <-w.batches:
 			pending = append(pending, batch)
+			if !batch.isPolled && time.Now().After(w.streamDueAt) && batch.releases[len(batch.releases)-1] == w.lastRelease {
+				// A stream has caught up, so the polling ends.
+				w.streamDueAt = time.Now().Add(w.client.genesis.GetPeriod())
+			}
 		case <-ctx.Done():
 			var err error
 			if lastError := w.lastError.Load(); lastError != nil {
@@ -195,7 +241,6 @@ func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBa
 // gateways, which are the first to hold a backlog's releases.
 func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 	var retry backoff
-	var silentStreamCount int
 	for {
 		for _, node := range w.client.listReleaseNodes(network.Round(w.next.Load())) {
 			if gatewaysOnly && !slices.Contains(w.client.nodes.getMembers(network.RoleGateway), node) {
@@ -205,17 +250,7 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 				continue
 			}
 			first := w.next.Load()
-			silentStreamCount++
-			onMessage := func() { silentStreamCount = 0 }
-			err := w.readStream(ctx, node, onMessage)
-			isSilent := func() bool { return silentStreamCount >= minSilentStreams && errors.Is(err, errStreamStalled) }
-			if isSilent() && holdsRound(ctx, node, network.Round(first)) {
-				// An outage may have ended since the timeout, so only a further silent stream shows a buffering proxy.
-				if err = w.readStream(ctx, node, onMessage); isSilent() {
-					w.pollReleases(ctx, node, network.Round(first))
-				}
-			}
-			err = fmt.Errorf("%s: %w", node.member.Name, err)
+			err := fmt.Errorf("%s: %w", node.member.Name, w.readStream(ctx, node))
 			w.streaming.Delete(node)
 			if isExpired(ctx) {
 				return
@@ -235,7 +270,7 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 }
 
 // readStream forwards one node's releases until the stream fails or stalls.
-func (w *releaseWatch) readStream(ctx context.Context, node *endpoint, onMessage func()) error {
+func (w *releaseWatch) readStream(ctx context.Context, node *endpoint) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	genesis, expected := w.client.genesis, network.Round(w.next.Load())
@@ -265,7 +300,6 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint, onMessage
 		if len(batch.releases) == 0 {
 			continue
 		}
-		onMessage()
 		stall.Stop() // A slow consumer is no fault of the node.
 		select {
 		case w.batches <- batch:
@@ -277,35 +311,6 @@ func (w *releaseWatch) readStream(ctx context.Context, node *endpoint, onMessage
 		return context.Cause(ctx)
 	}
 	return getStreamError(stream.Err())
-}
-
-// holdsRound reports whether node claims a release of round or of a later one.
-func holdsRound(ctx context.Context, node *endpoint, round network.Round) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*hedgeDelay)
-	defer cancel()
-	request := &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Latest{Latest: true}}
-	latest, err := fetchRelease(ctx, node, request)
-	return err == nil && latest.Round >= round
-}
-
-// pollReleases asks node for one release after another, from undelivered on, until a request fails.
-func (w *releaseWatch) pollReleases(ctx context.Context, node *endpoint, undelivered network.Round) {
-	ctx, abort := context.WithCancelCause(ctx)
-	defer abort(nil)
-	for round := undelivered; ctx.Err() == nil; round++ {
-		round = max(round, network.Round(w.next.Load()))
-		request := &tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}}
-		requestContext, cancel := context.WithTimeout(ctx, w.client.genesis.GetPeriod()+2*hedgeDelay)
-		release, err := fetchRelease(requestContext, node, request)
-		cancel()
-		if err != nil || release.Round != round {
-			return
-		}
-		select {
-		case w.batches <- &releaseBatch{releases: []network.Release{release}, abort: abort}:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // closeStream cancels first, because Close alone waits to drain the response.

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
@@ -98,7 +100,8 @@ func newRoundStreamCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
 		Long: "Prints each round with its bids, also empty rounds. The cursor is saved after a round is printed and,\n" +
-			"if the output is a file, synced. A crash or power loss repeats at most one round and skips none.",
+			"if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
+			"When the credential expires or is revoked, the stream continues with the one that the --key file then holds.",
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
 	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
@@ -128,7 +131,7 @@ func newRoundStreamCommand() *cobra.Command {
 			return err
 		}
 		s.announceWait(first)
-		for opened, err := range exchange.OpenRounds(s.ctx, first) {
+		for opened, err := range s.openRounds(exchange, first) {
 			if err != nil {
 				return ignoreInterrupt(command, err)
 			}
@@ -144,6 +147,41 @@ func newRoundStreamCommand() *cobra.Command {
 		}
 		return nil
 	})
+}
+
+// openRounds is OpenRounds, but continues with a renewed credential once the gateways refuse the current one.
+func (s *session) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.OpenedRound, error] {
+	return func(yield func(*client.OpenedRound, error) bool) {
+		var opened *client.OpenedRound
+		var err error
+		for err == nil {
+			for opened, err = range exchange.OpenRounds(s.ctx, next) {
+				if err != nil {
+					break
+				}
+				if next++; !yield(opened, nil) {
+					return
+				}
+			}
+			exchange, err = s.renewCredential(err)
+		}
+		yield(nil, err)
+	}
+}
+
+// renewCredential returns cause, unless that is a refusal of the credential and the --key file now holds another.
+func (s *session) renewCredential(cause error) (*client.Exchange, error) {
+	if connect.CodeOf(cause) != connect.CodeUnauthenticated {
+		return nil, cause
+	}
+	path := s.command.Flag("key").Value.String()
+	renewed, err := client.LoadCredential(path)
+	if err != nil || renewed.Key.Equal(s.credential.Key) {
+		return nil, errors.Join(cause, err)
+	}
+	printNote(s.command, "continuing with the renewed credential in %s after: %v", path, cause)
+	s.credential = renewed
+	return s.client.NewExchangeWithCredential(renewed)
 }
 
 func isBeforeSchedule(err error) bool {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -86,4 +87,34 @@ func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
 			require.Equal(t, readCursor(t, path+".cursor")-6+index, readNumber(t, []byte(line), "round"))
 		}
 	})
+}
+
+func TestRoundStreamContinuesWithARenewedCredential(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 200 * time.Millisecond,
+	})
+	keyPath := filepath.Join(t.TempDir(), "service.key")
+	issueCredential := func(name string, lifetime time.Duration) {
+		issued, err := client.IssueCredential(cluster.Genesis, cluster.ExchangeKey, name, lifetime, client.ScopeReadBids)
+		require.NoError(t, err)
+		require.NoError(t, client.SaveCredential(keyPath+".new", issued))
+		require.NoError(t, os.Rename(keyPath+".new", keyPath))
+	}
+	var rounds []int
+	output := &hookedFile{}
+	output.onSync = func() error {
+		if rounds = append(rounds, readNumber(t, output.Next(output.Len()), "round")); len(rounds) == 1 {
+			issueCredential("second", 8*time.Second)
+		}
+		return nil
+	}
+	issueCredential("first", 5*time.Second)
+	command := cli.NewCommand()
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetOut(output)
+	command.SetArgs([]string{"round", "stream", "--json", "--cursor", keyPath + ".cursor",
+		"--network", cluster.Join(devnet.NetworkFileName), "--key", keyPath})
+	require.ErrorContains(t, command.ExecuteContext(devnettest.NewContext(t)), `credential "second"`)
+	require.Equal(t, len(rounds)-1, rounds[len(rounds)-1]-rounds[0], "no round is skipped or repeated")
 }

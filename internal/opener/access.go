@@ -3,44 +3,73 @@ package opener
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net/http"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// newTLSConfig accepts the exchange's root key, and a key whose certificate carries the root's grant to
+// accessPolicy admits the exchange's root key, and a key whose certificate carries the root's grant to
 // read bids. An opener knows no revocations, so it answers each client only from what that client has sent.
-func newTLSConfig(certificate tls.Certificate, root network.Identity, networkID network.Hash) *tls.Config {
-	isRoot := func(identity network.Identity) bool { return identity == root }
-	peerName := "the exchange's root key " + root.String() + " (see --exchange), or a credential of it that reads bids"
-	config := pinnedtls.CreateConfig(certificate, peerName, isRoot)
-	verifyRoot := config.VerifyConnection
+type accessPolicy struct {
+	root      network.Identity
+	networkID network.Hash
+}
+
+// findGrant returns the grant, in force now, of the key that the client has proved in the handshake.
+func (p accessPolicy) findGrant(state *tls.ConnectionState) (credential.Grant, error) {
+	identity, err := pinnedtls.GetRemoteIdentity(state)
+	if err != nil || identity == p.root {
+		return credential.Grant{ID: credential.ID(identity), Issuer: p.root}, err
+	}
+	err = fmt.Errorf("identity %s is not the exchange's root key %s (see --exchange), or a credential of it that reads bids",
+		identity, p.root)
+	// A client attaches one grant. Verifying any number would let a stranger spend the opener's time.
+	attachments := state.PeerCertificates[0].Subject.OrganizationalUnit
+	if len(attachments) != 1 || attachments[0] == "" {
+		return credential.Grant{}, err
+	}
+	grant, grantError := credential.VerifyGrant(attachments[0], p.root, p.networkID, time.Now())
+	if grantError != nil || grant.ID != credential.ID(identity) || !grant.Allows(credential.ScopeReadBids) {
+		return credential.Grant{}, errors.Join(err, grantError)
+	}
+	return grant, nil
+}
+
+func (p accessPolicy) newTLSConfig(certificate tls.Certificate) *tls.Config {
+	config := pinnedtls.CreateConfig(certificate, "", nil)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		identity, err := pinnedtls.GetRemoteIdentity(&state)
-		if err != nil {
-			return err
-		}
-		for _, signed := range state.PeerCertificates[0].Subject.OrganizationalUnit {
-			grant, err := credential.VerifyGrant(signed, root, networkID, time.Now())
-			if err == nil && grant.ID == credential.ID(identity) && grant.Allows(credential.ScopeReadBids) {
-				return nil
-			}
-		}
-		return verifyRoot(state)
+		_, err := p.findGrant(&state)
+		return err
 	}
 	return config
 }
 
 type callerKey struct{}
 
-// identifyCallers puts the key that the client has proved in the handshake into each request's context.
-func identifyCallers(next http.Handler) http.Handler {
+// authorizeRequests repeats the handshake's check for each request, because a connection can outlive its
+// credential. The request's context holds the caller, and ends when the credential does.
+func (p accessPolicy) authorizeRequests(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, _ := pinnedtls.GetRemoteIdentity(request.TLS) // The handshake has made the same call.
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+		grant, err := p.findGrant(request.TLS)
+		if err != nil {
+			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // The caller may be gone.
+			return
+		}
+		ctx := context.WithValue(request.Context(), callerKey{}, network.Identity(grant.ID))
+		if !grant.IsRoot() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadlineCause(ctx, grant.ExpiresAt, fmt.Errorf("credential %q has expired", grant.Name))
+			defer cancel()
+		}
+		next.ServeHTTP(writer, request.WithContext(ctx))
 	})
 }
 

@@ -62,9 +62,10 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pool, registry, mux := keypool.New(config.ThreadCount), prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(newService(config.Genesis, pool, registry), node.BulkHandlerOptions))
+	access := accessPolicy{root: config.Exchange, networkID: config.Genesis.ComputeID()}
 	server := &http.Server{
-		Handler:           identifyCallers(mux),
-		TLSConfig:         newTLSConfig(certificate, config.Exchange, config.Genesis.ComputeID()),
+		Handler:           access.authorizeRequests(mux),
+		TLSConfig:         access.newTLSConfig(certificate),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: silenceTimeout,
 		HTTP2: &http.HTTP2Config{

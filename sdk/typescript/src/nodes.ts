@@ -16,7 +16,12 @@ import type { Role } from "./roster.js";
 export const HEDGE_DELAY_MS = 150;
 /** Bounds how long a wrong local clock can postpone a hedge. */
 const MAX_HEDGE_WAIT_MS = 2000;
+/** Applies until an answer is due. */
 export const MAX_ACTIVE_ATTEMPTS = 8;
+/** Above the 26 nodes that may be silent while rounds are released: 5 gateways and 21 keypers. */
+export const MAX_OVERDUE_ATTEMPTS = 32;
+/** Above the longest back-off, so a node that goes on refusing renews its refusal in time. */
+export const REFUSAL_LIFETIME_MS = 1000;
 export const ATTEMPT_TIMEOUT_MS = 10_000;
 const MAX_LONG_POLL_MS = 60_000;
 const ROSTER_REFRESH_INTERVAL_MS = 1000;
@@ -52,8 +57,16 @@ export interface CallPlan {
   /** The Unix time in milliseconds before which a long poll is expected to be silent. */
   dueAtMs?: number;
   extraHedgeDelayMs?: number;
+  /** Makes further nodes join a silent one singly, for a call whose copies add to an overload. */
+  hedgesSingly?: boolean;
+  excluded?: Endpoint;
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
+}
+
+interface Refusal {
+  error: ConnectError;
+  receivedAtMs: number;
 }
 
 /** Must be idempotent and verify its own answer. */
@@ -70,8 +83,10 @@ export function clampTimeUntil(timeMs: number, maximumMs: number): number {
 /**
  * Returns the most frequent refusal once `requiredCount` nodes have given its code, or all `nodeCount` nodes have refused.
  * Nothing authenticates a refusal, so that of a single proxy or faulty node must not decide a call.
+ * Only recent refusals count: in a long call, the passing faults of one node after another would add up to a majority.
  */
-function findDecision(refusals: ConnectError[], nodeCount: number, requiredCount = Math.floor(nodeCount / 2) + 1): ConnectError | undefined {
+function findDecision(received: Refusal[], nodeCount: number, requiredCount = Math.floor(nodeCount / 2) + 1): ConnectError | undefined {
+  const refusals = received.filter(({ receivedAtMs }) => Date.now() - receivedAtMs <= REFUSAL_LIFETIME_MS).map(({ error }) => error);
   const groups = refusals.map((refusal) => refusals.filter(({ code }) => code === refusal.code));
   const [largest = []] = groups.toSorted((a, b) => b.length - a.length);
   return largest.length >= requiredCount || refusals.length >= nodeCount ? largest.at(-1) : undefined;
@@ -132,13 +147,14 @@ export class NodePool {
   }
 
   /**
-   * Returns the first result of `attempt`. It moves to the next node at once after a failure, and asks a further node whenever
+   * Returns the first result of `attempt`. It moves to the next node at once after a failure, and asks further nodes whenever
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, excluded, refusalCount } = plan;
+    const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => endpoint !== excluded);
     const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
-    const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, ConnectError>()];
+    const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     let timer: ReturnType<typeof setTimeout> | undefined;
     let passCount = 0;
 
@@ -155,8 +171,8 @@ export class NodePool {
         for (const [other, overtaken] of active) {
           if (overtaken.startedAtMs < startedAtMs && startedAtMs > dueAtMs) this.markFailed(other);
         }
-        for (const [other, { code }] of refused) {
-          if (code !== Code.OutOfRange) this.markFailed(other); // A schedule that lags is no fault.
+        for (const [other, { error }] of refused) {
+          if (error.code !== Code.OutOfRange) this.markFailed(other); // A schedule that lags is no fault.
         }
         endpoint.lastFailure = 0;
         resolve(result);
@@ -168,10 +184,11 @@ export class NodePool {
         if (!(error instanceof ConnectError && REFUSAL_CODES.has(error.code))) {
           this.markFailed(endpoint);
         } else {
-          const decision = findDecision([...refused.set(endpoint, error).values()], this.listCandidates(roles, committee).length, refusalCount);
+          refused.set(endpoint, { error, receivedAtMs: Date.now() });
+          const decision = findDecision([...refused.values()], listNodes().length, refusalCount);
           if (decision) return call.end(decision);
         }
-        startNext();
+        startAttempts(1);
       };
       const startAttempt = (endpoint: Endpoint) => {
         const current = { scope: new Scope(signal).setTimeout(ATTEMPT_TIMEOUT_MS + clampTimeUntil(dueAtMs, MAX_LONG_POLL_MS)), startedAtMs: Date.now() };
@@ -182,20 +199,25 @@ export class NodePool {
           .then((result) => handleResult(endpoint, current.startedAtMs, result), (error: unknown) => handleError(endpoint, error))
           .finally(() => current.scope.end());
       };
-      const startNext = () => {
+      const hedge = () => {
+        // One further node per hedge delay would take 4 s to pass the nodes that may be silent.
+        const isDoubling = !hedgesSingly && Date.now() > dueAtMs && active.size > 0;
+        const width = isDoubling ? Math.min(2 * active.size, MAX_OVERDUE_ATTEMPTS) : Math.min(active.size + 1, MAX_ACTIVE_ATTEMPTS);
+        startAttempts(Math.max(width - active.size, 0));
+      };
+      const startAttempts = (count: number) => {
         clearTimeout(timer);
-        if (active.size >= MAX_ACTIVE_ATTEMPTS) return; // The next failure resumes.
-        const endpoint = this.listCandidates(roles, committee).find((candidate) => !tried.has(candidate) && !active.has(candidate));
-        if (endpoint) {
-          timer = setTimeout(startNext, HEDGE_DELAY_MS + extraHedgeDelayMs + clampTimeUntil(dueAtMs, MAX_HEDGE_WAIT_MS));
-          startAttempt(endpoint);
+        const untried = listNodes().filter((candidate) => !tried.has(candidate) && !active.has(candidate));
+        if (untried.length > 0) {
+          timer = setTimeout(hedge, HEDGE_DELAY_MS + extraHedgeDelayMs + clampTimeUntil(dueAtMs, MAX_HEDGE_WAIT_MS));
+          for (const endpoint of untried.slice(0, count)) startAttempt(endpoint);
           return;
         }
         tried.clear();
-        timer = setTimeout(startNext, getBackoffMs(passCount++));
+        timer = setTimeout(hedge, getBackoffMs(passCount++));
         if (Date.now() > dueAtMs) this.refreshRoster(signal);
       };
-      startNext();
+      startAttempts(1);
     });
   }
 
@@ -205,9 +227,13 @@ export class NodePool {
     this.#nextRefreshMs = Infinity;
     void new Scope(signal)
       .setTimeout(ATTEMPT_TIMEOUT_MS)
-      .run((scope) => this.call(scope, { roles: ALL_ROLES }, (endpoint, attemptSignal) => this.#fetchRosterChanges(endpoint, attemptSignal)))
+      .run((scope) => this.#updateRoster(scope))
       .catch(() => {}) // The call that needs the roster reports its own errors.
       .finally(() => (this.#nextRefreshMs = performance.now() + ROSTER_REFRESH_INTERVAL_MS));
+  }
+
+  #updateRoster(scope: Scope, excluded?: Endpoint): Promise<void> {
+    return this.call(scope, { roles: ALL_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal));
   }
 
   async #fetchRosterChanges(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
@@ -224,13 +250,12 @@ export class NodePool {
    * another node than `answering`. Only the answer waits for that; no request does.
    */
   async requireCurrentGateway(answering: Endpoint, signal: AbortSignal, signer: string): Promise<void> {
-    const other = performance.now() >= this.#nextSignerCheckMs && this.listCandidates(ALL_ROLES).find((endpoint) => endpoint !== answering);
-    if (other) {
+    if (performance.now() >= this.#nextSignerCheckMs) {
       this.#nextSignerCheckMs = performance.now() + SIGNER_CHECK_INTERVAL_MS;
       this.#signerCheck = new Scope(signal)
         .setTimeout(SIGNER_CHECK_TIMEOUT_MS)
-        .run((scope) => this.#fetchRosterChanges(other, scope.signal))
-        .catch(() => this.markFailed(other));
+        .run((scope) => this.#updateRoster(scope, answering))
+        .catch(() => {}); // The answering node may be the only reachable one.
     }
     await this.#signerCheck;
     if (!this.chain.getLatestRoster().gateways.some(({ identity }) => encodeHex(identity) === signer)) {

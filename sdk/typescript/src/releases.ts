@@ -1,7 +1,7 @@
 // Fetches and streams verified releases.
 import { getBackoffMs, Scope } from "./deadline.js";
 import { getMessage, VerificationError } from "./errors.js";
-import { clampTimeUntil, type Endpoint, type NodePool, RELEASE_ROLES } from "./nodes.js";
+import { clampTimeUntil, HEDGE_DELAY_MS, type NodePool, RELEASE_ROLES } from "./nodes.js";
 import type { Schedule } from "./schedule.js";
 import { prepareVerifier, type Release } from "./statements.js";
 
@@ -10,11 +10,14 @@ const STALL_TIMEOUT_MS = 500;
 /** Bounds the wait for a stream's first release, which relies on the local clock. */
 const MAX_FIRST_WAIT_MS = 10_000;
 
-export async function fetchRelease(nodes: NodePool, schedule: Schedule, scope: Scope, round: number): Promise<Release> {
+/** Asks ever more nodes once `dueAtMs` has passed. */
+export async function fetchRelease(
+  nodes: NodePool, schedule: Schedule, scope: Scope, round: number, dueAtMs = nodes.chain.genesis.getTriggerTimeMs(round),
+): Promise<Release> {
   const entry = await schedule.waitEntry(scope, round);
   const verifyRelease = prepareVerifier(nodes.chain, entry, round);
   // The verified assignment shows that the round exists, so no subset of the nodes may deny it.
-  const plan = { roles: RELEASE_ROLES, committee: entry.keypers, dueAtMs: nodes.chain.genesis.getTriggerTimeMs(round), refusalCount: Infinity };
+  const plan = { roles: RELEASE_ROLES, committee: entry.keypers, dueAtMs, refusalCount: Infinity };
   return nodes.call(scope, plan, async (endpoint, signal) => {
     const { release } = await endpoint.rounds.getRound({ selector: { case: "round", value: BigInt(round) } }, { signal });
     return verifyRelease(release);
@@ -32,17 +35,56 @@ export function fetchLatestRelease(nodes: NodePool, schedule: Schedule, scope: S
   });
 }
 
-/** Yields every release from `firstRound` on until `scope` ends. It resumes at another node when a stream fails, stalls or lies. */
+/**
+ * Yields every release from `firstRound` on until `scope` ends. They come from one node's stream. While that is overdue,
+ * all nodes are polled for each round, which passes paused nodes and proxies that buffer streams.
+ */
 export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope: Scope, firstRound: number): AsyncGenerator<Release, never> {
   const { genesis } = nodes.chain;
   let round = firstRound;
-  // Preparing before the wait for a round keeps a key change off the live path.
-  const prepareRound = async () => prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
-  // This node has claimed to hold `round` after its stream had delivered nothing.
-  let holder: Endpoint | undefined;
+  // The next release is expected at dueAtMs, and from the stream at streamDueAtMs. Both count
+  // from earlier arrivals, so that a wrong local clock affects only the first round.
+  let dueAtMs = Math.max(genesis.getTriggerTimeMs(round), Date.now());
+  let streamDueAtMs = Date.now() + clampTimeUntil(dueAtMs, MAX_FIRST_WAIT_MS);
+  const stream = readStreams(nodes, schedule, scope, () => round);
+  let streamed: Promise<IteratorResult<Release | undefined, never>> | undefined;
+
+  const pollOverdueRelease = async (poll: Scope): Promise<Release> => {
+    for (let delayMs = Math.max(streamDueAtMs + HEDGE_DELAY_MS - Date.now(), 0); ; delayMs = HEDGE_DELAY_MS) {
+      await poll.sleep(delayMs);
+      const release = await fetchRelease(nodes, schedule, poll, round, dueAtMs).catch(() => undefined);
+      if (release) return release;
+    }
+  };
+  const receiveRelease = async (poll: Scope): Promise<Release> => {
+    const polled = pollOverdueRelease(poll);
+    for (;;) {
+      const result = await Promise.race([(streamed ??= stream.next()), polled]);
+      if ("round" in result) {
+        // The search for this release must not postpone that for the next.
+        dueAtMs = Math.min(dueAtMs, Date.now()) + genesis.periodMs;
+        return result;
+      }
+      streamed = undefined;
+      if (result.value) dueAtMs = streamDueAtMs = Date.now() + genesis.periodMs;
+      if (result.value?.round === round) return result.value;
+    }
+  };
+  for (; ; round++) yield await new Scope(scope.signal).run(receiveRelease);
+}
+
+/**
+ * Yields the verified releases of one node after another, and undefined whenever a stream fails, stalls or lies.
+ * Each stream starts at `getNextRound()`. Of the rounds that polls have overtaken, only the last is yielded.
+ */
+async function* readStreams(nodes: NodePool, schedule: Schedule, scope: Scope, getNextRound: () => number): AsyncGenerator<Release | undefined, never> {
+  const { genesis } = nodes.chain;
   for (let failureCount = 0; ; failureCount++) {
+    let round = getNextRound();
+    // Preparing before the wait for a round keeps a key change off the live path.
+    const prepareRound = async () => prepareVerifier(nodes.chain, await schedule.waitEntry(scope, round), round);
     let verifyRelease = await prepareRound();
-    const endpoint = holder ?? nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers)[0];
+    const [endpoint] = nodes.listCandidates(RELEASE_ROLES, (await schedule.waitEntry(scope, round)).keypers);
     const stream = new Scope(scope.signal);
     // The timeout grows, so that a link slower than STALL_TIMEOUT_MS still makes progress.
     stream.setTimeout(clampTimeUntil(genesis.getTriggerTimeMs(round), MAX_FIRST_WAIT_MS) + STALL_TIMEOUT_MS * Math.min(failureCount + 1, 10));
@@ -51,43 +93,23 @@ export async function* streamReleases(nodes: NodePool, schedule: Schedule, scope
         for (const release of releases) {
           stream.setTimeout(Infinity); // A slow consumer is no fault of the node.
           scope.signal.throwIfAborted();
-          yield verifyRelease(release);
+          if (round + 1 >= getNextRound()) yield verifyRelease(release);
           failureCount = 0;
-          holder = undefined;
           round++;
           verifyRelease = await prepareRound();
           stream.setTimeout(genesis.periodMs + STALL_TIMEOUT_MS);
         }
       }
     } catch {
-      // Whatever has failed, the next node continues at the same round.
+      // Whatever has failed, the next node continues.
     } finally {
       stream.end();
     }
     scope.signal.throwIfAborted();
-    const poll = (selector: { case: "round"; value: bigint } | { case: "latest"; value: true }, timeoutMs: number) =>
-      new Scope(scope.signal).setTimeout(timeoutMs).run(({ signal }) => endpoint.rounds.getRound({ selector }, { signal }));
-    try {
-      if (holder) {
-        holder = undefined;
-        for (;;) {
-          const { release } = await poll({ case: "round", value: BigInt(round) }, genesis.periodMs + STALL_TIMEOUT_MS);
-          yield verifyRelease(release);
-          failureCount = 0;
-          round++;
-          verifyRelease = await prepareRound();
-        }
-      }
-      if (failureCount > 0 && Number((await poll({ case: "latest", value: true }, STALL_TIMEOUT_MS)).release?.round) >= round) {
-        // An outage may have ended since the timeout, so only a further silent stream shows a buffering proxy.
-        holder = endpoint;
-        continue;
-      }
-    } catch {
-      // As above.
-    }
     nodes.markFailed(endpoint);
     nodes.refreshRoster(scope.signal);
+    // A promise that never settled would retain the result of every race that it has lost.
+    yield undefined;
     await scope.sleep(getBackoffMs(failureCount));
   }
 }

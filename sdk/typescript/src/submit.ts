@@ -96,7 +96,7 @@ export class Submitter {
       });
     }
     try {
-      await this.nodes.call(scope, { roles: ["gateways"], extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
+      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
           if (verdicts.some(({ outcome }) => outcome.case === "refusal" && outcome.value.limit === WireLimit.GATEWAY_LOAD)) overloaded = gateway;

@@ -118,24 +118,37 @@ test("a stream that fails, skips or stalls is resumed at the same round", async 
   await stream.return();
 });
 
-test("a watch polls only if a stream is silent although its node already held the round", async () => {
-  for (const isBuffered of [false, true]) {
-    const selectors = [];
+/** Replaces the clock by one that advances only while the client waits. */
+function useVirtualClock(context) {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"], now: new Genesis(genesis).getTriggerTimeMs(7) });
+  const clock = setInterval(() => context.mock.timers.tick(5), 1);
+  context.after(() => clearInterval(clock));
+}
+
+const staySilent = () => new Promise(() => {});
+
+test("a watch polls only while its stream is overdue, and then asks all nodes within a second", async (context) => {
+  useVirtualClock(context);
+  const nodeCount = genesis.roster.gateways.length + genesis.roster.keypers.length;
+  for (const isPaused of [false, true]) {
+    let pollCount = 0;
     const client = createClient({
-      getRound: [({ selector }) => {
-        selectors.push(selector.case);
-        return { release: releases[0] };
-      }],
-      // Without a buffering proxy, the outage ends with the first request for the latest round.
-      watchRounds: [async function* () {
-        yield isBuffered || selectors.length === 0 ? await failCall() : { releases: [releases[0]] };
-      }],
+      getRound: [() => (++pollCount < nodeCount ? staySilent() : { release: releases[0] })],
+      watchRounds: [async function* () { yield isPaused ? await staySilent() : { releases: [releases[0]] }; }],
     });
-    const stream = client.watchReleases(7);
+    const [stream, startedAtMs] = [client.watchReleases(7), Date.now()];
     assert.equal((await stream.next()).value.key, network.rounds[0].opening.key);
     await stream.return();
-    assert.deepEqual(selectors, isBuffered ? ["latest", "round"] : ["latest"]);
+    assert.ok(Date.now() - startedAtMs < 1000);
+    assert.equal(pollCount > 0, isPaused);
   }
+});
+
+test("refusals at different times do not end a call", async (context) => {
+  useVirtualClock(context);
+  const refuseAfter = (delayMs) => () => new Promise((_, reject) => setTimeout(reject, delayMs, new ConnectError("denied", Code.Unauthenticated)));
+  const client = createClient({ submitBids: [refuseAfter(0), refuseAfter(3000), staySilent, staySilent, refuseBids(RefusalReason.TOO_LATE)] });
+  await assert.rejects(client.submit(bid), { reason: "too_late" });
 });
 
 test("a refusal is reported only if no other copy of the bid can be stored", async () => {

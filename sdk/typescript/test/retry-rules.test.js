@@ -5,7 +5,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { getBackoffMs } from "../dist/deadline.js";
 import { Limit, RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { Client, parseBid, RefusalError, UnknownOutcomeError } from "../dist/index.js";
-import { ATTEMPT_TIMEOUT_MS, HEDGE_DELAY_MS, MAX_ACTIVE_ATTEMPTS } from "../dist/nodes.js";
+import { ATTEMPT_TIMEOUT_MS, HEDGE_DELAY_MS, MAX_ACTIVE_ATTEMPTS, MAX_OVERDUE_ATTEMPTS, REFUSAL_LIFETIME_MS } from "../dist/nodes.js";
 import { decodeHex, readVectors } from "./support/vectors.js";
 
 const table = readVectors("retry_rules");
@@ -36,6 +36,7 @@ function createResponse(answer, signal) {
 
 test("the timing of retries follows the shared table", () => {
   assert.deepEqual([HEDGE_DELAY_MS, ATTEMPT_TIMEOUT_MS, MAX_ACTIVE_ATTEMPTS], [table.hedge_delay_ms, table.attempt_timeout_ms, table.max_active_attempts]);
+  assert.deepEqual([MAX_OVERDUE_ATTEMPTS, REFUSAL_LIFETIME_MS], [table.max_overdue_attempts, table.refusal_lifetime_ms]);
   for (const [failureCount, maximumMs] of table.max_backoffs_ms.entries()) {
     assert.ok(Math.abs(getBackoffMs(failureCount) - 0.75 * maximumMs) <= 0.25 * maximumMs);
   }
