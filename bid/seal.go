@@ -54,6 +54,14 @@ type Encapsulation struct {
 	trader   ed25519.PrivateKey
 	point    network.G1
 	cipher   cipher.AEAD
+
+	isExposed bool
+}
+
+// MarkExposed returns a copy whose bids report IsExposed, for a caller that knows that the round is already due.
+func (e Encapsulation) MarkExposed() *Encapsulation {
+	e.isExposed = true
+	return &e
 }
 
 // Encapsulate returns a fresh encapsulation for trader.
@@ -81,7 +89,12 @@ func (e *Encapsulation) Seal(id ID, payload []byte) (*Sealed, error) {
 	}
 	var nonce [headerSize - nonceOffset]byte
 	_, _ = rand.Read(nonce[:]) // Read never returns an error.
-	return Parse(e.sealPlaintext(id, nonce[:], padPayload(payload)))
+	sealed, err := Parse(e.sealPlaintext(id, nonce[:], padPayload(payload)))
+	if err != nil {
+		return nil, err
+	}
+	sealed.isExposed = e.isExposed
+	return sealed, nil
 }
 
 func padPayload(payload []byte) []byte {

@@ -96,8 +96,12 @@ type Sealed struct {
 	// Point is the encapsulation U. DecodePoints validates it.
 	Point network.G1
 
-	data []byte
+	data      []byte
+	isExposed bool
 }
+
+// IsExposed reports whether the bid comes from an encapsulation marked by MarkExposed. The bytes do not record that.
+func (s *Sealed) IsExposed() bool { return s.isExposed }
 
 // Parse checks the layout of a sealed bid, but neither its signature nor its
 // point. The result retains data.

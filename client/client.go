@@ -64,6 +64,7 @@ type Client struct {
 	schedule         scheduleCache
 	sealers          sealerCache
 	encapsulations   encapsulationCache
+	triggers         triggerTracker
 	submissions      chan *submission
 	distanceSchedule rate.Sometimes
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
@@ -86,6 +87,7 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.distanceSchedule.Interval = distanceInterval
+	c.triggers.querying = semaphore.NewWeighted(1)
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)

@@ -75,9 +75,13 @@ func withholdAnswer[T proto.Message](ctx context.Context, m *mockNetwork, answer
 }
 
 func startMockNetwork(t *testing.T, fault mockFault, faultCount int32) *mockNetwork {
+	return startMockNetworkAt(t, time.Now().Add(-time.Hour), fault, faultCount)
+}
+
+func startMockNetworkAt(t *testing.T, genesisTime time.Time, fault mockFault, faultCount int32) *mockNetwork {
 	m := &mockNetwork{fault: fault}
 	m.remainingCount.Store(faultCount)
-	m.Network = networktest.New(t, networktest.Options{EpochRounds: mockEpochRounds, Period: 50 * time.Millisecond, GenesisTime: time.Now().Add(-time.Hour).Truncate(time.Second),
+	m.Network = networktest.New(t, networktest.Options{EpochRounds: mockEpochRounds, Period: 50 * time.Millisecond, GenesisTime: genesisTime.Truncate(time.Second),
 		EditGenesis: func(genesis *network.Genesis) {
 			for _, role := range []network.Role{network.RoleGateway, network.RoleKeyper, network.RoleRegistry} {
 				members := genesis.Roster.GetMembers(role)

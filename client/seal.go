@@ -44,6 +44,26 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	if err := checkKey(trader); err != nil {
 		return nil, err
 	}
+	prepared, err := c.encapsulate(ctx, trader, round)
+	if err != nil {
+		return nil, err
+	}
+	return c.markIfDue(ctx, prepared, round)
+}
+
+// markIfDue makes Submit refuse the bids of prepared if their key may be public already. The
+// refusal waits until then, so that a caller handles a late bid in one place.
+func (c *Client) markIfDue(ctx context.Context, prepared *bid.Encapsulation, round network.Round) (*bid.Encapsulation, error) {
+	isDue, err := c.isRoundDue(ctx, round)
+	if err != nil {
+		return nil, err
+	} else if isDue {
+		return prepared.MarkExposed(), nil
+	}
+	return prepared, nil
+}
+
+func (c *Client) encapsulate(ctx context.Context, trader ed25519.PrivateKey, round network.Round) (*bid.Encapsulation, error) {
 	entry, err := c.GetScheduleEntry(ctx, round)
 	if err != nil {
 		return nil, err
@@ -67,10 +87,14 @@ func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round netw
 	prepared := c.encapsulations.getEntry(key)
 	if prepared == nil {
 		var err error
-		if prepared, err = c.Prepare(ctx, slices.Clone(trader), round); err != nil {
+		if prepared, err = c.encapsulate(ctx, slices.Clone(trader), round); err != nil {
 			return nil, err
 		}
 		c.encapsulations.addEntry(key, prepared)
+	}
+	prepared, err := c.markIfDue(ctx, prepared, round)
+	if err != nil {
+		return nil, err
 	}
 	return prepared.Seal(bid.NewID(), payload)
 }

@@ -103,6 +103,7 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 	if err != nil {
 		return Progress{}, fmt.Errorf("get the current round: %w", err)
 	}
+	c.triggers.recordTrigger(c.genesis, progress.TriggeredRound)
 	progress.CutoffRound = max(cutoff, progress.TriggeredRound)
 	return progress, nil
 }

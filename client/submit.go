@@ -20,6 +20,9 @@ import (
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
 // the last one may the bid have been stored.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	if err := CheckSecrecy(sealed); err != nil {
+		return nil, err
+	}
 	var (
 		retry     backoff
 		lastError error

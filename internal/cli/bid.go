@@ -58,6 +58,9 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 		if err != nil {
 			return err
 		}
+		if err := client.CheckSecrecy(sealed); err != nil {
+			return fmt.Errorf("%w (--round +N counts from the current round)", err)
+		}
 		return use(s, sealed)
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -105,13 +106,16 @@ func (r *recorder) query(ctx context.Context, member network.Member, round netwo
 func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 	ctx, cancel := context.WithTimeout(ctx, lateBidTimeout)
 	defer cancel()
-	if _, err := r.recordAssignment(ctx, r.client, round); err != nil {
-		return
-	}
-	encapsulation, err := r.client.Prepare(ctx, r.lateTrader, round)
+	entry, err := r.recordAssignment(ctx, r.client, round)
 	if err != nil {
 		return
 	}
+	// Client.Prepare would first ask whether the round is due, which gives the gateways time.
+	sealer, err := bid.NewMarketSealer(bid.NewTarget(r.client.GetChain().ID, entry.Epoch, round), r.client.GetChain().MarketID)
+	if err != nil {
+		return
+	}
+	encapsulation := sealer.Encapsulate(r.lateTrader)
 	var submissions sync.WaitGroup
 	defer submissions.Wait()
 	for _, gateway := range r.client.GetChain().GetLatestRoster().Gateways {

@@ -6,6 +6,7 @@ import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
 import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
+import { exposedBids, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
 import { encodeScheduleRecords, parseReceipt } from "./evidence.js";
@@ -54,6 +55,7 @@ export class Client {
   readonly #nodes: NodePool;
   readonly #schedule: Schedule;
   readonly #submitter: Submitter;
+  readonly #triggers: TriggerTracker;
   readonly #encapsulators = new Map<number, Encapsulator>();
   /** Their bid keys cannot be extracted from Web Crypto. */
   readonly #sealFunctions = new WeakMap<TraderKey, Map<number, SealPlaintext>>();
@@ -67,6 +69,7 @@ export class Client {
     this.#nodes = new NodePool(new Chain(this.#genesis), options.fetch);
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
+    this.#triggers = new TriggerTracker(this.#genesis, async (scope) => Number((await this.#schedule.fetchStatus(scope)).triggeredRound));
   }
 
   getTriggerTime(round: number): Date {
@@ -85,6 +88,7 @@ export class Client {
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const status = await this.#run(options, (scope) => this.#schedule.fetchStatus(scope));
+    this.#triggers.recordTrigger(Number(status.triggeredRound));
     const cutoffRound = offset > 0 ? Number(status.cutoffRound) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
@@ -98,7 +102,7 @@ export class Client {
   /** Verifies the round's epoch and does the expensive part of sealing, before the payload is known. */
   async prepare(trader: TraderKey, target: RoundOrTime, options?: CallOptions): Promise<PreparedSeal> {
     const round = this.#resolveRound(target);
-    const sealPlaintext = await this.#encapsulate(trader, round, options);
+    const sealPlaintext = await this.#markIfDue(await this.#encapsulate(trader, round, options), round, options);
     return { round, seal: async (payload, id) => sealPlaintext(padPayload(payload), id) };
   }
 
@@ -111,7 +115,7 @@ export class Client {
     this.#sealFunctions.set(trader, cached);
     const sealPlaintext = cached.get(round) ?? (await this.#encapsulate(trader, round, options));
     if (cached.set(round, sealPlaintext).size > MAX_CACHED_ROUNDS_PER_TRADER) cached.delete(Math.min(...cached.keys()));
-    return sealPlaintext(plaintext);
+    return (await this.#markIfDue(sealPlaintext, round, options))(plaintext);
   }
 
   /**
@@ -121,6 +125,7 @@ export class Client {
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
+    if (exposedBids.has(bid)) throw new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
     return this.#run(options, (scope) => this.#submitter.submit(scope, bid));
   }
 
@@ -216,6 +221,17 @@ export class Client {
     const timeoutMs = options?.timeoutMs ?? DEFAULT_TIMEOUT_MS + clampTimeUntil(dueAtMs, Infinity);
     if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${timeoutMs}, expected a positive number`);
     return new Scope(options?.signal).setTimeout(timeoutMs).run(task);
+  }
+
+  /** Makes `submit` refuse bids whose key may be public already. The refusal waits until then, so that a caller handles a late bid in one place. */
+  async #markIfDue(sealPlaintext: SealPlaintext, round: number, options: CallOptions | undefined): Promise<SealPlaintext> {
+    const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
+    if (!isDue) return sealPlaintext;
+    return async (plaintext, id) => {
+      const bid = await sealPlaintext(plaintext, id);
+      exposedBids.add(bid);
+      return bid;
+    };
   }
 
   async #encapsulate(trader: TraderKey, round: number, options: CallOptions | undefined): Promise<SealPlaintext> {

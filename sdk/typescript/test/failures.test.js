@@ -213,3 +213,20 @@ test("seal shares an encapsulation only within one trader and round", async () =
   assert.notDeepEqual(await sealPoint(trader, 8), first);
   assert.notDeepEqual(await sealPoint(rival, 7), first);
 });
+
+for (const [name, clockOffsetMs] of [["correct", 0], ["fast", 3_600_000], ["slow", -3_600_000]]) {
+  test(`with a ${name} clock, a bid that was sealed to a due round is never sent`, async (context) => {
+    const parsed = new Genesis(genesis);
+    context.mock.method(Date, "now", () => parsed.getTriggerTimeMs(bid.round) + clockOffsetMs);
+    const status = { networkId: parsed.networkId, triggeredRound: BigInt(bid.round) };
+    const client = createClient({ getStatus: [() => ({ status })], submitBids: [refuseBids(RefusalReason.NOT_ENROLLED)] });
+    const trader = await TraderKey.fromSeed(new Uint8Array(32));
+    for (const late of [await client.seal(trader, 1, "1250"), await (await client.prepare(trader, bid.round)).seal("1250")]) {
+      await assert.rejects(client.submit(late), { reason: "too_late", message: /it was not sent/ });
+    }
+    // Only a gateway gives this refusal. The second bid is a resubmission.
+    for (const sent of [await client.seal(trader, bid.round + 1, "1250"), bid]) {
+      await assert.rejects(client.submit(sent), (error) => (error.cause ?? error).reason === "not_enrolled");
+    }
+  });
+}
