@@ -56,7 +56,8 @@ func (c *Client) fetchCountersignature(ctx context.Context, member network.Membe
 		member = latest.Registries[index]
 	}
 	service := tuvalov1connect.NewAnchorServiceClient(c.nodes.httpClient, member.URL, connect.WithReadMaxBytes(maxCountersignatureSize))
-	response, err := service.GetCountersignature(ctx, connect.NewRequest(&tuvalov1.GetCountersignatureRequest{Round: uint64(round)}))
+	request := &tuvalov1.GetCountersignatureRequest{Round: uint64(round), MarketId: c.GetChain().MarketID[:]}
+	response, err := service.GetCountersignature(ctx, connect.NewRequest(request))
 	if err != nil {
 		return anchor.Countersignature{}, err
 	}

@@ -33,6 +33,8 @@ import (
 
 // Options configures a Client. The zero value is right for most programs.
 type Options struct {
+	// Market is the name or the ID, in hex, of the market that the client uses. Empty selects the default market.
+	Market string
 	// TLS replaces the default TLS configuration, for example to trust a private CA.
 	TLS *tls.Config
 	// Dial replaces the function that opens a TCP connection to a node or a proxy.
@@ -51,7 +53,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Client is a connection to all nodes of one network. One client serves any
+// Client is a connection to one market of one network. One client serves any
 // number of trader keys.
 type Client struct {
 	genesis *network.Genesis
@@ -76,9 +78,16 @@ type Client struct {
 	tasks    sync.WaitGroup
 }
 
-// New returns a client of the network that genesis defines. It connects on
-// first use. Call Close to release its connections and goroutines.
+// New is Connect with a timeout of 10 seconds.
 func New(genesis *network.Genesis, options Options) (*Client, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), attemptTimeout)
+	defer cancel()
+	return Connect(ctx, genesis, options)
+}
+
+// Connect returns a client of the network that genesis defines. It asks the network only to look up a named market,
+// which ctx bounds, and otherwise connects on first use. Call Close to release its connections and goroutines.
+func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*Client, error) {
 	if err := genesis.Validate(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
@@ -92,7 +101,7 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
 	c.keyConnections.requested = make(chan struct{}, 1)
-	c.chain.Store(network.NewChain(genesis))
+	c.chain.Store(network.NewChain(genesis).SelectMarket(options.Market))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
 	if options.ReleaseURL != "" {
 		if err := network.CheckURL(options.ReleaseURL); err != nil {
@@ -101,6 +110,10 @@ func New(genesis *network.Genesis, options Options) (*Client, error) {
 		c.pinned = c.nodes.getEndpoint(network.Member{Name: options.ReleaseURL, URL: options.ReleaseURL})
 	}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	if err := c.resolveMarket(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
 	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.encapsulations.expireEntries,
 		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways, c.maintainKeyConnections} {
 		c.tasks.Go(func() { task(c.lifetime) })

@@ -121,7 +121,10 @@ func (p *endpointPool) getMembers(role network.Role) []*endpoint {
 
 // listCandidates orders the latest roster's nodes that have roles for one call.
 func (p *endpointPool) listCandidates(roles ...network.Role) []*endpoint {
-	return p.orderGroups(convert.Map(roles, p.getChain().GetLatestRoster().GetMembers))
+	chain := p.getChain()
+	return p.orderGroups(convert.Map(roles, func(role network.Role) []network.Member {
+		return chain.GetMembers(chain.GetLatestRoster(), role)
+	}))
 }
 
 // orderGroups lists each member once: healthy ones by group and at random, then failed ones, the oldest failure first.

@@ -27,9 +27,10 @@ var (
 	// ErrRateLimited is not retried by the client. The same bid may be submitted again.
 	ErrRateLimited = errors.New("rate limit exceeded")
 	// ErrOverloaded and ErrLowOnSpace are the kinds of ErrRateLimited that are no fault of the trader.
-	ErrOverloaded = fmt.Errorf("gateway's %w", ErrRateLimited)
-	ErrLowOnSpace = fmt.Errorf("storage %w", ErrRateLimited)
-	ErrRoundFull  = errors.New("round full")
+	ErrOverloaded     = fmt.Errorf("gateway's %w", ErrRateLimited)
+	ErrLowOnSpace     = fmt.Errorf("storage %w", ErrRateLimited)
+	ErrRoundFull      = errors.New("round full")
+	ErrMarketRetiring = errors.New("market retiring")
 )
 
 var (
@@ -45,21 +46,22 @@ var (
 )
 
 var refusalReasons = map[tuvalov1.RefusalReason]error{
-	tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED:     ErrMalformed,
-	tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED:     ErrOversized,
-	tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE: ErrBadSignature,
-	tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED:  ErrNotEnrolled,
-	tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:   ErrUnscheduled,
-	tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH:   ErrWrongEpoch,
-	tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE:      ErrTooLate,
-	tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT:   ErrIDConflict,
-	tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED:  ErrRateLimited,
-	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL:    ErrRoundFull,
+	tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED:       ErrMalformed,
+	tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED:       ErrOversized,
+	tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE:   ErrBadSignature,
+	tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED:    ErrNotEnrolled,
+	tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:     ErrUnscheduled,
+	tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH:     ErrWrongEpoch,
+	tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE:        ErrTooLate,
+	tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT:     ErrIDConflict,
+	tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED:    ErrRateLimited,
+	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL:      ErrRoundFull,
+	tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING: ErrMarketRetiring,
 }
 
 // RefusalError reports an explicit refusal. The call that returned it has stored nothing.
 type RefusalError struct {
-	// Reason is one of ErrMalformed to ErrRoundFull.
+	// Reason is one of ErrMalformed to ErrMarketRetiring.
 	Reason  error
 	Message string
 	// LastScheduledRound is set for a round beyond the schedule.

@@ -29,7 +29,7 @@ func (c *Client) listReleaseNodes(round network.Round) []*endpoint {
 	}
 	chain := c.GetChain()
 	latest := chain.GetLatestRoster()
-	groups := [][]network.Member{latest.Gateways}
+	groups := [][]network.Member{chain.GetGateways()}
 	if entry := c.schedule.FindEntry(round); entry != nil && entry.Epoch.Roster.Version != latest.Version {
 		groups = append(groups, entry.Epoch.Roster.Keypers)
 	}

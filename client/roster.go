@@ -19,7 +19,30 @@ const rosterPollInterval = 5 * time.Second
 
 // listScheduleNodes lists every node, since all of them serve rosters and the schedule.
 func (c *Client) listScheduleNodes() []*endpoint {
+	chain := c.GetChain()
+	roster := chain.GetLatestRoster()
+	// A market that is newer than the genesis is found through other nodes, of which a firewall may expose only the gateways.
+	if chain.CheckMarket() != nil {
+		return c.nodes.orderGroups([][]network.Member{roster.Gateways, roster.Registries, roster.Keypers})
+	}
 	return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry, network.RoleKeyper)
+}
+
+// resolveMarket binds the client to the ID that its market's name has now. If the name
+// is reused later, the client does not move its traders or its settlement to the new market.
+func (c *Client) resolveMarket(ctx context.Context) error {
+	if c.GetChain().IsDefaultMarket() {
+		return nil
+	}
+	chain, err := c.UpdateChain(ctx)
+	if err != nil {
+		return fmt.Errorf("look up market %.80q: %w", c.options.Market, err)
+	}
+	c.chain.Store(chain.SelectMarketID(chain.MarketID))
+	if err = chain.CheckMarket(); err == nil && len(chain.GetGateways()) == 0 {
+		err = fmt.Errorf("%w %q: it has been retired", network.ErrUnknownMarket, chain.GetMarketName())
+	}
+	return err
 }
 
 // UpdateChain fetches and verifies the roster changes beyond GetChain. It asks two

@@ -16,17 +16,27 @@ import (
 type NodeReport struct {
 	Role   network.Role
 	Member network.Member
+	// Market is the name of a gateway's market. It is empty for the default market and for other roles.
+	Market string
 	Status *tuvalov1.NodeStatus
 	Err    error
 }
 
-// GetStatus asks every node of the latest known roster once, without retries,
-// and waits for each until ctx ends.
+// GetStatus asks every node of the latest known roster once, without retries, and waits
+// for each until ctx ends. The client of a named market omits the gateways of other markets.
 func (c *Client) GetStatus(ctx context.Context) []NodeReport {
 	var reports []NodeReport
-	for _, role := range network.Roles {
-		for _, member := range c.GetChain().GetLatestRoster().GetMembers(role) {
+	chain := c.GetChain()
+	for _, role := range []network.Role{network.RoleRegistry, network.RoleKeyper} {
+		for _, member := range chain.GetLatestRoster().GetMembers(role) {
 			reports = append(reports, NodeReport{Role: role, Member: member})
+		}
+	}
+	for _, market := range chain.GetLatestRoster().ListMarkets() {
+		if chain.IsDefaultMarket() || market.ComputeID(chain.ID) == chain.MarketID {
+			for _, member := range market.Gateways {
+				reports = append(reports, NodeReport{Role: network.RoleGateway, Member: member, Market: market.Name})
+			}
 		}
 	}
 	return c.fillReports(ctx, reports)

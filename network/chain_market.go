@@ -86,6 +86,9 @@ func (c *Chain) SelectMarket(market string) *Chain {
 // SelectMarketID is SelectMarket for a market ID.
 func (c *Chain) SelectMarketID(marketID Hash) *Chain { return c.SelectMarket(marketID.String()) }
 
+// Rewind returns the chain that holds only the genesis, with the same selection.
+func (c *Chain) Rewind() *Chain { return NewChain(c.Genesis).SelectMarket(c.selector) }
+
 // CheckMarket returns ErrUnknownMarket unless a roster of the chain lists the selected market.
 func (c *Chain) CheckMarket() error {
 	if c.selected != nil {

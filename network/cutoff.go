@@ -6,10 +6,10 @@ import (
 )
 
 // A round takes bids until its cutoff, which is the cutoff margin before its trigger time. The margin is
-// the time in which the round's bid set is anchored. The exchange sets it, and 0 turns anchors off.
+// the time in which the round's bid set is anchored. The exchange sets it per market, and 0 turns anchors off.
 const (
 	DefaultCutoffMargin = 200 * time.Millisecond
-	MaxCutoffMargin     = time.Second
+	MaxCutoffMargin     = time.Minute
 )
 
 // CheckCutoffMargin refuses a margin that the gateways would not accept.

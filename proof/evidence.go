@@ -58,12 +58,12 @@ func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, 
 	start, _ := buffered.Peek(buffered.Size()) // A lasting error recurs below.
 	switch {
 	case proofFilePattern.Match(start):
-		_, err := VerifyFile(ctx, chain.Genesis, buffered, func(opening *Opening, _ Progress) error {
+		_, err := VerifyMarketFile(ctx, chain, buffered, func(opening *Opening, _ Progress) error {
 			return visit(newRoundFinding(FindingProof, opening, opening.BidSet))
 		})
 		return err
 	case exportPattern.Match(start):
-		audit, err := AuditRound(ctx, chain.Genesis, buffered, func(AuditedBid) error { return nil })
+		audit, err := AuditMarketRound(ctx, chain, buffered, func(AuditedBid) error { return nil })
 		if err != nil {
 			return err
 		}

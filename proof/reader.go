@@ -28,13 +28,14 @@ type fileReader struct {
 	hasAnchor       bool
 }
 
+// newFileReader takes only the genesis and the expected market from chain, because a file holds its own rosters.
 func newFileReader(chain *network.Chain, input io.Reader) *fileReader {
 	const byteOrderMark = "\ufeff"
 	buffered := bufio.NewReader(input)
 	if prefix, _ := buffered.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
 		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
 	}
-	r := &fileReader{input: io.LimitedReader{R: buffered, N: maxRecordSize}, chain: chain}
+	r := &fileReader{input: io.LimitedReader{R: buffered, N: maxRecordSize}, chain: chain.Rewind()}
 	r.decoder = json.NewDecoder(&r.input)
 	r.decoder.DisallowUnknownFields()
 	return r

@@ -42,7 +42,8 @@ func NewCommand() *cobra.Command {
 			newKeyCommand(), newTraderCommand(), newCutoffCommand(), newCredentialCommand(), newTokenCommand(),
 		}},
 		{"Operate a network:", append(NewNodeCommands(runProductionNode),
-			NewOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newAdminCommand(), newStoreCommand())},
+			NewOpenerCommand(), newNodeCommand(), newGenesisCommand(), newCommitteeCommand(), newMarketCommand(),
+			newAdminCommand(), newStoreCommand())},
 	} {
 		root.AddGroup(&cobra.Group{ID: group.title, Title: group.title})
 		for _, command := range group.commands {

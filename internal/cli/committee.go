@@ -15,6 +15,8 @@ import (
 
 const approverKey = "a current keyper's key directory, or the exchange's key file (`PATH`)"
 
+var approverFlags = sessionFlags{key: approverKey, timeout: defaultTimeout, spansMarkets: true}
+
 func newCommitteeCommand() *cobra.Command {
 	return newGroup("committee", "Replace, add or remove keypers, registry nodes and gateways",
 		newCommitteeProposeCommand(), newCommitteeApproveCommand(), newCommitteeStatusCommand(), newCommitteeExportCommand())
@@ -39,6 +41,9 @@ func newCommitteeProposeCommand() *cobra.Command {
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
 		}
+		if err := assignGateways(s.client.GetChain(), added); err != nil {
+			return err
+		}
 		next, err := descriptor.DeriveRoster(s.client.GetChain(), *removed, added, *threshold)
 		if err != nil {
 			return err
@@ -57,7 +62,7 @@ func approveRoster(s *session, roster *network.Roster) error {
 
 func newCommitteeApproveCommand() *cobra.Command {
 	command := &cobra.Command{Use: "approve ROSTER_HASH", Short: "Approve a proposal that \"committee status\" lists", Args: cobra.ExactArgs(1)}
-	return attachSession(command, sessionFlags{key: approverKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
+	return attachSession(command, approverFlags, func(s *session, arguments []string) error {
 		var hash network.Hash
 		if err := network.DecodeHex("roster hash", hash[:], []byte(arguments[0])); err != nil {
 			return err
@@ -83,7 +88,7 @@ func newCommitteeApproveCommand() *cobra.Command {
 
 func newCommitteeStatusCommand() *cobra.Command {
 	command := &cobra.Command{Use: "status", Short: "Show the current roster, when its keypers take over, and the pending proposals", Args: cobra.NoArgs}
-	return attachSession(command, sessionFlags{timeout: defaultTimeout}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{timeout: defaultTimeout, spansMarkets: true}, func(s *session, _ []string) error {
 		proposals, err := s.client.ListRosterProposals(s.ctx)
 		if err != nil {
 			return err
@@ -107,7 +112,8 @@ func newCommitteeStatusCommand() *cobra.Command {
 			Proposals []proposalOutput `json:"proposals"`
 		}{roster, roster.ComputeHash(), effect, outputs},
 			"roster version %d: %d keypers (threshold %d), %d registry nodes, %d gateways\n%s\n%d pending proposals%s",
-			roster.Version, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(roster.Gateways), effect, len(proposals), text)
+			roster.Version, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(roster.ListAllMembers(network.RoleGateway)),
+			effect, len(proposals), text)
 	})
 }
 
@@ -117,7 +123,7 @@ func newCommitteeExportCommand() *cobra.Command {
 		Long: "A node with an empty data directory knows only the members of the genesis. With this file it also finds their successors.",
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
-	return attachSession(command, sessionFlags{timeout: defaultTimeout}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{timeout: defaultTimeout, spansMarkets: true}, func(s *session, _ []string) error {
 		// Any node may lag, but the registry's answer is linearizable.
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
@@ -137,6 +143,7 @@ type proposalOutput struct {
 	RequiredKeyperCount int                     `json:"required_keyper_count"`
 	AwaitsExchange      bool                    `json:"awaits_exchange"`
 	NewExchange         network.Identity        `json:"new_exchange,omitzero"`
+	MarketChanges       []string                `json:"market_changes,omitempty"`
 }
 
 func describeProposal(chain *network.Chain, proposal client.RosterProposal) (proposalOutput, error) {
@@ -150,6 +157,7 @@ func describeProposal(chain *network.Chain, proposal client.RosterProposal) (pro
 		RosterHash: proposal.Hash, Version: next.Version, Committed: proposal.Committed, Threshold: next.Threshold,
 		Removed: descriptor.ListMissing(current, next), Added: descriptor.ListMissing(next, current), Approvers: []string{},
 		RequiredKeyperCount: requiredCount, AwaitsExchange: requiresExchange && proposal.ExchangeApproval == network.Signature{},
+		MarketChanges: describeMarketChanges(current, next),
 	}
 	if next.Exchange != current.Exchange {
 		output.NewExchange = next.Exchange
@@ -165,6 +173,9 @@ func describeProposal(chain *network.Chain, proposal client.RosterProposal) (pro
 func (p proposalOutput) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "roster %s (version %d, threshold %d)\n", p.RosterHash, p.Version, p.Threshold)
+	for _, change := range p.MarketChanges {
+		fmt.Fprintf(&text, "  %s\n", change)
+	}
 	for index, member := range slices.Concat(p.Removed, p.Added) {
 		verb, role := "add", string(member.Role)
 		if index < len(p.Removed) {
@@ -172,6 +183,9 @@ func (p proposalOutput) String() string {
 		}
 		if member.NonVoting {
 			role = "non-voting " + role
+		}
+		if member.Market != "" {
+			role = fmt.Sprintf("market %s's %s", member.Market, role)
 		}
 		fmt.Fprintf(&text, "  %s %s %s: identity %s, %s, %s\n", verb, role, member.Name, member.Identity, member.PeerAddress, member.URL)
 	}

@@ -29,14 +29,14 @@ func newCredentialIssueCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		Example: "  tuvalo credential issue settlement --scope read-bids --key exchange.key --network network.json -o settlement.credential",
 	}
-	networkPath := addNetworkFlag(command)
+	loadChain := addChainFlags(command)
 	keyPath := command.Flags().String("key", "", "the exchange's root key `FILE`")
 	scopeNames := command.Flags().StringSlice("scope", nil, fmt.Sprintf("a `SCOPE` of %s; may be repeated", credential.Scopes))
 	lifetime := command.Flags().Duration("lifetime", defaultCredentialLifetime, "how long the credential is valid, at most 8784h")
 	outputPath := command.Flags().StringP("output", "o", "", "the credential's new `FILE`")
 	requireFlags(command, "key", "scope", "output")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		genesis, err := network.LoadGenesis(*networkPath)
+		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
@@ -44,18 +44,22 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		marketID, err := findMarketID(command, chain)
+		if err != nil {
+			return err
+		}
 		scopes := convert.Map(
 			*scopeNames,
 			func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) },
 		)
-		issued, err := client.IssueCredential(genesis, rootKey, arguments[0], *lifetime, scopes...)
+		issued, err := client.IssueMarketCredential(marketID, rootKey, arguments[0], *lifetime, scopes...)
 		if err == nil {
 			err = client.SaveCredential(*outputPath, issued)
 		}
 		if err != nil {
 			return err
 		}
-		if root := network.GetIdentity(rootKey); root != genesis.Exchange {
+		if root := network.GetIdentity(rootKey); root != chain.Genesis.Exchange {
 			printNote(
 				command,
 				"%s is not the network's first root key; the credential works only while it is the current one",
@@ -65,6 +69,22 @@ func newCredentialIssueCommand() *cobra.Command {
 		return printCredential(command, issued)
 	}
 	return command
+}
+
+// findMarketID resolves --market. Only a name needs the network, because it may have been reused.
+func findMarketID(command *cobra.Command, chain *network.Chain) (marketID network.Hash, err error) {
+	market, _ := command.Flags().GetString("market")
+	if chain.IsDefaultMarket() || marketID.UnmarshalText([]byte(market)) == nil {
+		return chain.MarketID, nil
+	}
+	ctx, cancel := withTimeout(command.Context(), defaultTimeout)
+	defer cancel()
+	connection, err := client.Connect(ctx, chain.Genesis, client.Options{Market: market})
+	if err != nil {
+		return marketID, fmt.Errorf(`%w; offline, give --market the ID that "tuvalo market list" prints`, err)
+	}
+	defer connection.Close()
+	return connection.GetChain().MarketID, nil
 }
 
 func printCredential(command *cobra.Command, holder client.Credential) error {
@@ -142,7 +162,7 @@ func newRotateRootCommand() *cobra.Command {
 	}
 	return attachSession(
 		command,
-		sessionFlags{key: approverKey, timeout: defaultTimeout},
+		approverFlags,
 		func(s *session, arguments []string) error {
 			var next network.Identity
 			if err := next.UnmarshalText([]byte(arguments[0])); err != nil {

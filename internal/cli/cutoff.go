@@ -32,7 +32,7 @@ func newCutoffGetCommand() *cobra.Command {
 
 func newCutoffSetCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set MARGIN", Short: "Set the cutoff margin, from 0 to 1s", Args: cobra.ExactArgs(1),
+		Use: "set MARGIN", Short: "Set the cutoff margin, from 0 to 1m", Args: cobra.ExactArgs(1),
 		Long: "A round's bids are anchored within the margin, which should exceed two round trips between the gateways' regions.\n" +
 			"0 turns anchors off. The change applies from the next round, so announce a longer margin to traders first.",
 		Example: "  tuvalo cutoff set 200ms --network network.json --key exchange.key",

@@ -35,6 +35,7 @@ func newDevnetCommand() *cobra.Command {
 	flags.IntVar(&options.RegistryCount, "registries", 0, fmt.Sprintf("number of registry nodes (default %d)", devnet.DefaultRegistryCount))
 	flags.IntVar(&options.GatewayCount, "gateways", 0, fmt.Sprintf("number of voting gateways (default %d)", devnet.DefaultGatewayCount))
 	flags.IntVar(&options.NonVotingGatewayCount, "non-voting-gateways", 0, "number of further gateways that only add opening capacity")
+	flags.StringSliceVar(&options.Markets, "markets", nil, "`NAMES` of markets beside the default one, each with --gateways nodes")
 	flags.IntVar(&options.OpenerCount, "openers", 0, "number of openers, which openers.json lists")
 	flags.DurationVar(&options.EpochDuration, "epoch-duration", 0, "time between key changes (default 1h)")
 	flags.DurationVar(&options.Period, "period", 0, "time between rounds (default 1s)")
@@ -74,7 +75,7 @@ func runDevnet(command *cobra.Command, cluster *devnet.Cluster) error {
 		verb = "resuming"
 	}
 	printNote(command, "%s %d keypers (threshold %d), %d registry nodes and %d gateways in %s",
-		verb, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(roster.Gateways), cluster.Directory)
+		verb, len(roster.Keypers), roster.Threshold, len(roster.Registries), len(cluster.GetNodes(network.RoleGateway)), cluster.Directory)
 	if err := cluster.StartNodes(command.Context()); err != nil {
 		return ignoreInterrupt(command, err)
 	}

@@ -69,10 +69,10 @@ func newProofVerifyCommand() *cobra.Command {
 		Use: "verify FILE", Short: "Verify exported proofs offline, and print who signed and when each round opened", Args: cobra.ExactArgs(1),
 		Long: "Needs only the network file. The file as a whole is valid only if the exit status is 0.",
 	}
-	networkPath := addNetworkFlag(command)
+	loadChain := addChainFlags(command)
 	quiet := command.Flags().BoolP("quiet", "q", false, "print only progress and the summary")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		genesis, err := network.LoadGenesis(*networkPath)
+		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func newProofVerifyCommand() *cobra.Command {
 		}
 		defer input.Close()
 		reportProgress := newProgressReporter(command, "verified")
-		rounds, err := proof.VerifyFile(command.Context(), genesis, input, func(opening *proof.Opening, progress proof.Progress) error {
+		rounds, err := proof.VerifyMarketFile(command.Context(), chain, input, func(opening *proof.Opening, progress proof.Progress) error {
 			if reportProgress(progress.VerifiedCount, progress.TotalCount); *quiet {
 				return nil
 			}
@@ -97,7 +97,7 @@ func newProofVerifyCommand() *cobra.Command {
 			return fmt.Errorf("proof file %s: %w", arguments[0], err)
 		}
 		if !isJSON(command) || *quiet {
-			return printResult(command, rounds, "valid: rounds %d to %d of network %s", rounds.First, rounds.Last, genesis.ComputeID())
+			return printResult(command, rounds, "valid: rounds %d to %d of network %s", rounds.First, rounds.Last, chain.ID)
 		}
 		return nil
 	}

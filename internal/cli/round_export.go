@@ -85,10 +85,10 @@ func newRoundAuditCommand() *cobra.Command {
 		Long: "Prints the bids as \"round open\" does, and then the verdict. It fails if a bid was added, dropped, reordered\n" +
 			"or changed. The printed bids are the round's only if the exit status is 0.",
 	}
-	networkPath := addNetworkFlag(command)
+	loadChain := addChainFlags(command)
 	receiptPaths := command.Flags().StringArray("receipt", nil, "also fail if the round lacks the bid of the receipt in `FILE` (repeatable)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		genesis, err := network.LoadGenesis(*networkPath)
+		chain, err := loadChain()
 		receipts := make([]*proof.Receipt, len(*receiptPaths))
 		for index := 0; index < len(receipts) && err == nil; index++ {
 			receipts[index], err = loadReceipt(command, (*receiptPaths)[index])
@@ -98,7 +98,7 @@ func newRoundAuditCommand() *cobra.Command {
 		}
 		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
 		command.SetOut(buffer)
-		if err := errors.Join(auditFile(command, buffer, genesis, arguments[0], receipts), buffer.Flush()); err != nil {
+		if err := errors.Join(auditFile(command, buffer, chain, arguments[0], receipts), buffer.Flush()); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		return nil
@@ -106,13 +106,13 @@ func newRoundAuditCommand() *cobra.Command {
 	return command
 }
 
-func auditFile(command *cobra.Command, buffer *bufio.Writer, genesis *network.Genesis, path string, receipts []*proof.Receipt) error {
+func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chain, path string, receipts []*proof.Receipt) error {
 	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	audit, err := proof.AuditRound(command.Context(), genesis, input, func(audited proof.AuditedBid) error {
+	audit, err := proof.AuditMarketRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
 		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,8 @@ type cursorFile struct {
 	FormatVersion int           `json:"format_version"`
 	NetworkID     network.Hash  `json:"network_id"`
 	NextRound     network.Round `json:"next_round"`
+	// MarketID is omitted for the default market.
+	MarketID network.Hash `json:"market_id,omitzero"`
 }
 
 const cursorFormatVersion = 1
@@ -45,6 +48,8 @@ func (s *session) loadCursor(path string) (network.Round, error) {
 		err = fmt.Errorf("format_version is %d, expected %d", cursor.FormatVersion, cursorFormatVersion)
 	case cursor.NetworkID != s.client.GetChain().ID:
 		err = fmt.Errorf("belongs to network %s, not %s", cursor.NetworkID, s.client.GetChain().ID)
+	case cmp.Or(cursor.MarketID, cursor.NetworkID) != s.client.GetChain().MarketID:
+		err = fmt.Errorf("belongs to another market than %q", s.client.GetChain().GetMarketName())
 	default:
 		err = s.genesis.CheckRound(cursor.NextRound)
 	}
@@ -58,7 +63,12 @@ func (s *session) saveCursor(path string, next network.Round) error {
 	if path == "" {
 		return nil
 	}
-	return writeOutput(s.command, path, writeIndented(cursorFile{cursorFormatVersion, s.client.GetChain().ID, next}))
+	chain := s.client.GetChain()
+	cursor := cursorFile{FormatVersion: cursorFormatVersion, NetworkID: chain.ID, NextRound: next}
+	if !chain.IsDefaultMarket() {
+		cursor.MarketID = chain.MarketID
+	}
+	return writeOutput(s.command, path, writeIndented(cursor))
 }
 
 // advanceCursor syncs the output first: a cursor that outlives the rounds before it would skip them.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -54,6 +55,8 @@ type sessionFlags struct {
 	pinnable bool
 	// readsBids adds --accept-incomplete and --openers.
 	readsBids bool
+	// spansMarkets omits --market.
+	spansMarkets bool
 }
 
 const (
@@ -67,12 +70,34 @@ func addNetworkFlag(command *cobra.Command) *string {
 	return path
 }
 
+func addMarketFlag(command *cobra.Command, market *string) {
+	command.Flags().StringVar(market, "market", "", "the `NAME` or ID of the market (default: the default market)")
+}
+
+// addChainFlags adds --network and --market to an offline command, and returns the function that loads them.
+// The expected market always comes from the caller: a file that named its own could be one of several alternatives.
+func addChainFlags(command *cobra.Command) (loadChain func() (*network.Chain, error)) {
+	var market string
+	networkPath := addNetworkFlag(command)
+	addMarketFlag(command, &market)
+	return func() (*network.Chain, error) {
+		genesis, err := network.LoadGenesis(*networkPath)
+		if err != nil {
+			return nil, err
+		}
+		return network.NewChain(genesis).SelectMarket(market), nil
+	}
+}
+
 // attachSession adds the common flags to command and makes it call run with a connected client.
 func attachSession(command *cobra.Command, flags sessionFlags, run func(s *session, arguments []string) error) *cobra.Command {
 	var keyPath, openersPath string
 	var options client.Options
 	var timeout time.Duration
 	networkPath := addNetworkFlag(command)
+	if !flags.spansMarkets {
+		addMarketFlag(command, &options.Market)
+	}
 	if flags.key != "" {
 		command.Flags().StringVar(&keyPath, "key", "", flags.key)
 		requireFlags(command, "key")
@@ -119,7 +144,9 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			defer debug.SetGCPercent(debug.SetGCPercent(openingGarbagePercent))
 			defer runtime.KeepAlive(make([]byte, heapBallastSize))
 		}
-		if s.client, err = client.New(s.genesis, options); err != nil {
+		connectContext, cancelConnect := withTimeout(s.ctx, cmp.Or(timeout, defaultTimeout))
+		defer cancelConnect()
+		if s.client, err = client.Connect(connectContext, s.genesis, options); err != nil {
 			return err
 		}
 		defer s.client.Close()

@@ -18,14 +18,14 @@ func newVerifyCommand() *cobra.Command {
 			"It also fails if two files state different bids for one round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}
-	networkPath := addNetworkFlag(command)
+	loadChain := addChainFlags(command)
 	rosterPath := command.Flags().String("rosters", "", "the `FILE` of \"committee export\", for a receipt that was signed after a roster change")
 	command.RunE = func(command *cobra.Command, paths []string) error {
-		genesis, err := network.LoadGenesis(*networkPath)
+		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
-		verifier := evidenceVerifier{command: command, chain: network.NewChain(genesis)}
+		verifier := evidenceVerifier{command: command, chain: chain}
 		if *rosterPath != "" {
 			if verifier.chain, err = descriptor.ExtendChainFromFile(verifier.chain, *rosterPath); err != nil {
 				return err

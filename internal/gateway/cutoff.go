@@ -43,10 +43,20 @@ func (c *cutoffClock) runQueries(ctx context.Context) error {
 
 // findLastRound returns the highest round that should be closed, and the time until the next cutoff.
 func (c *cutoffClock) findLastRound() (last network.Round, wait time.Duration) {
+	return c.findRoundDueWithin(c.log.GetProgress().Cutoff.Margin)
+}
+
+// findLastOfferedRound returns the highest round that the registry would countersign.
+func (c *cutoffClock) findLastOfferedRound() network.Round {
+	last, _ := c.findRoundDueWithin(anchor.OfferLead)
+	return last
+}
+
+func (c *cutoffClock) findRoundDueWithin(lead time.Duration) (last network.Round, wait time.Duration) {
 	latest, _ := c.follower.GetTrigger()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.cutoff.FindLastRound(c.follower.GetChain().Genesis, c.log.GetProgress().Cutoff.Margin, latest.GetRound(), registrysync.GetUptime())
+	return c.cutoff.FindLastRound(c.follower.GetChain().Genesis, lead, latest.GetRound(), registrysync.GetUptime())
 }
 
 // fillStatus reports the estimate, because a follower learns of the close itself only after the commit.

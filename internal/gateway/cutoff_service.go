@@ -12,11 +12,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// A gateway from before longMarginFormat ignores a command that sets more than maxShortMargin.
+const (
+	maxShortMargin   = time.Second
+	longMarginFormat = 3
+)
+
 func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.Request[tuvalov1.SetCutoffMarginRequest],
 ) (*connect.Response[tuvalov1.SetCutoffMarginResponse], error) {
 	setting := bidlog.CutoffSetting{Margin: time.Duration(request.Msg.GetMarginMs()) * time.Millisecond, Revision: request.Msg.GetRevision()}
 	if err := network.CheckCutoffMargin(setting.Margin); err != nil {
 		return nil, newArgumentError("%w", err)
+	}
+	// The schedule may end one epoch ahead, so a longer margin could leave no round to bid on.
+	genesis := s.runtime.Chain.Genesis
+	if limit := max(time.Duration(genesis.EpochRounds)*genesis.GetPeriod(), maxShortMargin); setting.Margin > limit {
+		return nil, newArgumentError("cutoff margin is %s, but the network's epoch duration allows at most %s", setting.Margin, limit)
 	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SetCutoffMarginResponse, error) {
 		if err := s.log.WaitCurrent(ctx); err != nil {
@@ -25,6 +36,10 @@ func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.R
 		if progress := s.log.GetProgress(); setting.Revision == progress.Cutoff.Revision+1 {
 			if progress.Format < bidlog.SegmentFormat {
 				return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the cutoff margin stays 0 until every gateway is upgraded"))
+			}
+			if setting.Margin > maxShortMargin && s.group.GetStatus().ActiveFormat < longMarginFormat {
+				return nil, connect.NewError(connect.CodeFailedPrecondition,
+					errors.New("the cutoff margin is at most 1s until every gateway is upgraded"))
 			}
 			if err := errors.Join(s.log.SetCutoff(ctx, setting), s.log.WaitCurrent(ctx)); err != nil {
 				return nil, err

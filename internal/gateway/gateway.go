@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
@@ -49,7 +48,7 @@ type gateway struct {
 	trees     *bidtree.Cache
 	admitter  *admission.Admitter
 	opener    *opening.Service
-	archive   *archive.Archive
+	proofs    proofSource
 	cutoff    *cutoffClock
 	anchors   *anchoring.Service
 	metrics   *metrics
@@ -64,6 +63,13 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g := &gateway{runtime: nodeRuntime, audit: newAuditLog(nodeRuntime.Log), retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err
+	}
+	if assignment := g.findMarketAssignment(); assignment == nil {
+		changes := g.follower.Subscribe()
+		nodeRuntime.Go("market assignment", func(ctx context.Context) error { return g.waitForMarket(ctx, changes) })
+		return nil
+	} else if assignment.Chain.MarketID != nodeRuntime.MarketID {
+		return assignment
 	}
 	if g.releaser, err = releasedriver.New(releasedriver.NewObserverConfig(nodeRuntime, g.follower)); err != nil {
 		return err
@@ -81,25 +87,24 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
+		IsRetiring: g.isRetiring,
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
 	})
-	g.archive = archive.New(archive.Config{
-		Log: g.log, Releases: g.releaser, Schedule: g.follower, IsLeader: g.group.IsLeader, IsConnected: nodeRuntime.Mesh.IsConnected, Logger: nodeRuntime.Log,
-	})
-	g.releaser.HandleAttestations(g.archive.AddAttestations)
-	g.releaser.HandleArchiveChecks(g.archive.CheckArchived)
+	g.proofs = g.newProofSource()
 	g.metrics = newMetrics(g)
+	g.reportLastBidRound()
 
 	triggers := g.follower.Subscribe()
 	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })
+	nodeRuntime.Go("repeated offers", func(ctx context.Context) error {
+		return g.anchors.RunRepeatedOffers(ctx, g.cutoff.findLastOfferedRound)
+	})
 	nodeRuntime.Go("retention", g.runRetention)
 	nodeRuntime.Go("opening", g.opener.Run)
 	nodeRuntime.Go("admission", g.admitter.Run)
-	nodeRuntime.Go("attestation commits", g.archive.RunCommitter)
-	nodeRuntime.Go("attestation pulls", g.archive.RunPuller)
 
 	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, g.newCallGuard()))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
@@ -127,8 +132,9 @@ func (g *gateway) openLog() (err error) {
 	g.group, err = replication.Open(replication.Config{
 		Settings: g.retention.Encode(),
 		Name:     "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
-		InitialMembers: replicaadmin.ListMembers(&nodeRuntime.Chain.Genesis.Roster, network.RoleGateway), Bootstrap: nodeRuntime.Config.Bootstrap,
-		Machine: machine, History: history, MaxFormat: bidlog.SegmentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		InitialMembers: replicaadmin.ListMembers(nodeRuntime.Chain, nodeRuntime.Chain.GetFoundingRoster(), network.RoleGateway),
+		Bootstrap:      nodeRuntime.Config.Bootstrap,
+		Machine:        machine, History: history, MaxFormat: bidlog.SegmentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err

@@ -30,7 +30,6 @@ func newMetrics(g *gateway) *metrics {
 	addGauge("expired_round", "The highest round whose bids are past their retention.", func() float64 { return float64(g.log.GetProgress().ExpiredThrough) })
 	addGauge("open_streams", "Calls that wait for a round or open it.", func() float64 { return float64(g.opener.GetStats().RequestCount) })
 	addGauge("queued_pairing_batches", "Batches of pairings that wait for a core.", func() float64 { return float64(g.opener.GetStats().QueuedTaskCount) })
-	addGauge("queued_attestations", "Attestations that wait for verification.", func() float64 { return float64(g.archive.GetQueueLength()) })
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: prefix + "pairings_total", Help: "Pairings computed to open bids."},
 		func() float64 { return float64(g.opener.GetStats().PairingCount) })
 	return &metrics{

@@ -23,7 +23,7 @@ const (
 // runClosedRoundReports lets the keypers remember how far the log has come.
 func (g *gateway) runClosedRoundReports(ctx context.Context) error {
 	for wakeup.Sleep(ctx, closedRoundInterval) {
-		if g.group.IsLeader() {
+		if g.group.IsLeader() && g.runtime.Chain.IsDefaultMarket() {
 			callContext, cancel := context.WithTimeout(ctx, keyperSurveyTimeout)
 			founding.ExchangeClosedRound(
 				callContext,
@@ -47,6 +47,9 @@ func (g *gateway) checkRollback(ctx context.Context) {
 }
 
 func (g *gateway) fetchRememberedRound(ctx context.Context) (highest network.Round) {
+	if !g.runtime.Chain.IsDefaultMarket() {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, keyperSurveyTimeout)
 	defer cancel()
 	for {

@@ -29,19 +29,20 @@ var refusalForms = map[bidlog.Verdict]struct {
 	reason tuvalov1.RefusalReason
 	limit  tuvalov1.Limit
 }{
-	bidlog.VerdictMalformed:    {label: "malformed", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED},
-	bidlog.VerdictOversized:    {label: "oversized", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED},
-	bidlog.VerdictBadSignature: {label: "bad_signature", reason: tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE},
-	bidlog.VerdictNotEnrolled:  {label: "not_enrolled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED},
-	bidlog.VerdictUnscheduled:  {label: "unscheduled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED},
-	bidlog.VerdictWrongEpoch:   {label: "wrong_epoch", reason: tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH},
-	bidlog.VerdictTooLate:      {label: "too_late", reason: tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE},
-	bidlog.VerdictIDConflict:   {label: "id_conflict", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT},
-	bidlog.VerdictRoundFull:    {label: "round_full", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL},
-	bidlog.VerdictExpired:      {label: "expired", reason: tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED},
-	bidlog.VerdictRateLimited:  {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},
-	bidlog.VerdictOverloaded:   {"overloaded", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_GATEWAY_LOAD},
-	bidlog.VerdictLowOnSpace:   {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
+	bidlog.VerdictMalformed:      {label: "malformed", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED},
+	bidlog.VerdictOversized:      {label: "oversized", reason: tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED},
+	bidlog.VerdictBadSignature:   {label: "bad_signature", reason: tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE},
+	bidlog.VerdictNotEnrolled:    {label: "not_enrolled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED},
+	bidlog.VerdictUnscheduled:    {label: "unscheduled", reason: tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED},
+	bidlog.VerdictWrongEpoch:     {label: "wrong_epoch", reason: tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH},
+	bidlog.VerdictTooLate:        {label: "too_late", reason: tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE},
+	bidlog.VerdictIDConflict:     {label: "id_conflict", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT},
+	bidlog.VerdictMarketRetiring: {label: "market_retiring", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING},
+	bidlog.VerdictRoundFull:      {label: "round_full", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL},
+	bidlog.VerdictExpired:        {label: "expired", reason: tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED},
+	bidlog.VerdictRateLimited:    {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},
+	bidlog.VerdictOverloaded:     {"overloaded", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_GATEWAY_LOAD},
+	bidlog.VerdictLowOnSpace:     {"low_on_space", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_DISK_SPACE},
 }
 
 func (s bidService) SubmitBids(

@@ -39,7 +39,7 @@ func deriveConnectionLimits(roster *network.Roster) (connectionLimits, error) {
 		return connectionLimits{}, fmt.Errorf("read the limit on open files: %w", err)
 	}
 	total := int(min(limit.Cur, 1<<20))
-	peerCount := len(roster.Keypers) + len(roster.Registries) + len(roster.Gateways)
+	peerCount := len(roster.Keypers) + len(roster.Registries) + len(roster.ListAllMembers(network.RoleGateway))
 	unreserved := total - min(total/2, maxReservedDescriptors) - descriptorsPerPeer*peerCount
 	return connectionLimits{
 		public:         min(max(unreserved, total/16), maxPublicConnections),

@@ -19,7 +19,7 @@ type Host struct {
 	Services
 	Role network.Role
 	Self network.Identity
-	// Chain holds only the genesis roster.
+	// Chain is Runtime.Chain.
 	Chain   *network.Chain
 	Mesh    *transport.Mesh
 	Log     *slog.Logger

@@ -7,6 +7,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ type Runtime struct {
 	Config Config
 	Env    Environment
 	Role   network.Role
-	// Chain holds only the genesis roster.
+	// Chain holds the genesis roster. That of a gateway selects its market, and may hold later rosters.
 	Chain *network.Chain
 	// MarketID is that of a gateway's market, and zero for other roles.
 	MarketID network.Hash
@@ -101,18 +102,28 @@ func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 		addPeers(roster.Registries, network.RoleRegistry, network.Hash{})
 		addPeers(roster.Keypers, network.RoleKeyper, network.Hash{})
 		for _, market := range roster.ListMarkets() {
-			// Nothing spans markets, so the gateways of two markets never connect.
-			if marketID := market.ComputeID(r.Chain.ID); r.Role != network.RoleGateway || marketID == r.MarketID {
-				addPeers(market.Gateways, network.RoleGateway, marketID)
-			}
+			addPeers(market.Gateways, network.RoleGateway, market.ComputeID(r.Chain.ID))
 		}
 	}
 	r.Mesh.SetPeers(peers)
 }
 
 // Run runs one node until ctx ends or a task fails.
-func Run(ctx context.Context, role network.Role, config Config, env Environment, setup func(*Runtime) error) (err error) {
-	runtime := &Runtime{Config: config, Env: env, Role: role, Public: http.NewServeMux(), Admin: http.NewServeMux()}
+func Run(ctx context.Context, role network.Role, config Config, env Environment, setup func(*Runtime) error) error {
+	var chain *network.Chain
+	for {
+		runtime := &Runtime{Config: config, Env: env, Role: role, Chain: chain, Public: http.NewServeMux(), Admin: http.NewServeMux()}
+		err := runOnce(ctx, runtime, setup)
+		assignment, isAssigned := errors.AsType[*MarketAssignment](err)
+		if !isAssigned {
+			return err
+		}
+		chain = assignment.Chain
+	}
+}
+
+func runOnce(ctx context.Context, runtime *Runtime, setup func(*Runtime) error) (err error) {
+	config := runtime.Config
 	defer func() {
 		for _, closer := range slices.Backward(runtime.closers) {
 			err = errors.Join(err, closer())
@@ -159,14 +170,16 @@ func (r *Runtime) open() error {
 	if r.Keys, err = keystore.Load(r.Config.KeyDirectory); err != nil {
 		return err
 	}
-	r.Chain, r.Self = network.NewChain(genesis), network.GetIdentity(r.Keys.Identity)
+	r.Chain, r.Self = cmp.Or(r.Chain, network.NewChain(genesis)), network.GetIdentity(r.Keys.Identity)
 	for _, role := range network.Roles {
-		if index, found := genesis.Roster.FindMember(role, r.Self); found && role != r.Role {
-			return fmt.Errorf("key directory %s belongs to %s %q, not to a %s", r.Config.KeyDirectory, role, genesis.Roster.GetMembers(role)[index].Name, r.Role)
+		for _, member := range genesis.Roster.ListAllMembers(role) {
+			if member.Identity == r.Self && role != r.Role {
+				return fmt.Errorf("key directory %s belongs to %s %q, not to a %s", r.Config.KeyDirectory, role, member.Name, r.Role)
+			}
 		}
 	}
 	if r.Role == network.RoleGateway {
-		r.MarketID = r.Chain.MarketID
+		r.selectMarket()
 	}
 	logOutput := logqueue.NewWriter(os.Stderr)
 	r.OnClose(logOutput.Close)

@@ -20,6 +20,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // GetVersion returns the module version that the Go toolchain stamped into the binary.
@@ -57,6 +58,9 @@ func (r *Runtime) registerOperations() {
 	version := GetVersion()
 	r.OnStatus(func(status *tuvalov1.NodeStatus) {
 		status.Role, status.Identity, status.NetworkId, status.Version = string(r.Role), r.Self[:], r.Chain.ID[:], version
+		if r.Role == network.RoleGateway {
+			status.Market, status.MarketId = r.Chain.GetMarketName(), r.MarketID[:]
+		}
 	})
 	r.Public.Handle(tuvalov1connect.NewNodeServiceHandler(&r.status, HandlerOptions))
 
@@ -73,8 +77,12 @@ func (r *Runtime) registerOperations() {
 
 	registry := prometheus.NewRegistry()
 	r.Metrics = registry
+	// To Prometheus a missing label is an empty one, so the default market's series keep their identity.
+	if !r.Chain.IsDefaultMarket() {
+		r.Metrics = prometheus.WrapRegistererWith(prometheus.Labels{"market": r.Chain.GetMarketName()}, registry)
+	}
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+	promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_node_ready", Help: "1 if the node reports no problem.", ConstLabels: prometheus.Labels{"role": string(r.Role)},
 	}, func() float64 {
 		if len(r.GetStatus().GetProblems()) > 0 {
@@ -82,7 +90,7 @@ func (r *Runtime) registerOperations() {
 		}
 		return 1
 	})
-	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+	promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_peak_resident_memory_bytes", Help: "Largest resident set since the start. 0 without /proc.",
 	}, func() float64 {
 		process, _ := procfs.Self()

@@ -73,18 +73,26 @@ func (s *anchorService) countersignOffer(offer proof.SignedBidSet) error {
 	}
 	// Every gateway assembles the anchor itself, so it has the anchor before the round key, without a commit.
 	encoded := anchor.EncodeMessage(signed)
-	for _, gateway := range s.follower.GetChain().GetLatestRoster().Gateways {
+	for _, gateway := range s.selectMarketOf(offer.Gateway).GetGateways() {
 		s.runtime.Mesh.Send(gateway.Identity, transport.KindCountersignature, encoded)
 	}
 	return nil
 }
 
+// selectMarketOf returns the chain for the market of peer. It selects no market unless peer is a gateway.
+func (s *anchorService) selectMarketOf(peer network.Identity) *network.Chain {
+	chain := s.follower.GetChain()
+	marketID, _ := chain.FindGatewayMarket(peer)
+	return chain.SelectMarketID(marketID)
+}
+
 func (s *anchorService) resendLatest(peer network.Identity) {
-	if _, isGateway := s.follower.GetChain().GetLatestRoster().FindMember(network.RoleGateway, peer); !isGateway {
+	chain := s.selectMarketOf(peer)
+	if _, isGateway := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, peer); !isGateway {
 		return
 	}
 	s.mutex.Lock()
-	latest := s.countersigner.ListLatest(resentCount)
+	latest := s.countersigner.ListLatest(chain, resentCount)
 	s.mutex.Unlock()
 	for _, signed := range latest {
 		s.runtime.Mesh.Send(peer, transport.KindCountersignature, anchor.EncodeMessage(signed))
@@ -93,8 +101,15 @@ func (s *anchorService) resendLatest(peer network.Identity) {
 
 func (s *anchorService) GetCountersignature(_ context.Context, request *connect.Request[tuvalov1.GetCountersignatureRequest],
 ) (*connect.Response[tuvalov1.GetCountersignatureResponse], error) {
+	chain := s.follower.GetChain()
+	if encoded := request.Msg.GetMarketId(); len(encoded) > 0 {
+		var reader convert.Reader
+		if chain = chain.SelectMarketID(convert.ReadFixed[network.Hash](&reader, "market_id", encoded)); reader.Err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
+		}
+	}
 	s.mutex.Lock()
-	signed, found := s.countersigner.FindCountersignature(network.Round(request.Msg.GetRound()))
+	signed, found := s.countersigner.FindCountersignature(chain, network.Round(request.Msg.GetRound()))
 	s.mutex.Unlock()
 	response := &tuvalov1.GetCountersignatureResponse{}
 	if found {

@@ -73,7 +73,8 @@ func Setup(runtime *node.Runtime) error {
 	s.group, err = replication.Open(replication.Config{
 		Settings: horizon.Encode(),
 		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
-		InitialMembers: replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, network.RoleRegistry), Bootstrap: runtime.Config.Bootstrap,
+		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
+		Bootstrap: runtime.Config.Bootstrap,
 		MaxFormat: 2,
 	})
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 )
 
 // maxMemberCount is checked before a roster from an anonymous caller is copied and hashed.
-const maxMemberCount = network.MaxKeypers + network.MaxRegistries + network.MaxGateways
+const maxMemberCount = network.MaxKeypers + network.MaxRegistries + network.MaxGateways + network.MaxMarketGateways
 
 // convertError gives every error that is not a refusal a retryable code.
 func convertError(err error) error {
@@ -38,16 +38,17 @@ func (s *server) execute(ctx context.Context, command *peerpb.RegistryCommand) e
 	if err := s.waitReadIndex(ctx); err != nil {
 		return err
 	}
-	if err := s.submit(ctx, command, func() error { return s.checkAddresses(command) }); err != nil {
+	if err := s.submit(ctx, command, func() error { return s.checkProposal(command) }); err != nil {
 		return err
 	}
 	return s.waitReadIndex(ctx)
 }
 
-// checkAddresses is no rule of the state machine, whose log may hold proposals from before this check.
-func (s *server) checkAddresses(command *peerpb.RegistryCommand) error {
+// checkProposal is no rule of the state machine, whose log may hold proposals from before this check.
+func (s *server) checkProposal(command *peerpb.RegistryCommand) error {
 	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
-	return descriptor.CheckAddresses(readState(s.machine, (*schedule.State).GetChain).GetLatestRoster(), &next)
+	current := readState(s.machine, (*schedule.State).GetChain).GetLatestRoster()
+	return cmp.Or(descriptor.CheckAddresses(current, &next), s.checkMarketSupport(current, &next))
 }
 
 func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuvalov1.RosterProposal, error) {
@@ -93,7 +94,11 @@ func copyApproval(approval *tuvalov1.RosterApproval) *tuvalov1.RosterApproval {
 
 func (s *server) ProposeRoster(ctx context.Context, request *connect.Request[tuvalov1.ProposeRosterRequest]) (*connect.Response[tuvalov1.ProposeRosterResponse], error) {
 	message := request.Msg.GetRoster()
-	if count := len(message.GetKeypers()) + len(message.GetRegistries()) + len(message.GetGateways()); count > maxMemberCount {
+	count := len(message.GetKeypers()) + len(message.GetRegistries()) + len(message.GetGateways())
+	for _, market := range message.GetMarkets() {
+		count += max(len(market.GetGateways()), 1)
+	}
+	if count > maxMemberCount {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("roster has %d nodes, limit %d", count, maxMemberCount))
 	}
 	var reader convert.Reader

@@ -24,8 +24,10 @@ const (
 )
 
 type GetCountersignatureRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	// Empty for the default market.
+	MarketId      []byte `protobuf:"bytes,50,opt,name=market_id,json=marketId,proto3" json:"market_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *GetCountersignatureRequest) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GetCountersignatureRequest) GetMarketId() []byte {
+	if x != nil {
+		return x.MarketId
+	}
+	return nil
 }
 
 // Empty if the node holds no countersignature of the round.
@@ -125,9 +134,10 @@ var File_tuvalo_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_anchor_proto_rawDesc = "" +
 	"\n" +
-	"\x16tuvalo/v1/anchor.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"2\n" +
+	"\x16tuvalo/v1/anchor.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"O\n" +
 	"\x1aGetCountersignatureRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"j\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
+	"\tmarket_id\x182 \x01(\fR\bmarketId\"j\n" +
 	"\x1bGetCountersignatureResponse\x12-\n" +
 	"\x05offer\x18\x01 \x01(\v2\x17.tuvalo.v1.SignedBidSetR\x05offer\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature2z\n" +

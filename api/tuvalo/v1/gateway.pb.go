@@ -95,6 +95,8 @@ const (
 	RefusalReason_REFUSAL_REASON_ROUND_FULL   RefusalReason = 10
 	// The round's bids are past their retention, so whether this bid was among them is no longer known.
 	RefusalReason_REFUSAL_REASON_EXPIRED RefusalReason = 11
+	// The market admits no new bids.
+	RefusalReason_REFUSAL_REASON_MARKET_RETIRING RefusalReason = 50
 )
 
 // Enum value maps for RefusalReason.
@@ -112,20 +114,22 @@ var (
 		9:  "REFUSAL_REASON_RATE_LIMITED",
 		10: "REFUSAL_REASON_ROUND_FULL",
 		11: "REFUSAL_REASON_EXPIRED",
+		50: "REFUSAL_REASON_MARKET_RETIRING",
 	}
 	RefusalReason_value = map[string]int32{
-		"REFUSAL_REASON_UNSPECIFIED":   0,
-		"REFUSAL_REASON_MALFORMED":     1,
-		"REFUSAL_REASON_OVERSIZED":     2,
-		"REFUSAL_REASON_BAD_SIGNATURE": 3,
-		"REFUSAL_REASON_NOT_ENROLLED":  4,
-		"REFUSAL_REASON_UNSCHEDULED":   5,
-		"REFUSAL_REASON_WRONG_EPOCH":   6,
-		"REFUSAL_REASON_TOO_LATE":      7,
-		"REFUSAL_REASON_ID_CONFLICT":   8,
-		"REFUSAL_REASON_RATE_LIMITED":  9,
-		"REFUSAL_REASON_ROUND_FULL":    10,
-		"REFUSAL_REASON_EXPIRED":       11,
+		"REFUSAL_REASON_UNSPECIFIED":     0,
+		"REFUSAL_REASON_MALFORMED":       1,
+		"REFUSAL_REASON_OVERSIZED":       2,
+		"REFUSAL_REASON_BAD_SIGNATURE":   3,
+		"REFUSAL_REASON_NOT_ENROLLED":    4,
+		"REFUSAL_REASON_UNSCHEDULED":     5,
+		"REFUSAL_REASON_WRONG_EPOCH":     6,
+		"REFUSAL_REASON_TOO_LATE":        7,
+		"REFUSAL_REASON_ID_CONFLICT":     8,
+		"REFUSAL_REASON_RATE_LIMITED":    9,
+		"REFUSAL_REASON_ROUND_FULL":      10,
+		"REFUSAL_REASON_EXPIRED":         11,
+		"REFUSAL_REASON_MARKET_RETIRING": 50,
 	}
 )
 
@@ -2406,7 +2410,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\x87\x03\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\xab\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2420,7 +2424,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x1bREFUSAL_REASON_RATE_LIMITED\x10\t\x12\x1d\n" +
 	"\x19REFUSAL_REASON_ROUND_FULL\x10\n" +
 	"\x12\x1a\n" +
-	"\x16REFUSAL_REASON_EXPIRED\x10\v2\xc0\x02\n" +
+	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12\"\n" +
+	"\x1eREFUSAL_REASON_MARKET_RETIRING\x1022\xc0\x02\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +

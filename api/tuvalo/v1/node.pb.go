@@ -111,6 +111,11 @@ type NodeStatus struct {
 	Identity  []byte                 `protobuf:"bytes,3,opt,name=identity,proto3" json:"identity,omitempty"`
 	NetworkId []byte                 `protobuf:"bytes,4,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	Version   string                 `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
+	// Gateways: the market's name, or "default", and its ID.
+	Market   string `protobuf:"bytes,50,opt,name=market,proto3" json:"market,omitempty"`
+	MarketId []byte `protobuf:"bytes,51,opt,name=market_id,json=marketId,proto3" json:"market_id,omitempty"`
+	// Gateways of a retiring market: the highest round that holds retained bids, or 0.
+	LastBidRound *uint64 `protobuf:"varint,52,opt,name=last_bid_round,json=lastBidRound,proto3,oneof" json:"last_bid_round,omitempty"`
 	// Why the node cannot do its job now. Empty when it is ready.
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The highest round that a registry majority has ticked.
@@ -224,6 +229,27 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMarketId() []byte {
+	if x != nil {
+		return x.MarketId
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetLastBidRound() uint64 {
+	if x != nil && x.LastBidRound != nil {
+		return *x.LastBidRound
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetProblems() []string {
@@ -885,7 +911,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xe7\t\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xda\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -893,7 +920,10 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\bidentity\x18\x03 \x01(\fR\bidentity\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x04 \x01(\fR\tnetworkId\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\tR\aversion\x12\x1a\n" +
+	"\aversion\x18\x05 \x01(\tR\aversion\x12\x16\n" +
+	"\x06market\x182 \x01(\tR\x06market\x12\x1b\n" +
+	"\tmarket_id\x183 \x01(\fR\bmarketId\x12)\n" +
+	"\x0elast_bid_round\x184 \x01(\x04H\x00R\flastBidRound\x88\x01\x01\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
 	"\x0ftriggered_round\x18\a \x01(\x04R\x0etriggeredRound\x12%\n" +
 	"\x0ereleased_round\x18\b \x01(\x04R\rreleasedRound\x12\x14\n" +
@@ -902,17 +932,17 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	" \x01(\x04R\x13firstScheduledRound\x120\n" +
 	"\x14last_scheduled_round\x18\v \x01(\x04R\x12lastScheduledRound\x12%\n" +
 	"\x0eroster_version\x18\f \x01(\x04R\rrosterVersion\x121\n" +
-	"\x12spare_keyper_count\x18\r \x01(\x05H\x00R\x10spareKeyperCount\x88\x01\x01\x12&\n" +
+	"\x12spare_keyper_count\x18\r \x01(\x05H\x01R\x10spareKeyperCount\x88\x01\x01\x12&\n" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12\x1b\n" +
 	"\traft_term\x18P \x01(\x04R\braftTerm\x12.\n" +
 	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12#\n" +
 	"\ractive_format\x18\x19 \x01(\rR\factiveFormat\x12.\n" +
-	"\x10history_complete\x18\x11 \x01(\bH\x01R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
+	"\x10history_complete\x18\x11 \x01(\bH\x02R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
 	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x127\n" +
-	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x02R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
+	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x03R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
@@ -920,7 +950,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x13intake_window_bytes\x18< \x01(\x04R\x11intakeWindowBytes\x12%\n" +
 	"\x0eintake_limited\x18= \x01(\bR\rintakeLimited\x120\n" +
 	"\x14intake_limiting_peer\x18> \x01(\tR\x12intakeLimitingPeer\x12(\n" +
-	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMsB\x15\n" +
+	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMsB\x11\n" +
+	"\x0f_last_bid_roundB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
 	"\x11_history_completeB\x18\n" +
 	"\x16_oldest_roster_version\"\xb2\x01\n" +

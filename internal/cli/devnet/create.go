@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -56,14 +57,25 @@ func (c *Cluster) create() error {
 		network.RoleGateway:  options.GatewayCount + options.NonVotingGatewayCount,
 	}
 	var descriptors []descriptor.Descriptor
-	for _, role := range network.Roles {
+	writeNodes := func(role network.Role, market string) error {
 		for index := range counts[role] {
-			name := fmt.Sprintf("%s-%0*d", role, len(strconv.Itoa(counts[role]-1)), index)
-			described, err := c.writeNode(role, name, role == network.RoleGateway && index >= options.GatewayCount)
+			name := strings.TrimPrefix(fmt.Sprintf("%s-%s-%0*d", market, role, len(strconv.Itoa(counts[role]-1)), index), "-")
+			described, err := c.writeNode(role, market, name, role == network.RoleGateway && index >= options.GatewayCount)
 			if err != nil {
 				return err
 			}
 			descriptors = append(descriptors, described)
+		}
+		return nil
+	}
+	for _, role := range network.Roles {
+		if err := writeNodes(role, ""); err != nil {
+			return err
+		}
+	}
+	for _, market := range options.Markets {
+		if err := writeNodes(network.RoleGateway, market); err != nil {
+			return err
 		}
 	}
 	c.Genesis, err = descriptor.AssembleGenesis(descriptor.Parameters{
@@ -82,12 +94,21 @@ func (c *Cluster) create() error {
 // AddNode writes the files of a further node and returns it stopped. It becomes
 // a member only through a roster change.
 func (c *Cluster) AddNode(role network.Role, name string, nonVoting bool) (*Node, error) {
+	return c.addNode(role, "", name, nonVoting)
+}
+
+// AddGateway is AddNode for a voting gateway of a named market, which need not exist yet.
+func (c *Cluster) AddGateway(market, name string) (*Node, error) {
+	return c.addNode(network.RoleGateway, market, name, false)
+}
+
+func (c *Cluster) addNode(role network.Role, market, name string, nonVoting bool) (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if slices.ContainsFunc(c.nodes, func(node *Node) bool { return node.Name == name }) {
 		return nil, fmt.Errorf("the devnet already has a node named %q", name)
 	}
-	if _, err := c.writeNode(role, name, nonVoting); err != nil {
+	if _, err := c.writeNode(role, market, name, nonVoting); err != nil {
 		return nil, err
 	}
 	added, err := c.loadNode(c.Join(nodesDirectoryName, name))
@@ -97,7 +118,7 @@ func (c *Cluster) AddNode(role network.Role, name string, nonVoting bool) (*Node
 	return added, err
 }
 
-func (c *Cluster) writeNode(role network.Role, name string, nonVoting bool) (described descriptor.Descriptor, err error) {
+func (c *Cluster) writeNode(role network.Role, market, name string, nonVoting bool) (described descriptor.Descriptor, err error) {
 	directory := c.Join(nodesDirectoryName, name)
 	config := node.Config{NetworkFile: filepath.Join("..", "..", NetworkFileName), KeyDirectory: "keys", DataDirectory: "data"}
 	for _, address := range []*string{&config.PeerListen, &config.PublicListen, &config.AdminListen} {
@@ -116,6 +137,7 @@ func (c *Cluster) writeNode(role network.Role, name string, nonVoting bool) (des
 	if described, err = descriptor.New(role, member, keys); err != nil {
 		return described, err
 	}
+	described.Market = market
 	config.Gateway.ServeDrand = role == network.RoleGateway
 	if c.options.Configure != nil {
 		c.options.Configure(name, role, &config)
@@ -150,7 +172,8 @@ func (c *Cluster) loadNodes() error {
 		c.nodes = append(c.nodes, loaded)
 	}
 	slices.SortStableFunc(c.nodes, func(a, b *Node) int {
-		return cmp.Compare(slices.Index(network.Roles, a.Role), slices.Index(network.Roles, b.Role))
+		roleOrder := cmp.Compare(slices.Index(network.Roles, a.Role), slices.Index(network.Roles, b.Role))
+		return cmp.Or(roleOrder, cmp.Compare(a.Market, b.Market))
 	})
 	return nil
 }
@@ -176,7 +199,8 @@ func (c *Cluster) loadNode(directory string) (*Node, error) {
 	}
 	loaded.AdminURL = "http://" + loaded.Config.AdminListen
 	loaded.Command = slices.Concat(c.options.Command, []string{string(loaded.Role), "run", "--config", configFile})
-	if _, founder := c.Genesis.Roster.FindMember(loaded.Role, loaded.Identity); founder && loaded.Role != network.RoleKeyper && !loaded.NonVoting {
+	_, isInGenesis := c.Genesis.Roster.FindMember(loaded.Role, loaded.Identity)
+	if (isInGenesis || loaded.Market != "") && loaded.Role != network.RoleKeyper && !loaded.NonVoting {
 		loaded.Command = append(loaded.Command, "--bootstrap")
 	}
 	return loaded, nil

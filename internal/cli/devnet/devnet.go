@@ -172,11 +172,17 @@ func (c *Cluster) GetNodes(roles ...network.Role) []*Node {
 	return slices.DeleteFunc(slices.Concat(c.nodes, c.openers), func(node *Node) bool { return !slices.Contains(roles, node.Role) })
 }
 
+// GetGateways returns the gateways of one market. The default market has the empty name.
+func (c *Cluster) GetGateways(market string) []*Node {
+	return slices.DeleteFunc(c.GetNodes(network.RoleGateway), func(node *Node) bool { return node.Market != market })
+}
+
 // WriteManifest atomically writes devnet.json with the current process IDs.
 func (c *Cluster) WriteManifest() error {
 	type entry struct {
 		Name          string       `json:"name"`
 		Role          network.Role `json:"role"`
+		Market        string       `json:"market,omitempty"`
 		PID           int          `json:"pid"`
 		URL           string       `json:"url"`
 		AdminURL      string       `json:"admin_url"`
@@ -187,7 +193,10 @@ func (c *Cluster) WriteManifest() error {
 	}
 	var entries []entry
 	for _, node := range c.listProcesses() {
-		entries = append(entries, entry{node.Name, node.Role, node.GetPID(), node.URL, node.AdminURL, node.Config.DataDirectory, node.Config.KeyDirectory, node.LogFile, node.Command})
+		entries = append(entries, entry{
+			node.Name, node.Role, node.Market, node.GetPID(), node.URL, node.AdminURL,
+			node.Config.DataDirectory, node.Config.KeyDirectory, node.LogFile, node.Command,
+		})
 	}
 	return writeJSON(c.Join(ManifestFileName), map[string]any{"nodes": entries})
 }

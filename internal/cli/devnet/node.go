@@ -86,7 +86,7 @@ func (n *Node) getThreadLimit() int {
 	cores := runtime.GOMAXPROCS(0)
 	switch n.Role {
 	case network.RoleGateway:
-		return min(max(2*cores/len(n.cluster.Genesis.Roster.Gateways), 2), cores)
+		return min(max(2*cores/len(n.cluster.Genesis.Roster.ListAllMembers(n.Role)), 2), cores)
 	case RoleOpener:
 		return max(cores/len(n.cluster.openers), 1)
 	case network.RoleRegistry:

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -34,7 +37,9 @@ type Options struct {
 	NonVotingGatewayCount int
 	Period                time.Duration
 	EpochDuration         time.Duration
-	// CutoffMargin, if set, replaces the margin of a new or resumed devnet.
+	// Markets names the markets beside the default one. Each has as many gateways as that.
+	Markets []string
+	// CutoffMargin, if set, replaces each market's margin in a new or resumed devnet.
 	CutoffMargin *time.Duration
 	// OpenerCount may differ from that of the resumed devnet.
 	OpenerCount int
@@ -72,12 +77,35 @@ func (o Options) applyDefaults() (Options, error) {
 			return o, fmt.Errorf("%s is %d, expected %d to %d", limit.name, limit.value, limit.minimum, limit.maximum)
 		}
 	}
+	if err := o.checkMarkets(); err != nil {
+		return o, err
+	}
 	if o.CutoffMargin != nil {
 		if err := network.CheckCutoffMargin(*o.CutoffMargin); err != nil {
 			return o, err
 		}
 	}
 	return o, descriptor.CheckDurations(o.Period, o.EpochDuration)
+}
+
+func (o Options) checkMarkets() error {
+	limit := min(network.MaxMarkets, network.MaxMarketGateways/(o.GatewayCount+o.NonVotingGatewayCount))
+	if len(o.Markets) > limit {
+		return fmt.Errorf("markets has %d names, limit %d", len(o.Markets), limit)
+	}
+	for index, name := range o.Markets {
+		if err := network.CheckMarketName(name); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(o.Markets[:index], func(other string) bool { return strings.EqualFold(other, name) }) {
+			return fmt.Errorf("markets lists %q twice", name)
+		}
+	}
+	return nil
+}
+
+func formatNames(names []string) string {
+	return strings.Join(slices.Sorted(slices.Values(names)), ",")
 }
 
 // checkResume names every option that contradicts an existing genesis.
@@ -93,7 +121,9 @@ func (o Options) checkResume(genesis *network.Genesis) error {
 	if o.EpochDuration.Truncate(period) == epochDuration {
 		o.EpochDuration = epochDuration
 	}
+	markets := convert.Map(roster.Markets, func(market network.Market) string { return market.Name })
 	return errors.Join(
+		checkConflict("markets", formatNames(o.Markets), cmp.Or(formatNames(markets), "no named market")),
 		checkConflict("keypers", o.KeyperCount, len(roster.Keypers)),
 		checkConflict("threshold", o.Threshold, roster.Threshold),
 		checkConflict("registries", o.RegistryCount, len(roster.Registries)),
@@ -104,8 +134,8 @@ func (o Options) checkResume(genesis *network.Genesis) error {
 	)
 }
 
-func checkConflict[T int | time.Duration](name string, requested, existing T) error {
-	if requested != 0 && requested != existing {
+func checkConflict[T comparable](name string, requested, existing T) error {
+	if requested != *new(T) && requested != existing {
 		return fmt.Errorf("%s is %v, but the devnet was created with %v; omit it or use a new directory", name, requested, existing)
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -19,9 +21,12 @@ const (
 	readyTimeout = 10 * time.Minute
 )
 
-// NewClient returns a client of the devnet. The caller closes it.
-func (c *Cluster) NewClient() (*client.Client, error) {
-	return client.New(c.Genesis, client.Options{Openers: c.ListOpeners()})
+// NewClient is NewMarketClient for the default market.
+func (c *Cluster) NewClient() (*client.Client, error) { return c.NewMarketClient("") }
+
+// NewMarketClient returns a client of one market of the devnet. The caller closes it.
+func (c *Cluster) NewMarketClient(market string) (*client.Client, error) {
+	return client.New(c.Genesis, client.Options{Market: market, Openers: c.ListOpeners()})
 }
 
 // waitUntilReady waits until every member is ready and the devnet's trader is enrolled.
@@ -47,6 +52,20 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 			return fmt.Errorf("wait for the devnet: %w (%w)", context.Cause(ctx), problem)
 		}
 	}
+	var markets errgroup.Group
+	for _, market := range connection.GetChain().GetLatestRoster().ListMarkets() {
+		markets.Go(func() error { return c.configureMarket(ctx, market.Name) })
+	}
+	return markets.Wait()
+}
+
+// configureMarket sets the market's margin and enrols the devnet's trader.
+func (c *Cluster) configureMarket(ctx context.Context, market string) error {
+	connection, err := client.Connect(ctx, c.Genesis, client.Options{Market: market})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
 	exchange, err := connection.NewExchange(c.ExchangeKey)
 	if err == nil && c.options.CutoffMargin != nil {
 		err = exchange.SetCutoffMargin(ctx, *c.options.CutoffMargin)

@@ -53,6 +53,8 @@ type Config struct {
 	Log      *bidlog.Log
 	Schedule Schedule
 	GetSpace func() Space
+	// IsRetiring reports whether the market admits no new bids. It may be nil.
+	IsRetiring func() bool
 	// DefaultBidsPerSecond limits a trader that was enrolled without a rate.
 	DefaultBidsPerSecond uint32
 	CoreCount            int

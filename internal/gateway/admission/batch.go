@@ -125,6 +125,13 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 		failUndecided(outcomes, err)
 		return
 	}
+	if b.IsRetiring != nil && b.IsRetiring() {
+		for _, outcome := range outcomes {
+			outcome.Explanation = "market " + b.Chain.GetMarketName() + " admits no new bids"
+		}
+		b.refuseUnlessStored(ctx, outcomes, bidlog.VerdictMarketRetiring)
+		return
+	}
 
 	space := b.GetSpace()
 	reserved, limited := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())

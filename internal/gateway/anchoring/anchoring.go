@@ -47,6 +47,7 @@ type Service struct {
 
 	anchorCount, conflictCount prometheus.Counter
 	completed                  wakeup.Broadcast
+	pending                    pendingOffers
 
 	mutex      sync.Mutex
 	collectors map[network.Round]*anchor.Collector
@@ -74,31 +75,6 @@ func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log
 func (s *Service) getTriggeredRound() network.Round {
 	latest, _ := s.follower.GetTrigger()
 	return latest.GetRound()
-}
-
-// runOffers offers each round that closes ahead of its trigger. The leader applies the close
-// first. The other voters offer too, in case it does not reach every registry node.
-func (s *Service) runOffers(ctx context.Context) error {
-	for round := network.Round(0); ctx.Err() == nil; {
-		if changed := s.log.WatchProgress(); s.log.GetProgress().Cutoff.Margin == 0 || s.getTriggeredRound() == 0 {
-			wakeup.Wait(ctx, changed, maxTransitTime)
-			continue
-		}
-		round = max(round, s.getTriggeredRound()) + 1
-		set, err := s.trees.WaitBidSet(ctx, round)
-		if err != nil {
-			s.runtime.Log.Debug("bid set not offered", "round", round, "error", err)
-			continue
-		}
-		if roster := s.follower.GetChain().GetLatestRoster(); anchor.IsVoter(roster, s.runtime.Self) {
-			offer := anchor.EncodeMessage(proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.MarketID, roster.Version))
-			// The peers include a removed registry node for as long as an epoch names it.
-			for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
-				s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
-			}
-		}
-	}
-	return nil
 }
 
 func (s *Service) handleCountersignature(from network.Identity, payload []byte) {

@@ -34,6 +34,7 @@ const (
 	VerdictRateLimited
 	VerdictOverloaded
 	VerdictLowOnSpace
+	VerdictMarketRetiring
 )
 
 // IsStored reports whether the bid is in the log.

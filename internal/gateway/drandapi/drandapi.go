@@ -193,15 +193,15 @@ func (s *server) getRoundChain(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	roster := s.Schedule.GetChain().GetLatestRoster()
-	index, isMember := roster.FindMember(network.RoleGateway, s.Self)
+	chain := s.Schedule.GetChain()
+	member, isMember := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, s.Self)
 	if !isMember {
 		return nil, errors.New("this gateway is not in the latest roster")
 	}
 	return struct {
 		chainInfo
 		URL string `json:"url"`
-	}{info, strings.TrimRight(roster.Gateways[index].URL, "/") + "/drand/" + info.Hash.String()}, nil
+	}{info, strings.TrimRight(member.URL, "/") + "/drand/" + info.Hash.String()}, nil
 }
 
 func (s *server) getInfo(request *http.Request) (any, error) {

@@ -27,6 +27,8 @@ type Descriptor struct {
 	FormatVersion int          `json:"format_version"`
 	Role          network.Role `json:"role"`
 	network.Member
+	// Market is the name of a gateway's market, or empty for the default market.
+	Market string `json:"market,omitempty"`
 }
 
 // New completes member with the public halves of keys.
@@ -62,7 +64,7 @@ func (d *Descriptor) validate() error {
 	if !slices.Contains(network.Roles, d.Role) {
 		return fmt.Errorf("role is %q, expected one of %q", d.Role, network.Roles)
 	}
-	if err := d.Validate(d.Role); err != nil {
+	if err := cmp.Or(d.Validate(d.Role), d.checkMarket()); err != nil {
 		return err
 	}
 	if _, err := checkDialable(d.Member); err != nil || d.Role != network.RoleKeyper {
@@ -74,9 +76,42 @@ func (d *Descriptor) validate() error {
 	return nil
 }
 
-// addTo appends the member to the list of its role.
+func (d *Descriptor) checkMarket() error {
+	switch {
+	case d.Market == "":
+		return nil
+	case d.Role != network.RoleGateway:
+		return fmt.Errorf("%q is a %s, but only a gateway can belong to market %.80q", d.Name, d.Role, d.Market)
+	}
+	return network.CheckMarketName(d.Market)
+}
+
+// AssignMarket puts the gateways that descriptors describe into the named market.
+func AssignMarket(descriptors []Descriptor, market string) error {
+	for index := range descriptors {
+		d := &descriptors[index]
+		if d.Market != "" && d.Market != market {
+			return fmt.Errorf("the descriptor of %q names market %q, expected %.80q", d.Name, d.Market, market)
+		}
+		d.Market = market
+		if err := d.checkMarket(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addTo appends the member to the list of its role or its market, which it creates if necessary.
 func (d *Descriptor) addTo(roster *network.Roster) {
 	list := map[network.Role]*[]network.Member{network.RoleRegistry: &roster.Registries, network.RoleKeyper: &roster.Keypers, network.RoleGateway: &roster.Gateways}[d.Role]
+	if d.Market != "" {
+		index := slices.IndexFunc(roster.Markets, func(market network.Market) bool { return market.Name == d.Market })
+		if index < 0 {
+			index = len(roster.Markets)
+			roster.Markets = append(roster.Markets, network.Market{Name: d.Market, CreatedVersion: roster.Version})
+		}
+		list = &roster.Markets[index].Gateways
+	}
 	*list = append(slices.Clip(*list), d.Member)
 }
 

@@ -12,7 +12,7 @@ import (
 
 // FuzzLoad checks that an accepted descriptor is read back unchanged from its own encoding.
 func FuzzLoad(f *testing.F) {
-	seed, _ := json.Marshal(Descriptor{FormatVersion, network.RoleKeyper, networktest.New(f, networktest.Options{}).Keypers[0].Member})
+	seed, _ := json.Marshal(Descriptor{FormatVersion, network.RoleKeyper, networktest.New(f, networktest.Options{}).Keypers[0].Member, ""})
 	f.Add(seed)
 	path := filepath.Join(f.TempDir(), "descriptor.json")
 	f.Fuzz(func(t *testing.T, data []byte) {

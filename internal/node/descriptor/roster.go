@@ -21,6 +21,10 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 		}
 	}
 	next := &network.Roster{Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: current.Threshold, Exchange: current.Exchange}
+	for _, market := range current.Markets {
+		market.Gateways = nil
+		next.Markets = append(next.Markets, market)
+	}
 	for _, member := range members {
 		if !slices.Contains(removed, member.Name) {
 			member.addTo(next)
@@ -48,15 +52,38 @@ func DeriveRoster(chain *network.Chain, removed []string, added []Descriptor, th
 	return next, CheckAddresses(current, next)
 }
 
+// DeriveRetirement returns the checked successor of the chain's latest roster that takes the
+// named market one step further: it marks a running market as retiring, and removes a retiring one.
+func DeriveRetirement(chain *network.Chain, name string) (*network.Roster, error) {
+	current := chain.GetLatestRoster()
+	next := *current
+	next.Version, next.Previous, next.Markets = current.Version+1, current.ComputeHash(), slices.Clone(current.Markets)
+	switch index := slices.IndexFunc(next.Markets, func(market network.Market) bool { return market.Name == name }); {
+	case index < 0:
+		return nil, fmt.Errorf("roster version %d has no named market %.80q", current.Version, name)
+	case next.Markets[index].Retiring:
+		next.Markets = slices.Delete(next.Markets, index, index+1)
+	default:
+		next.Markets[index].Retiring = true
+	}
+	return &next, chain.CheckSuccessor(&next)
+}
+
 // ListMissing returns the members of roster that other does not list identically.
 func ListMissing(roster, other *network.Roster) []Descriptor {
-	return slices.DeleteFunc(listMembers(roster), func(member Descriptor) bool { return slices.Contains(other.GetMembers(member.Role), member.Member) })
+	others := listMembers(other)
+	return slices.DeleteFunc(listMembers(roster), func(member Descriptor) bool { return slices.Contains(others, member) })
 }
 
 func listMembers(roster *network.Roster) (members []Descriptor) {
 	for _, role := range network.Roles {
 		for _, member := range roster.GetMembers(role) {
 			members = append(members, Descriptor{FormatVersion: FormatVersion, Role: role, Member: member})
+		}
+	}
+	for _, market := range roster.Markets {
+		for _, member := range market.Gateways {
+			members = append(members, Descriptor{FormatVersion, network.RoleGateway, member, market.Name})
 		}
 	}
 	return members

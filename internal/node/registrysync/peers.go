@@ -28,12 +28,13 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 
 // ListPeers returns the other nodes with one of roles that are peers of this
 // node: the latest roster's, and those of rosters with an epoch that is not erased.
+// A gateway's peers exclude the gateways of other markets.
 func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	var peers []network.Identity
 	seen := map[network.Identity]bool{f.config.Self: true}
 	for _, role := range roles {
 		for _, roster := range *f.peerRosters.Load() {
-			for _, member := range roster.GetMembers(role) {
+			for _, member := range f.listPeerMembers(roster, role) {
 				if !seen[member.Identity] {
 					seen[member.Identity] = true
 					peers = append(peers, member.Identity)
@@ -44,12 +45,19 @@ func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	return peers
 }
 
+func (f *Follower) listPeerMembers(roster *network.Roster, role network.Role) []network.Member {
+	if f.config.Role == network.RoleGateway {
+		return f.GetChain().GetMembers(roster, role)
+	}
+	return roster.ListAllMembers(role)
+}
+
 // isRetired reports whether the newest roster that lists this node has no epoch left that is not erased.
 func (f *Follower) isRetired() bool {
 	current := f.view.Load()
 	for count := current.chain.GetLatestRoster().Version + 1; count > 0; count-- {
 		if roster, err := current.chain.GetRoster(count - 1); err == nil {
-			if _, found := roster.FindMember(f.config.Role, f.config.Self); found {
+			if _, found := current.chain.FindMember(roster, f.config.Role, f.config.Self); found {
 				return roster.Version < current.oldestRosterVersion
 			}
 		}

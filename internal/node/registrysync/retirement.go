@@ -2,15 +2,12 @@ package registrysync
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
-	"net"
-	"net/http"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
@@ -52,19 +49,9 @@ func (s retirementService) GetErasure(
 }
 
 func (f *Follower) runRetirementCheck(ctx context.Context) error {
-	client := &http.Client{
-		Timeout:       retirementCheckTimeout,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return errors.New("a node must not redirect") },
-		Transport: &http.Transport{
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return f.config.Dial(ctx, address)
-			},
-			// The request is public and the response is verified against the genesis. Checking the
-			// certificate would only make the erasure depend on this host's list of authorities.
-			TLSClientConfig:   &tls.Config{InsecureSkipVerify: true},
-			DisableKeepAlives: true,
-		},
-	}
+	client := node.NewPublicClient(f.config.Dial)
+	client.Timeout = retirementCheckTimeout
+	defer client.CloseIdleConnections()
 	startedAt, attemptCount := time.Now(), 0
 	for wakeup.Sleep(ctx, retirementCheckInterval) && !f.isRetired() {
 		_, receivedAt := f.GetTrigger()

@@ -169,6 +169,9 @@ func (f *Follower) readView(loaded *view) (err error) {
 // runStore writes new entries and fills the stored prefix behind them.
 func (f *Follower) runStore(ctx context.Context) error {
 	written := f.encodeState()
+	if f.config.Chain.GetLatestRoster().Version > 0 {
+		written = nil // The rosters that assigned a gateway to its market may not be in the file yet.
+	}
 	for progressed := false; ctx.Err() == nil; {
 		if !progressed && f.GetEntryCount() > f.store.storedCount.Load()+recentEntryCount {
 			wakeup.Sleep(ctx, backfillDelay)

@@ -26,13 +26,13 @@ func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err 
 		})
 	}
 	fetches.Wait()
-	return checkAnswers(f.GetChain().GetLatestRoster(), hasAnswered)
+	return checkAnswers(f.GetChain(), hasAnswered)
 }
 
-func checkAnswers(roster *network.Roster, hasAnswered map[network.Identity]bool) (silentNames []string, err error) {
-	keyperCount := 0
+func checkAnswers(chain *network.Chain, hasAnswered map[network.Identity]bool) (silentNames []string, err error) {
+	roster, keyperCount := chain.GetLatestRoster(), 0
 	for _, role := range network.Roles {
-		for _, member := range roster.GetMembers(role) {
+		for _, member := range chain.GetMembers(roster, role) {
 			if !hasAnswered[member.Identity] {
 				silentNames = append(silentNames, member.Name)
 			} else if role == network.RoleKeyper {

@@ -2,6 +2,7 @@ package releasedriver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
@@ -40,7 +41,7 @@ func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (net
 	return round, r.chargeBudget(from, archiveCheckRounds)
 }
 
-// CheckArchived returns nil if a gateway confirms that it has archived every
+// CheckArchived returns nil if a gateway of the default market confirms that it has archived every
 // attestation, up to round, of a threshold of that round's committee.
 func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
 	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
@@ -49,7 +50,7 @@ func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error
 	return registrysync.CallAny(
 		ctx,
 		r.config.Mesh,
-		r.follower.ListPeers(network.RoleGateway),
+		slices.DeleteFunc(r.follower.ListPeers(network.RoleGateway), r.isInNamedMarket),
 		transport.KindCheckArchived,
 		request,
 		registrysync.HedgeDelay,

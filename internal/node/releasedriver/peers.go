@@ -17,6 +17,9 @@ func (r *Releaser) isNetworkReleasing() bool {
 // isKeyperOrGateway consults the chain, which lists a new member before the mesh connects to it.
 func (r *Releaser) isKeyperOrGateway(peer network.Identity) bool {
 	chain := r.follower.GetChain()
+	if _, isGateway := chain.FindGatewayMarket(peer); isGateway {
+		return true
+	}
 	for roster, err := chain.GetLatestRoster(), error(nil); err == nil; roster, err = chain.GetRoster(roster.Version - 1) {
 		for _, role := range network.Roles {
 			if _, found := roster.FindMember(role, peer); found {
@@ -25,6 +28,13 @@ func (r *Releaser) isKeyperOrGateway(peer network.Identity) bool {
 		}
 	}
 	return false
+}
+
+// isInNamedMarket reports whether peer is a gateway outside the default market.
+func (r *Releaser) isInNamedMarket(peer network.Identity) bool {
+	chain := r.follower.GetChain()
+	marketID, isGateway := chain.FindGatewayMarket(peer)
+	return isGateway && marketID != chain.ID
 }
 
 // updateConnection reads the connection's state under the mutex, so that the

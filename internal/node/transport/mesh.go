@@ -168,11 +168,15 @@ func (m *Mesh) notify(handlers *[]peerHandler, identity network.Identity) {
 }
 
 // SetPeers replaces the set of peers and closes the connections of removed
-// ones. If an identity occurs twice, its last entry counts.
+// ones. If an identity occurs twice, its last entry counts. A gateway ignores those of other markets.
 func (m *Mesh) SetPeers(peers []Peer) {
 	expected := map[network.Identity]Peer{}
 	for _, description := range peers {
-		expected[description.Identity] = description
+		// Nothing spans markets. Without a connection, no kind of message can reach another market's group.
+		if description.Role != network.RoleGateway || m.config.Role != network.RoleGateway ||
+			description.MarketID == m.config.MarketID {
+			expected[description.Identity] = description
+		}
 	}
 	m.ownAddress.Store(new(expected[m.self].Address))
 	expected[m.self] = Peer{Identity: m.self, Role: m.config.Role, MarketID: m.config.MarketID}

@@ -5,7 +5,7 @@
 // set to the Countersigner of each registry node, and a Collector turns their answers into an anchor.
 //
 // Invariants, which hold while the registry nodes that lie or have a wrong clock are together a minority:
-//   - A correct registry node countersigns at most one bid set per round, also across restarts.
+//   - A correct registry node countersigns at most one bid set per market name and round, also across restarts.
 //   - It does so only before the round's trigger time.
 package anchor
 
@@ -21,9 +21,12 @@ import (
 )
 
 const (
-	// Window is how long before its trigger time a round may be countersigned. It exceeds the
-	// largest margin by the amount by which the lower bound of the true time may lag.
-	Window = network.MaxCutoffMargin + trigger.ClockTolerance
+	// OfferLead is how long before its trigger time a round is offered at the earliest. With a longer margin
+	// the gateways hold the offer back, because Window, and so Abstention, would grow for every market.
+	OfferLead = time.Second
+	// Window is how long before its trigger time a round may be countersigned. It exceeds
+	// OfferLead by the amount by which the lower bound of the true time may lag.
+	Window = OfferLead + trigger.ClockTolerance
 	// Abstention is how long a node countersigns nothing after its start. Every round that an earlier
 	// process countersigned is due by then, so nothing is written to disk. The excess allows for clock drift.
 	Abstention = Window + Window/10
@@ -39,19 +42,29 @@ var ErrRepeated = errors.New("bid set is already countersigned")
 type Countersigner struct {
 	key    ed25519.PrivateKey
 	ticker *trigger.Ticker
-	recent map[network.Round]Countersignature
-	// rounds holds the keys of recent in the order of signing.
-	rounds []network.Round
+	recent map[auction]Countersignature
+	// rounds holds each market name's rounds in recent, in the order of signing.
+	rounds map[string][]network.Round
+}
+
+// auction has the market's name, not its ID. A verifier may select a market by name, and must
+// not meet two anchors of one round even if the name was reused just before that round.
+type auction struct {
+	market string
+	round  network.Round
 }
 
 // NewCountersigner returns the countersigner of a starting node. ticker supplies the clock samples.
 func NewCountersigner(key ed25519.PrivateKey, ticker *trigger.Ticker) *Countersigner {
-	return &Countersigner{key: key, ticker: ticker, recent: map[network.Round]Countersignature{}}
+	return &Countersigner{key: key, ticker: ticker, recent: map[auction]Countersignature{}, rounds: map[string][]network.Round{}}
 }
 
 // Countersign countersigns offer or says why not. roster is that of the epoch record of the offer's round.
 func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster, offer proof.SignedBidSet, now trigger.Reading) (Countersignature, error) {
-	earlier, isSigned := c.recent[offer.Round]
+	marketID, _ := chain.FindGatewayMarket(offer.Gateway)
+	chain = chain.SelectMarketID(marketID)
+	market := chain.GetMarketName()
+	earlier, isSigned := c.recent[auction{market, offer.Round}]
 	if isSigned && earlier.Offer.BidSet == offer.BidSet {
 		return Countersignature{}, ErrRepeated
 	} else if isSigned {
@@ -64,18 +77,19 @@ func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster
 	if err := c.checkTime(roster, chain.Genesis.GetTriggerTime(offer.Round), now); err != nil {
 		return Countersignature{}, err
 	}
-	if !IsVoter(chain.GetLatestRoster(), offer.Gateway) {
+	if !IsVoter(chain, offer.Gateway) {
 		return Countersignature{}, fmt.Errorf("signer %s is not a voting gateway of the latest roster", offer.Gateway)
 	}
 	if err := offer.Verify(chain); err != nil {
 		return Countersignature{}, err
 	}
-	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, offer.ComputeAnchorDigest(chain.ID))}
-	c.recent[offer.Round], c.rounds = signed, append(c.rounds, offer.Round)
-	if len(c.rounds) > RecentRoundCount {
-		delete(c.recent, c.rounds[0])
-		c.rounds = c.rounds[1:]
+	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, offer.ComputeAnchorDigest(chain.MarketID))}
+	rounds := append(c.rounds[market], offer.Round)
+	if len(rounds) > RecentRoundCount {
+		delete(c.recent, auction{market, rounds[0]})
+		rounds = rounds[1:]
 	}
+	c.recent[auction{market, offer.Round}], c.rounds[market] = signed, rounds
 	return signed, nil
 }
 
@@ -94,22 +108,28 @@ func (c *Countersigner) checkTime(roster *network.Roster, triggerTime time.Time,
 	return nil
 }
 
-// FindCountersignature returns the node's countersignature of a recent round.
-func (c *Countersigner) FindCountersignature(round network.Round) (signed Countersignature, found bool) {
-	signed, found = c.recent[round]
-	return signed, found
+// FindCountersignature returns the node's countersignature of a recent round of the market that chain selects.
+func (c *Countersigner) FindCountersignature(chain *network.Chain, round network.Round) (Countersignature, bool) {
+	signed := c.recent[auction{chain.GetMarketName(), round}]
+	if marketID, found := chain.FindGatewayMarket(signed.Offer.Gateway); !found || marketID != chain.MarketID {
+		return Countersignature{}, false
+	}
+	return signed, true
 }
 
-// ListLatest returns up to count of the latest countersignatures.
-func (c *Countersigner) ListLatest(count int) (latest []Countersignature) {
-	for _, round := range c.rounds[max(len(c.rounds)-count, 0):] {
-		latest = append(latest, c.recent[round])
+// ListLatest returns up to count of the latest countersignatures of the market that chain selects.
+func (c *Countersigner) ListLatest(chain *network.Chain, count int) (latest []Countersignature) {
+	rounds := c.rounds[chain.GetMarketName()]
+	for _, round := range rounds[max(len(rounds)-count, 0):] {
+		if signed, found := c.FindCountersignature(chain, round); found {
+			latest = append(latest, signed)
+		}
 	}
 	return latest
 }
 
-// IsVoter reports whether identity is a voting gateway of roster.
-func IsVoter(roster *network.Roster, identity network.Identity) bool {
-	index, found := roster.FindMember(network.RoleGateway, identity)
-	return found && !roster.Gateways[index].NonVoting
+// IsVoter reports whether the latest roster lists identity as a voting gateway of the market that chain selects.
+func IsVoter(chain *network.Chain, identity network.Identity) bool {
+	member, found := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, identity)
+	return found && !member.NonVoting
 }

@@ -85,7 +85,7 @@ func (s *State) checkMembers(next *network.Roster) error {
 	}
 	roles := map[network.Identity]network.Role{}
 	for _, role := range network.Roles {
-		for _, member := range next.GetMembers(role) {
+		for _, member := range next.ListAllMembers(role) {
 			roles[member.Identity] = role
 		}
 	}
@@ -95,7 +95,7 @@ func (s *State) checkMembers(next *network.Roster) error {
 			return err
 		}
 		for _, role := range network.Roles {
-			for _, member := range earlier.GetMembers(role) {
+			for _, member := range earlier.ListAllMembers(role) {
 				if nextRole, found := roles[member.Identity]; found && nextRole != role {
 					return fmt.Errorf("identity %s is that of %s %q in roster version %d and cannot become a %s", member.Identity, role, member.Name, version, nextRole)
 				}

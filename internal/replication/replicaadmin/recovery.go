@@ -117,8 +117,8 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 func (s *recoveryService) formatNames(identities ...network.Identity) string {
 	roster := s.follower.GetChain().GetLatestRoster()
 	names := convert.Map(identities, func(identity network.Identity) string {
-		if index, found := roster.FindMember(s.runtime.Role, identity); found {
-			return roster.GetMembers(s.runtime.Role)[index].Name
+		if member, found := s.follower.GetChain().FindMember(roster, s.runtime.Role, identity); found {
+			return member.Name
 		}
 		return identity.String()
 	})

@@ -18,9 +18,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// ListMembers returns the Raft members of the group that the nodes with role form.
-func ListMembers(roster *network.Roster, role network.Role) []replication.Member {
-	return convert.Map(roster.GetMembers(role), func(member network.Member) replication.Member {
+// ListMembers returns the Raft members of the group that the nodes with role form. chain selects the market of gateways.
+func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role) []replication.Member {
+	return convert.Map(chain.GetMembers(roster, role), func(member network.Member) replication.Member {
 		return replication.Member{Identity: member.Identity, NonVoting: member.NonVoting}
 	})
 }
@@ -31,7 +31,13 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions))
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) { fillStatus(group.GetStatus(), status) })
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
-	group.SetMembers(roster.Version, ListMembers(roster, runtime.Role))
+	setMembers := func() {
+		// The gateways of a removed market keep their last membership until they are stopped.
+		if members := ListMembers(source.GetChain(), roster, runtime.Role); len(members) > 0 {
+			group.SetMembers(roster.Version, members)
+		}
+	}
+	setMembers()
 	runtime.Go("replica membership", func(ctx context.Context) error {
 		for {
 			select {
@@ -41,7 +47,7 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 			}
 			if latest := source.GetChain().GetLatestRoster(); latest.Version != roster.Version {
 				roster = latest
-				group.SetMembers(roster.Version, ListMembers(roster, runtime.Role))
+				setMembers()
 			}
 		}
 	})
@@ -73,7 +79,7 @@ type service struct {
 
 func (s *service) DeclareReplicaLost(ctx context.Context, request *connect.Request[tuvalov1.DeclareReplicaLostRequest]) (*connect.Response[tuvalov1.DeclareReplicaLostResponse], error) {
 	name, roster := request.Msg.GetName(), s.follower.GetChain().GetLatestRoster()
-	members := roster.GetMembers(s.runtime.Role)
+	members := s.follower.GetChain().GetMembers(roster, s.runtime.Role)
 	index := slices.IndexFunc(members, func(member network.Member) bool { return member.Name == name })
 	if index < 0 {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("roster version %d has no %s named %q", roster.Version, s.runtime.Role, name))

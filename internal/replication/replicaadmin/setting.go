@@ -74,8 +74,8 @@ func (s *Setting) GetRange() SettingRange {
 	values := SettingRange{s.Value, s.Value, len(reports) > 0}
 	for _, report := range reports {
 		// A wiped voter is a learner for a while, and its value must not lapse meanwhile.
-		index, isListed := roster.FindMember(s.role, report.Identity)
-		switch isVoter := report.IsVoter || isListed && !roster.GetMembers(s.role)[index].NonVoting; {
+		member, isListed := s.follower.GetChain().FindMember(roster, s.role, report.Identity)
+		switch isVoter := report.IsVoter || isListed && !member.NonVoting; {
 		case !isVoter:
 		case len(report.Settings) < 8:
 			values.IsComplete = false

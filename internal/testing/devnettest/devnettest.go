@@ -77,7 +77,13 @@ func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
 // Connect returns a client, which is closed when the test ends, and the exchange's view of it.
 func Connect(t testing.TB, cluster *devnet.Cluster) (*client.Client, *client.Exchange) {
 	t.Helper()
-	connection, err := cluster.NewClient()
+	return ConnectMarket(t, cluster, "")
+}
+
+// ConnectMarket is Connect for any market.
+func ConnectMarket(t testing.TB, cluster *devnet.Cluster, market string) (*client.Client, *client.Exchange) {
+	t.Helper()
+	connection, err := cluster.NewMarketClient(market)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -121,7 +121,7 @@ func TestExchangeSetsTheCutoffMargin(t *testing.T) {
 	margin, err := connection.GetCutoffMargin(ctx)
 	require.NoError(t, err)
 	require.Equal(t, 200*time.Millisecond, margin)
-	require.ErrorContains(t, exchange.SetCutoffMargin(ctx, 2*time.Second), "from 0 to 1s")
+	require.ErrorContains(t, exchange.SetCutoffMargin(ctx, 2*time.Minute), "from 0 to 1m0s")
 
 	require.NoError(t, exchange.SetCutoffMargin(ctx, time.Second))
 	openAnchoredRound(t, cluster)

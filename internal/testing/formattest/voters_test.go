@@ -126,7 +126,7 @@ func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, w
 		runtime.OnClose(store.Close)
 		runtime.Go("segment store", store.Run)
 		machine := bidlog.NewMachine(store)
-		members := replicaadmin.ListMembers(&runtime.Chain.Genesis.Roster, role)
+		members := replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, role)
 		group, err := replication.Open(replication.Config{
 			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
 			InitialMembers: members, MaxFormat: bidlog.SegmentFormat,

@@ -7,6 +7,7 @@ package credential
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"time"
 
@@ -63,5 +64,8 @@ func verifyClaims(signed string, claims jwt.Claims, signer network.Identity, now
 		jwt.WithExpirationRequired(),
 		jwt.WithLeeway(MaxClockSkew),
 		jwt.WithTimeFunc(func() time.Time { return now }))
+	if errors.Is(err, jwt.ErrTokenInvalidAudience) {
+		return fmt.Errorf("%w: it was issued for another market, network or gateway", err)
+	}
 	return err
 }

@@ -95,15 +95,33 @@ func (c *grantClaims) readGrant() (Grant, error) {
 	return grant, err
 }
 
+const grantAudiencePrefix = "tuvalo/grant/v1/"
+
 // formatGrantAudience differs from every token's audience. A grant is no secret, so it must not pass for a token.
 func formatGrantAudience(marketID network.Hash) string {
-	return "tuvalo/grant/v1/" + marketID.String()
+	return grantAudiencePrefix + marketID.String()
 }
 
-// VerifyGrant checks that root signed the grant for the network, and that it has not expired at now.
+// VerifyGrant checks that root signed the grant for the market, and that it has not expired at now.
 func VerifyGrant(signed string, root network.Identity, marketID network.Hash, now time.Time) (Grant, error) {
+	return verifyGrant(signed, root, formatGrantAudience(marketID), now)
+}
+
+// VerifyGrantOfAnyMarket is VerifyGrant for an opener, which follows no roster and holds no market's data.
+func VerifyGrantOfAnyMarket(signed string, root network.Identity, now time.Time) (Grant, error) {
 	var claims grantClaims
-	if err := verifyClaims(signed, &claims, root, now, formatGrantAudience(marketID)); err != nil {
+	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
+		return Grant{}, err
+	}
+	if len(claims.Audience) != 1 || !strings.HasPrefix(claims.Audience[0], grantAudiencePrefix) {
+		return Grant{}, errors.New("the audience is not that of a grant")
+	}
+	return verifyGrant(signed, root, claims.Audience[0], now)
+}
+
+func verifyGrant(signed string, root network.Identity, audience string, now time.Time) (Grant, error) {
+	var claims grantClaims
+	if err := verifyClaims(signed, &claims, root, now, audience); err != nil {
 		return Grant{}, fmt.Errorf("verify the credential against the exchange's current key %s: %w", root, err)
 	}
 	grant, err := claims.readGrant()

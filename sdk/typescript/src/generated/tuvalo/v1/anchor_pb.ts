@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/anchor.proto.
  */
 export const file_tuvalo_v1_anchor: GenFile = /*@__PURE__*/
-  fileDesc("ChZ0dXZhbG8vdjEvYW5jaG9yLnByb3RvEgl0dXZhbG8udjEiKwoaR2V0Q291bnRlcnNpZ25hdHVyZVJlcXVlc3QSDQoFcm91bmQYASABKAQiWAobR2V0Q291bnRlcnNpZ25hdHVyZVJlc3BvbnNlEiYKBW9mZmVyGAEgASgLMhcudHV2YWxvLnYxLlNpZ25lZEJpZFNldBIRCglzaWduYXR1cmUYAiABKAwyegoNQW5jaG9yU2VydmljZRJpChNHZXRDb3VudGVyc2lnbmF0dXJlEiUudHV2YWxvLnYxLkdldENvdW50ZXJzaWduYXR1cmVSZXF1ZXN0GiYudHV2YWxvLnYxLkdldENvdW50ZXJzaWduYXR1cmVSZXNwb25zZSIDkAIBQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_tuvalo_v1_network]);
+  fileDesc("ChZ0dXZhbG8vdjEvYW5jaG9yLnByb3RvEgl0dXZhbG8udjEiPgoaR2V0Q291bnRlcnNpZ25hdHVyZVJlcXVlc3QSDQoFcm91bmQYASABKAQSEQoJbWFya2V0X2lkGDIgASgMIlgKG0dldENvdW50ZXJzaWduYXR1cmVSZXNwb25zZRImCgVvZmZlchgBIAEoCzIXLnR1dmFsby52MS5TaWduZWRCaWRTZXQSEQoJc2lnbmF0dXJlGAIgASgMMnoKDUFuY2hvclNlcnZpY2USaQoTR2V0Q291bnRlcnNpZ25hdHVyZRIlLnR1dmFsby52MS5HZXRDb3VudGVyc2lnbmF0dXJlUmVxdWVzdBomLnR1dmFsby52MS5HZXRDb3VudGVyc2lnbmF0dXJlUmVzcG9uc2UiA5ACAUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network]);
 
 /**
  * @generated from message tuvalo.v1.GetCountersignatureRequest
@@ -24,6 +24,13 @@ export type GetCountersignatureRequest = Message<"tuvalo.v1.GetCountersignatureR
    * @generated from field: uint64 round = 1;
    */
   round: bigint;
+
+  /**
+   * Empty for the default market.
+   *
+   * @generated from field: bytes market_id = 50;
+   */
+  marketId: Uint8Array;
 };
 
 /**
@@ -66,7 +73,7 @@ export const GetCountersignatureResponseSchema: GenMessage<GetCountersignatureRe
  */
 export const AnchorService: GenService<{
   /**
-   * A node keeps its latest 4,096 countersignatures, in memory.
+   * A node keeps its latest 4,096 countersignatures of each market, in memory.
    *
    * @generated from rpc tuvalo.v1.AnchorService.GetCountersignature
    */

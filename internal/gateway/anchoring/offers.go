@@ -1,0 +1,82 @@
+package anchoring
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// offerInterval gives a round with a long margin about ten offers, so a short outage of a registry node costs no anchor.
+const offerInterval = anchor.OfferLead / 10
+
+// pendingOffers holds the bid sets of the closed rounds that can still get an anchor, in ascending order.
+type pendingOffers struct {
+	mutex sync.Mutex
+	sets  []proof.BidSet
+}
+
+// runOffers offers each round that closes ahead of its trigger. The leader applies the close
+// first. The other voters offer too, in case it does not reach every registry node.
+func (s *Service) runOffers(ctx context.Context) error {
+	for round := network.Round(0); ctx.Err() == nil; {
+		if changed := s.log.WatchProgress(); s.log.GetProgress().Cutoff.Margin == 0 || s.getTriggeredRound() == 0 {
+			wakeup.Wait(ctx, changed, maxTransitTime)
+			continue
+		}
+		round = max(round, s.getTriggeredRound()) + 1
+		set, err := s.trees.WaitBidSet(ctx, round)
+		if err != nil {
+			s.runtime.Log.Debug("bid set not offered", "round", round, "error", err)
+			continue
+		}
+		s.sendOffer(set)
+		s.pending.mutex.Lock()
+		s.pending.sets = append(s.pending.sets, set)
+		s.pending.mutex.Unlock()
+	}
+	return nil
+}
+
+// RunRepeatedOffers offers each round again until it has an anchor or a trigger. The registry ignores
+// the first offer of a round that closes more than anchor.OfferLead early. findLastRound returns
+// the highest round that is due within that time.
+func (s *Service) RunRepeatedOffers(ctx context.Context, findLastRound func() network.Round) error {
+	for wakeup.Sleep(ctx, offerInterval) {
+		for _, set := range s.listPendingSets(findLastRound()) {
+			s.sendOffer(set)
+		}
+	}
+	return nil
+}
+
+func (s *Service) listPendingSets(last network.Round) (sets []proof.BidSet) {
+	triggered := s.getTriggeredRound()
+	s.pending.mutex.Lock()
+	defer s.pending.mutex.Unlock()
+	s.pending.sets = slices.DeleteFunc(s.pending.sets, func(set proof.BidSet) bool { return set.Round <= triggered })
+	for _, set := range s.pending.sets {
+		if set.Round <= last && s.findCollected(set.Round) == nil {
+			sets = append(sets, set)
+		}
+	}
+	return sets
+}
+
+func (s *Service) sendOffer(set proof.BidSet) {
+	chain := s.follower.GetChain()
+	if !anchor.IsVoter(chain, s.runtime.Self) {
+		return
+	}
+	signed := proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)
+	offer := anchor.EncodeMessage(signed)
+	// The peers include a removed registry node for as long as an epoch names it.
+	for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
+		s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
+	}
+}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const retirementScanInterval = time.Second
+
+// isRetiring reports whether the market is retiring, or already removed.
+func (g *gateway) isRetiring() bool {
+	chain := g.follower.GetChain()
+	market, isListed := chain.FindMarket(chain.GetLatestRoster())
+	return market.Retiring || !isListed
+}
+
+// reportLastBidRound shows in a retiring market's status whether any of its bids is still retained.
+func (g *gateway) reportLastBidRound() {
+	var reported atomic.Pointer[uint64]
+	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.LastBidRound = reported.Load() })
+	g.runtime.Go("market retirement", func(ctx context.Context) error {
+		var lastBidRound, scannedThrough network.Round
+		for wakeup.Sleep(ctx, retirementScanInterval) {
+			if !g.isRetiring() || g.log.WaitCurrent(ctx) != nil || g.follower.SyncSchedule(ctx) != nil {
+				reported.Store(nil)
+				continue
+			}
+			// Open rounds are scanned again, because another gateway may learn of the retirement later.
+			progress := g.log.GetProgress()
+			lastBidRound = max(lastBidRound, g.findLastBidRound(max(scannedThrough, lastBidRound, progress.ExpiredThrough)))
+			scannedThrough = progress.ClosedThrough
+			if lastBidRound <= progress.ExpiredThrough {
+				lastBidRound = 0
+			}
+			reported.Store(new(uint64(lastBidRound)))
+		}
+		return nil
+	})
+}
+
+// findLastBidRound returns the highest round above floor that has bids, or 0. An unreadable round may have some.
+func (g *gateway) findLastBidRound(floor network.Round) network.Round {
+	for _, round := g.follower.GetScheduledRange(); round > floor; round-- {
+		if bidCount, err := g.log.ReadBidCount(round); bidCount > 0 || err != nil {
+			return round
+		}
+	}
+	return 0
+}
