@@ -74,8 +74,8 @@ func Setup(runtime *node.Runtime) error {
 		Settings: horizon.Encode(),
 		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
-		Bootstrap: runtime.Config.Bootstrap,
-		MaxFormat: 2,
+		Bootstrap:      runtime.Config.Bootstrap,
+		MaxFormat:      2,
 	})
 	if err != nil {
 		return err

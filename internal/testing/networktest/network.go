@@ -157,19 +157,10 @@ func SignVotes(nodes []Node, count int, message network.Hash) []network.Vote {
 // that are first requested afterwards have the new committee.
 func (n *Network) ChangeRoster(threshold int, keypers, registries, gateways []Node) network.RosterChange {
 	n.t.Helper()
-	current := n.Chain.GetLatestRoster()
-	change := network.RosterChange{Roster: network.Roster{
-		Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: threshold,
-		Keypers: listMembers(keypers), Registries: listMembers(registries), Gateways: listMembers(gateways),
-	}}
-	message := network.ComputeApprovalDigest(n.Chain.ID, &change.Roster)
-	keyperCount, exchange := current.GetRequiredApprovals(&change.Roster)
-	change.Approvals = SignVotes(n.Keypers, keyperCount, message)
-	if exchange {
-		change.ExchangeApproval = network.Sign(n.ExchangeKey, message)
-	}
-	chain, err := n.Chain.Extend(change)
-	require.NoError(n.t, err)
-	n.Chain, n.Keypers, n.Registries, n.Gateways = chain, keypers, registries, gateways
+	change := n.EditRoster(func(next *network.Roster) {
+		next.Threshold = threshold
+		next.Keypers, next.Registries, next.Gateways = listMembers(keypers), listMembers(registries), listMembers(gateways)
+	})
+	n.Keypers, n.Registries, n.Gateways = keypers, registries, gateways
 	return change
 }
