@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -53,30 +52,4 @@ func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {
 		return nil, fmt.Errorf("bid %d of round %d was moved or modified after it was opened", index, r.Release.Round)
 	}
 	return sealed, err
-}
-
-// RecomputeBids opens the Bids at indexes again, from the round key alone, and corrects
-// them. It returns the indexes of those that have changed. Each costs one pairing.
-//
-// No gateway or opener can change or invalidate a correctly sealed bid. But one that colludes
-// with a trader can make that trader's wrongly sealed bid look valid, once it has seen the
-// round key. To rule that out, recompute the winners, and choose again if any has changed.
-func (r *OpenedRound) RecomputeBids(indexes ...int) (changedIndexes []int, err error) {
-	sealed := make([]*bid.Sealed, len(indexes))
-	for position, index := range indexes {
-		if sealed[position], err = r.GetSealedBid(index); err != nil {
-			return nil, err
-		}
-	}
-	keys, err := r.opener.DeriveFinalKeys(sealed)
-	if err != nil {
-		return nil, err
-	}
-	for position, index := range indexes {
-		payload, err := sealed[position].Decrypt(keys[position])
-		if opened := &r.Bids[index]; opened.Invalid != (err != nil) || !bytes.Equal(opened.Payload, payload) {
-			opened.Invalid, opened.Payload, changedIndexes = err != nil, payload, append(changedIndexes, index)
-		}
-	}
-	return changedIndexes, nil
 }

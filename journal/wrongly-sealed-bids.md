@@ -30,3 +30,12 @@ Rounds of 40,000 bids on a devnet with three gateways, on one 32-core machine wi
 
 The second pairing is on the client's cores. With many openers it is therefore far more than twice the latency, though
 still twice the work: 8 cores check about 40,000 a second (computed). A client built without the kernel is six times slower.
+
+## A bid for two keys
+
+The docs first advised recomputing the winners. A review by a model showed that to be unsound: GCM's tag is affine in the ciphertext,
+so a trader can solve for one block and get a bid that is valid under its true key and under one of its choice. A colluding worker
+then serves the second key if the trader regrets its price. The bid loses, and is never recomputed.
+
+`RecomputeRound` recomputes all bids instead. It is not the default, because it moves every pairing back to the client's cores, which
+is what the workers exist to avoid. A key commitment would need a new bid format, and would still let a worker make an invalid bid valid.

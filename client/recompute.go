@@ -1,0 +1,66 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+)
+
+// RecomputeRound opens every bid again, from the round key alone, and corrects Bids. It returns the indexes
+// of those that have changed, in ascending order. It costs up to one pairing per bid, on all local cores.
+//
+// No gateway or opener can change or invalidate a correctly sealed bid. But a trader can craft a bid that
+// decrypts under two keys, and a colluding gateway or opener can choose between them once it has seen the round
+// key. The choice can make that bid win or lose, so no subset of the bids is enough to confirm a result.
+//
+// After an error, Bids may be corrected only in part.
+func (r *OpenedRound) RecomputeRound(ctx context.Context) (changedIndexes []int, err error) {
+	const batchSize = 2 * bid.FinalBatchSize
+	changedByBatch := make([][]int, (len(r.held)+batchSize-1)/batchSize)
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for batch := range changedByBatch {
+		workers.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			indexes := make([]int, min(batchSize, len(r.held)-batch*batchSize))
+			for offset := range indexes {
+				indexes[offset] = batch*batchSize + offset
+			}
+			changedByBatch[batch], err = r.RecomputeBids(indexes...)
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	return slices.Concat(changedByBatch...), nil
+}
+
+// RecomputeBids is RecomputeRound for the Bids at indexes, on the calling goroutine. It confirms those bids, but
+// not that they are the winners: another bid may have been made to lose.
+func (r *OpenedRound) RecomputeBids(indexes ...int) (changedIndexes []int, err error) {
+	sealed := make([]*bid.Sealed, len(indexes))
+	for position, index := range indexes {
+		if sealed[position], err = r.GetSealedBid(index); err != nil {
+			return nil, err
+		}
+	}
+	keys, err := r.opener.DeriveFinalKeys(sealed)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range indexes {
+		payload, err := sealed[position].Decrypt(keys[position])
+		if opened := &r.Bids[index]; opened.Invalid != (err != nil) || !bytes.Equal(opened.Payload, payload) {
+			opened.Invalid, opened.Payload, changedIndexes = err != nil, payload, append(changedIndexes, index)
+		}
+	}
+	return changedIndexes, nil
+}
