@@ -1,7 +1,10 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -13,6 +16,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -40,16 +44,71 @@ func (m *mockNetwork) serveCountersignatures(anchor *proof.Anchor) {
 	}))
 }
 
+// dropFirstBid returns the fault of a gateway that proves the first bid absent.
+func dropFirstBid(marksIncomplete bool) mockFault {
+	return editAnswer(func(m *mockNetwork, answer *tuvalov1.GetInclusionResponse) {
+		tree := buildTree(m.getMockBids()[1:])
+		inclusion := proof.Inclusion{Root: tree.ComputeRoot(2), Leaves: tree.Prove(m.getMockBids()[0].Hash)}
+		inclusion.Root.MayBeIncomplete = marksIncomplete
+		inclusion.Root.Sign(m.Gateways[0].Key, m.Chain.ID, 0)
+		forged := convert.EncodeInclusion(inclusion)
+		answer.Root, answer.Leaves = forged.Root, forged.Leaves
+	})
+}
+
+func (m *mockNetwork) connectAcceptingIncomplete(t *testing.T) *client.Client {
+	connection := check(client.New(m.Genesis, client.Options{AcceptIncomplete: true}))
+	t.Cleanup(connection.Close)
+	return connection
+}
+
+func TestRegistryMajorityContradictsAGatewayWithoutAFullAnchor(t *testing.T) {
+	for withheldCount, expectsIncluded := range map[int]bool{1: true, 2: false} {
+		m := startMockNetwork(t, dropFirstBid(false), 3)
+		anchor := m.signAnchor(m.getMockBids())
+		clear(anchor.Signatures[:withheldCount])
+		m.serveCountersignatures(anchor)
+		included, inclusion, err := m.client.CheckInclusion(devnettest.NewContext(t), 2, m.getMockBids()[0].Hash)
+		require.NoError(t, err)
+		require.Equal(t, expectsIncluded, included, "%d of 3 signatures withheld", withheldCount)
+		require.Nil(t, inclusion.Anchor)
+	}
+}
+
+func TestIncompleteMarkDoesNotOutweighAGatewayWithTheAnchoredBids(t *testing.T) {
+	m := startMockNetwork(t, dropFirstBid(true), 1)
+	anchor := m.signAnchor(m.getMockBids())
+	m.serveCountersignatures(anchor)
+	included, inclusion, err := m.connectAcceptingIncomplete(t).CheckInclusion(devnettest.NewContext(t), 2, m.getMockBids()[0].Hash)
+	require.NoError(t, err)
+	require.True(t, included)
+	require.Equal(t, anchor, inclusion.Anchor)
+}
+
+func TestEvidenceOfAnIncompleteRoundKeepsItsLostAnchor(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, dropFirstBid(true), math.MaxInt32)
+	anchor := m.signAnchor(m.getMockBids())
+	m.serveCountersignatures(anchor)
+	included, inclusion, err := m.connectAcceptingIncomplete(t).CheckInclusion(ctx, 2, m.getMockBids()[0].Hash)
+	require.NoError(t, err)
+	require.False(t, included)
+	requireLostAnchor(t, m, check(json.Marshal(inclusion)), anchor)
+}
+
+func requireLostAnchor(t *testing.T, m *mockNetwork, evidence []byte, expected *proof.Anchor) {
+	var last proof.Finding
+	require.NoError(t, proof.VerifyEvidence(t.Context(), m.Chain, bytes.NewReader(evidence), func(finding proof.Finding) error {
+		last = finding
+		return nil
+	}))
+	require.False(t, last.Anchored)
+	require.Equal(t, expected, last.LostAnchor)
+}
+
 func TestGatewaysCannotDropABidByWithholdingTheAnchor(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetInclusionResponse) {
-		remaining := m.getMockBids()[1:]
-		forged := convert.EncodeInclusion(proof.Inclusion{
-			Root: m.signRoot(m.Gateways[0].Key, 2, remaining), Leaves: buildTree(remaining).Prove(m.getMockBids()[0].Hash),
-		})
-		answer.Root, answer.Leaves = forged.Root, forged.Leaves
-	}), 3)
+	m := startMockNetwork(t, dropFirstBid(false), 3)
 	anchor := m.signAnchor(m.getMockBids())
 	m.serveCountersignatures(anchor)
 	included, inclusion, err := m.client.CheckInclusion(ctx, 2, m.getMockBids()[0].Hash)

@@ -20,7 +20,13 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 	export := proof.RoundExport{
 		Chain: c.GetChain(), Entry: entry, Proof: proofs[0].Proof, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid,
 	}
-	if export.Proof.Anchor = dropLostAnchor(cmp.Or(opened.Anchor, export.Proof.Anchor), opened.Root); export.Proof.Anchor != nil {
+	export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor)
+	if opened.Root.MayBeIncomplete {
+		if export.Proof.Anchor, export.LostAnchor, err = c.reconcileAnchor(ctx, entry, opened.Root, export.Proof.Anchor); err != nil {
+			return fmt.Errorf("export round %d: %w", round, err)
+		}
+	}
+	if export.Proof.Anchor != nil {
 		if err := export.Proof.Anchor.VerifyBidSet(export.Chain, entry, opened.BidSet.BidSet); err != nil {
 			return fmt.Errorf("export round %d: %w", round, markInvalid(err))
 		}

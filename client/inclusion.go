@@ -35,26 +35,23 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 		if result.inclusion, err = decodeAnswer((*convert.Reader).ReadInclusion, response.Msg); err != nil {
 			return result, err
 		}
-		// A gateway that has changed the round would call it unanchored.
-		if result.inclusion.Anchor == nil {
-			if result.inclusion.Anchor, err = c.FetchAnchor(ctx, round); err != nil {
-				return result, err
-			}
-		}
 		if result.inclusion.Root.MayBeIncomplete && !c.options.AcceptIncomplete {
 			return result, markInvalid(ErrIncomplete) // A correct gateway refuses the request instead.
 		}
-		result.inclusion.Anchor = dropLostAnchor(result.inclusion.Anchor, result.inclusion.Root)
+		served := result.inclusion.Anchor
+		result.inclusion.Anchor = nil
 		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
-			result.inclusion.Schedule = proof.NewScheduleRecords(chain, entry)
 			result.included, err = result.inclusion.Verify(chain, round, bidHash)
 			return err
 		})
+		if err == nil {
+			result.inclusion.Anchor, result.inclusion.LostAnchor, err = c.reconcileAnchor(ctx, entry, result.inclusion.Root, served)
+		}
 		return result, err
 	})
 	if err != nil {
 		return false, nil, fmt.Errorf("check inclusion in round %d: %w", round, markExpired(err))
 	}
-	result.inclusion.BidHash = bidHash
+	result.inclusion.BidHash, result.inclusion.Schedule = bidHash, proof.NewScheduleRecords(c.GetChain(), entry)
 	return result.included, &result.inclusion, nil
 }

@@ -31,6 +31,25 @@ func GetAnchorThreshold(roster *network.Roster) int {
 
 // Verify checks the anchor of a round that entry covers.
 func (a *Anchor) Verify(chain *network.Chain, entry *network.ScheduleEntry) error {
+	return a.verifySignatures(chain, entry, GetAnchorThreshold(entry.Epoch.Roster))
+}
+
+// VerifyLost checks that a registry majority has countersigned other bids than those of root, which must be marked as
+// incomplete. A majority is too few for an anchor, but includes a correct node, so a gateway did offer that set in time.
+func (a *Anchor) VerifyLost(chain *network.Chain, entry *network.ScheduleEntry, root BidRoot) error {
+	switch {
+	case a.Round != root.Round:
+		return fmt.Errorf("round %d: the lost anchor is for round %d", root.Round, a.Round)
+	case a.HasRoot(root):
+		return fmt.Errorf("round %d: the lost anchor states the bids that the round has", root.Round)
+	case !root.MayBeIncomplete:
+		return fmt.Errorf("round %d has %d bids with the root %s, but %d registry nodes have countersigned %d bids with the root %s",
+			root.Round, root.BidCount, root.Root, len(a.Signatures), a.BidCount, a.Root)
+	}
+	return a.verifySignatures(chain, entry, entry.Epoch.Roster.GetRegistryMajority())
+}
+
+func (a *Anchor) verifySignatures(chain *network.Chain, entry *network.ScheduleEntry, minimum int) error {
 	if assignment := &entry.Assignment; !assignment.Contains(a.Round) {
 		return fmt.Errorf("anchor of round %d: the assignment covers only the rounds %d to %d",
 			a.Round, assignment.FirstRound, assignment.LastRound)
@@ -38,8 +57,7 @@ func (a *Anchor) Verify(chain *network.Chain, entry *network.ScheduleEntry) erro
 	if err := chain.CheckMarket(); err != nil {
 		return fmt.Errorf("anchor of round %d: %w", a.Round, err)
 	}
-	roster := entry.Epoch.Roster
-	err := network.VerifyVotes(roster.Registries, a.Signatures, a.ComputeAnchorDigest(chain.MarketID), GetAnchorThreshold(roster))
+	err := network.VerifyVotes(entry.Epoch.Roster.Registries, a.Signatures, a.ComputeAnchorDigest(chain.MarketID), minimum)
 	if err != nil {
 		return fmt.Errorf("anchor of round %d: %w (the expected market is %q)", a.Round, err, chain.GetMarketName())
 	}

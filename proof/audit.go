@@ -32,6 +32,8 @@ type Audit struct {
 	// Opening also says whether the round is anchored. If it is not, only a gateway vouches for the bid set.
 	Opening    *Opening
 	SignedRoot BidRoot
+	// LostAnchor is as in an Inclusion.
+	LostAnchor *Anchor
 
 	chain *network.Chain
 	tree  *BidTree
@@ -121,6 +123,9 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 		stated := BidSet{Round: e.Root.Round, BidCount: e.Root.BidCount, Root: e.Root.Root, OrderHash: e.BidSet.OrderHash}
 		err = errors.Join(e.BidSet.Verify(chain), e.Root.Verify(chain), e.BidSet.checkEqual(stated, "the signed root"))
 	}
+	if err == nil && e.LostAnchor != nil {
+		err = e.LostAnchor.VerifyLost(chain, entry, e.Root)
+	}
 	if err == nil && opening.Anchored {
 		err = e.BidSet.checkEqual(*opening.BidSet, "the anchor")
 	}
@@ -128,7 +133,7 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 		return nil, nil, err
 	}
 	opener, err := bid.NewOpener(bid.NewTarget(chain.ID, entry.Epoch, opening.Round), opening.Key)
-	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, chain: chain}, opener, err
+	return &Audit{BidSet: e.BidSet.BidSet, Opening: opening, SignedRoot: e.Root, LostAnchor: e.LostAnchor, chain: chain}, opener, err
 }
 
 // readBatches passes the non-empty lines of input to handle, without their quotes.

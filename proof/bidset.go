@@ -28,6 +28,11 @@ func ComputeBidSet(round network.Round, bidHashes []network.Hash) BidSet {
 // GetRoot returns the unsigned bid root, which is the set without its order.
 func (s BidSet) GetRoot() BidRoot { return BidRoot{Round: s.Round, BidCount: s.BidCount, Root: s.Root} }
 
+// HasRoot reports whether root states the same bids of the same round.
+func (s BidSet) HasRoot(root BidRoot) bool {
+	return s.Round == root.Round && s.BidCount == root.BidCount && s.Root == root.Root
+}
+
 func (s BidSet) buildStatement(domain string, marketID network.Hash) *digest.Builder {
 	return digest.New(domain).AddFixed(marketID[:]).AddUint64(uint64(s.Round)).AddUint64(s.BidCount).
 		AddFixed(s.Root[:]).AddFixed(s.OrderHash[:])

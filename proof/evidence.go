@@ -47,6 +47,8 @@ type Finding struct {
 	Included *bool `json:"included,omitempty"`
 	// MayBeIncomplete is that of the evidence's BidRoot.
 	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
+	// LostAnchor shows which bids such a round had before the recovery.
+	LostAnchor *Anchor `json:"lost_anchor,omitempty"`
 }
 
 // VerifyEvidence verifies any saved evidence offline: a proof file, a round export, an inclusion proof or
@@ -68,7 +70,7 @@ func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, 
 			return err
 		}
 		finding := newRoundFinding(FindingExport, audit.Opening, &audit.BidSet)
-		finding.MayBeIncomplete = audit.SignedRoot.MayBeIncomplete
+		finding.MayBeIncomplete, finding.LostAnchor = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor
 		return visit(finding)
 	}
 	data, err := io.ReadAll(io.LimitReader(buffered, maxEvidenceSize+1))
@@ -146,7 +148,7 @@ type savedInclusion struct {
 func (s *savedInclusion) verify(chain *network.Chain) (finding Finding, err error) {
 	inclusion := &s.Inclusion
 	if s.Nested != nil {
-		if s.Root != (BidRoot{}) || s.Leaves != nil || s.Anchor != nil {
+		if s.Root != (BidRoot{}) || s.Leaves != nil || s.Anchor != nil || s.LostAnchor != nil {
 			return finding, errors.New("found two inclusion proofs, expected 1")
 		}
 		inclusion = s.Nested
@@ -157,7 +159,7 @@ func (s *savedInclusion) verify(chain *network.Chain) (finding Finding, err erro
 	root := &inclusion.Root
 	finding = Finding{
 		Kind: FindingInclusion, Round: root.Round, Anchored: inclusion.Anchor != nil, MayBeIncomplete: root.MayBeIncomplete,
-		BidCount: &root.BidCount, BidRoot: root.Root, Receipt: s.Receipt, Included: new(bool),
+		BidCount: &root.BidCount, BidRoot: root.Root, Receipt: s.Receipt, Included: new(bool), LostAnchor: inclusion.LostAnchor,
 	}
 	var bidID bid.ID
 	switch {

@@ -29,6 +29,7 @@ type exportedRound struct {
 	BidSet        SignedBidSet    `json:"bid_set"`
 	Root          BidRoot         `json:"root"`
 	Proof         Proof           `json:"proof"`
+	LostAnchor    *Anchor         `json:"lost_anchor,omitempty"`
 	Schedule      ScheduleRecords `json:"schedule"`
 }
 
@@ -42,6 +43,8 @@ type RoundExport struct {
 	BidSet SignedBidSet
 	// Root says whether the round may be incomplete.
 	Root BidRoot
+	// LostAnchor is as in an Inclusion.
+	LostAnchor *Anchor
 	// GetBid returns the sealed bid at an index of the commit order.
 	GetBid func(index int) (*bid.Sealed, error)
 }
@@ -51,7 +54,8 @@ func ExportRound(output io.Writer, round RoundExport) error {
 	buffered := bufio.NewWriterSize(output, streamBufferSize)
 	err := json.NewEncoder(buffered).Encode(exportHeader{&exportedRound{
 		FormatVersion: ExportFormatVersion, NetworkID: round.Chain.ID,
-		BidSet: round.BidSet, Root: round.Root, Proof: round.Proof, Schedule: *NewScheduleRecords(round.Chain, round.Entry),
+		BidSet: round.BidSet, Root: round.Root, Proof: round.Proof, LostAnchor: round.LostAnchor,
+		Schedule: *NewScheduleRecords(round.Chain, round.Entry),
 	}})
 	var line []byte
 	for index := 0; uint64(index) < round.BidSet.BidCount && err == nil; index++ {

@@ -63,7 +63,9 @@ type Inclusion struct {
 	Leaves []Leaf `json:"leaves"`
 	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
 	Anchor *Anchor `json:"anchor,omitempty"`
-	// Schedule is required with an Anchor.
+	// LostAnchor shows that the round had other bids before a recovery. Only an incomplete round can have one.
+	LostAnchor *Anchor `json:"lost_anchor,omitempty"`
+	// Schedule is required with either anchor.
 	Schedule *ScheduleRecords `json:"schedule,omitempty"`
 }
 
@@ -75,11 +77,16 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 			return err
 		}
 	}
-	if err := n.Root.Verify(chain); err != nil || n.Anchor == nil {
+	if err := n.Root.Verify(chain); err != nil || (n.Anchor == nil && n.LostAnchor == nil) {
 		return err
 	}
 	if entry == nil {
 		return fmt.Errorf("anchor of round %d: the schedule records are missing", n.Root.Round)
+	}
+	if n.LostAnchor != nil {
+		if err := n.LostAnchor.VerifyLost(chain, entry, n.Root); err != nil || n.Anchor == nil {
+			return err
+		}
 	}
 	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
 	return n.Anchor.VerifyBidSet(chain, entry, set)

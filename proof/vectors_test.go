@@ -64,8 +64,11 @@ func TestAnchorVectors(t *testing.T) {
 	require.EqualValues(t, sha256.Sum256(slices.Concat(bidHashes[0][:], bidHashes[1][:], bidHashes[2][:])), set.OrderHash)
 	inclusion.Anchor = &Anchor{BidSet: set, Signatures: networktest.SignVotes(n.Registries, 4, set.ComputeAnchorDigest(n.Chain.ID))}
 	inclusion.Schedule = NewScheduleRecords(n.Chain, n.GetEntry(7))
+	incomplete := proveBid(bidHashes[1:])
+	incomplete.Root.MayBeIncomplete = true
+	incomplete.Root.Sign(n.Gateways[0].Key, n.Chain.ID, 0)
 	n.CheckVectors("../testdata/vectors/anchor.json", map[string]any{
 		"genesis": n.Genesis, "receipt": receipt, "bid_hashes": bidHashes, "signed_bid_set": SignBidSet(set, n.Gateways[0].Key, n.Chain.ID, 0),
-		"inclusion": inclusion, "inclusion_without_the_bid": proveBid(bidHashes[1:]),
+		"inclusion": inclusion, "inclusion_without_the_bid": proveBid(bidHashes[1:]), "incomplete_inclusion": incomplete,
 	})
 }

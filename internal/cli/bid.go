@@ -213,5 +213,6 @@ func newInclusionOutput(included bool, inclusion *proof.Inclusion) map[string]an
 
 func describeInclusion(included bool, inclusion *proof.Inclusion) string {
 	return fmt.Sprintf("%s among the %d bids of round %d (root %s), %s",
-		describeMembership(included), inclusion.Root.BidCount, inclusion.Root.Round, inclusion.Root.Root, describeAnchor(inclusion.Anchor != nil))
+		describeMembership(included), inclusion.Root.BidCount, inclusion.Root.Round, inclusion.Root.Root,
+		describeAnchor(inclusion.Anchor != nil)+describeLostAnchor(inclusion.LostAnchor))
 }

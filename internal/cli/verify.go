@@ -88,6 +88,13 @@ func describeAnchor(isAnchored bool) string {
 	return "NOT anchored"
 }
 
+func describeLostAnchor(lost *proof.Anchor) string {
+	if lost == nil {
+		return ""
+	}
+	return fmt.Sprintf("; the registry had countersigned ANOTHER set of %d bids (root %s)", lost.BidCount, lost.Root)
+}
+
 func describeMembership(included bool) string {
 	if included {
 		return "is"
@@ -100,6 +107,7 @@ func describeFinding(finding proof.Finding) string {
 	if finding.MayBeIncomplete {
 		anchored += "; the round MAY LACK acknowledged bids"
 	}
+	anchored += describeLostAnchor(finding.LostAnchor)
 	switch finding.Kind {
 	case proof.FindingProof:
 		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), anchored)

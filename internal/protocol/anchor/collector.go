@@ -14,7 +14,8 @@ type Collector struct {
 	roster    *network.Roster
 	// received is indexed by the roster's registry nodes.
 	received []*Countersignature
-	anchor   *proof.Anchor
+	// leading is the bid set that has the most countersignatures.
+	leading proof.Anchor
 }
 
 // NewCollector returns the collector of a round whose epoch record names roster.
@@ -23,12 +24,20 @@ func NewCollector(networkID network.Hash, roster *network.Roster) *Collector {
 }
 
 // GetAnchor returns the verified anchor, or nil while it is incomplete.
-func (c *Collector) GetAnchor() *proof.Anchor { return c.anchor }
+func (c *Collector) GetAnchor() *proof.Anchor {
+	if len(c.leading.Signatures) < proof.GetAnchorThreshold(c.roster) {
+		return nil
+	}
+	return &c.leading
+}
+
+// GetLeadingSet returns the bid set that has the most countersignatures, which may be too few for an anchor.
+func (c *Collector) GetLeadingSet() proof.Anchor { return c.leading }
 
 // AddCountersignature records the first valid countersignature of node, unless node is outside the roster.
 func (c *Collector) AddCountersignature(node network.Identity, signed Countersignature) error {
 	index, isMember := c.roster.FindMember(network.RoleRegistry, node)
-	if !isMember || c.received[index] != nil || c.anchor != nil {
+	if !isMember || c.received[index] != nil || c.GetAnchor() != nil {
 		return nil
 	}
 	candidate := &proof.Anchor{BidSet: signed.Offer.BidSet}
@@ -41,8 +50,8 @@ func (c *Collector) AddCountersignature(node network.Identity, signed Countersig
 			candidate.Signatures = append(candidate.Signatures, network.Vote{Index: uint16(index), Signature: other.Signature})
 		}
 	}
-	if len(candidate.Signatures) >= proof.GetAnchorThreshold(c.roster) {
-		c.anchor = candidate
+	if len(candidate.Signatures) > len(c.leading.Signatures) {
+		c.leading = *candidate
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 import { Code } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
-import { fetchAnchor, verifyAnchor } from "./anchor.js";
+import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
@@ -168,22 +168,17 @@ export class Client {
     const { round } = subject;
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
-    const headers = options?.acceptIncomplete ? { "Tuvalo-Accept-Incomplete": "true" } : undefined;
+    const headers = options?.acceptIncomplete ? ACCEPT_INCOMPLETE_HEADERS : undefined;
     const fetchInclusion = async (scope: Scope) => {
       const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
         const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal, headers });
         const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
-        // A gateway that has changed the round would call it unanchored.
-        const message = answer.anchor ?? (await fetchAnchor(this.#nodes, signal, entry, round));
-        const { mayBeIncomplete, root } = inclusion.root;
-        if (mayBeIncomplete && !headers) throw new VerificationError(`round ${round} is marked as incomplete, but acceptIncomplete is not set`);
-        // The anchor of bids that a recovery has lost leaves the round unanchored.
-        const isLost = mayBeIncomplete && encodeHex(message?.bidSet?.root ?? new Uint8Array()) !== root;
-        const anchor = message && !isLost ? await verifyAnchor(this.#nodes.chain, entry, inclusion.root, message) : undefined;
+        if (inclusion.root.mayBeIncomplete && !headers) throw new VerificationError(`round ${round} is marked as incomplete, but acceptIncomplete is not set`);
+        const anchors = await reconcileAnchor(this.#nodes, signal, entry, inclusion.root, answer.anchor);
         const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
-        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchor !== undefined, anchor, schedule };
+        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, ...anchors, schedule };
       });
     };
     return this.#run(options, fetchInclusion, dueAtMs).catch((error: unknown) => {

@@ -45,6 +45,8 @@ export interface Inclusion extends MerkleProof {
   /** True if `anchor` shows that the round's bids were fixed before its trigger time. */
   anchored: boolean;
   anchor: Anchor | undefined;
+  /** The signatures of a registry majority on other bids than the gateways have. Only an incomplete round can have them. */
+  lostAnchor?: Anchor;
   /** The signed records between the network file and the round. */
   schedule: object;
 }
@@ -126,12 +128,19 @@ function computeMerkleRoot(bidHash: Uint8Array, index: bigint, size: bigint, pat
   return child && sha256(concatBytes(Uint8Array.of(1), isLeft ? child : sibling, isLeft ? sibling : child));
 }
 
-export async function verifyInclusion(chain: Chain, round: number, bidHash: string, { root, leaves }: wire.GetInclusionResponse): Promise<MerkleProof> {
+export async function verifyBidRoot(chain: Chain, round: number, root: wire.BidRoot | undefined): Promise<MerkleProof["root"]> {
   const subject = `bid root of round ${round}`;
-  if (root?.round !== BigInt(round) || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
+  if (root?.round !== BigInt(round)) throw new VerificationError(`${subject} is missing`);
   const signed = { round, bidCount: Number(root.bidCount), root: encodeHex(root.root), mayBeIncomplete: root.mayBeIncomplete, ...decodeGatewaySignature(root) };
   const domain = root.mayBeIncomplete ? "tuvalo/incomplete-bid-root/v1" : "tuvalo/bid-root/v1";
   await verifyGatewaySignature(chain, subject, chain.startDigest(domain).addUint64(round).addUint64(root.bidCount).addFixed(root.root), signed);
+  return signed;
+}
+
+export async function verifyInclusion(chain: Chain, round: number, bidHash: string, { root, leaves }: wire.GetInclusionResponse): Promise<MerkleProof> {
+  const subject = `bid root of round ${round}`;
+  if (!root || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
+  const signed = await verifyBidRoot(chain, round, root);
   const decoded = leaves.map((leaf) => {
     const computed = leaf.index < root.bidCount && leaf.bidHash.length === HASH_SIZE && computeMerkleRoot(leaf.bidHash, leaf.index, root.bidCount, leaf.path);
     if (!computed || !equalBytes(computed, root.root)) throw new VerificationError(`${subject}: the path of leaf ${leaf.index} does not lead to it`);

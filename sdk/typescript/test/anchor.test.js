@@ -11,22 +11,24 @@ import { Genesis } from "../dist/genesis.js";
 import { Client, parseReceipt, VerificationError } from "../dist/index.js";
 import { convertMessage, listMutations, readVectors } from "./support/vectors.js";
 
-const { genesis, receipt, inclusion, inclusion_without_the_bid: forgedInclusion } = readVectors("anchor");
+const { genesis, receipt, inclusion, inclusion_without_the_bid: forgedInclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
 const anchorJson = { bid_set: inclusion.anchor, signatures: inclusion.anchor.signatures };
 const { epoch, assignment } = inclusion.schedule;
 const scheduleAnswer = convertMessage(GetAssignmentResponseSchema, { assignment, epoch: { ...epoch.record, endorsements: epoch.endorsements } });
 
-/** Returns a client whose gateways answer `inclusionJson`, and whose registry nodes hold `signatures`. */
+/** Returns a client whose gateways answer `inclusionJson`, or a list of them in turn, and whose registry nodes hold `signatures`. */
 function createClient(inclusionJson, signatures) {
+  const inclusions = [inclusionJson].flat();
   const fetch = async (url) => {
     const vote = signatures.find(({ index }) => url.startsWith(`${genesis.roster.registries[index].url}/`));
     const countersignature = vote ? { offer: anchorJson, signature: vote.signature } : {};
     const [schema, message] = {
       GetAssignment: [GetAssignmentResponseSchema, scheduleAnswer],
       GetRosterChanges: [GetRosterChangesResponseSchema, create(GetRosterChangesResponseSchema)],
-      GetInclusion: [GetInclusionResponseSchema, convertMessage(GetInclusionResponseSchema, inclusionJson)],
+      GetInclusion: [GetInclusionResponseSchema, convertMessage(GetInclusionResponseSchema, inclusions[0])],
       GetCountersignature: [GetCountersignatureResponseSchema, convertMessage(GetCountersignatureResponseSchema, countersignature)],
     }[new URL(url).pathname.split("/").at(-1)];
+    if (schema === GetInclusionResponseSchema && inclusions.length > 1) inclusions.shift();
     return new Response(toBinary(schema, message), { headers: { "content-type": "application/proto" } });
   };
   return new Client(genesis, { fetch });
@@ -50,6 +52,23 @@ test("gateways can neither hide an anchor nor drop a bid from an anchored round"
   assert.equal((await check(forgedInclusion, [])).included, false);
   const forged = createClient(forgedInclusion, anchorJson.signatures).checkInclusion(parseReceipt(receipt), { timeoutMs: 2000 });
   await assert.rejects(forged, /its anchor states other bids/);
+});
+
+test("a registry minority cannot help gateways to drop a bid by withholding its signatures", async () => {
+  const check = (signatureCount) =>
+    createClient([forgedInclusion, { ...inclusion, anchor: undefined }], anchorJson.signatures.slice(0, signatureCount)).checkInclusion(parseReceipt(receipt));
+  assert.equal((await check(3)).included, true);
+  assert.equal((await check(2)).included, false, "a minority alone contradicts nobody");
+});
+
+test("an incomplete mark neither outweighs a gateway with the anchored bids nor removes the anchor", async () => {
+  for (const [anchor, signatures] of [[undefined, anchorJson.signatures], [anchorJson, []]]) {
+    const check = (answers) => createClient(answers, signatures).checkInclusion(parseReceipt(receipt), { acceptIncomplete: true });
+    const refuted = await check([{ ...incompleteInclusion, anchor }, { ...inclusion, anchor }]);
+    assert.deepEqual([refuted.included, refuted.anchored], [true, true]);
+    const lost = await check({ ...incompleteInclusion, anchor });
+    assert.deepEqual([lost.included, lost.anchored, lost.lostAnchor?.root], [false, false, inclusion.anchor.root]);
+  }
 });
 
 test("a receipt of the CLI or the HTTP API verifies", async () => {
