@@ -22,18 +22,23 @@ const (
 // OpenRound waits until round has been released and returns its bids. Call it
 // before the trigger for the lowest latency. A call that waits costs next to nothing.
 func (e *Exchange) OpenRound(ctx context.Context, round network.Round) (*OpenedRound, error) {
-	return e.openRound(ctx, round, newThrottle(unlimited))
+	var early *EarlyRound
+	if err := e.openRound(ctx, round, newThrottle(unlimited), func(opened *EarlyRound) { early = opened }); err != nil {
+		return nil, err
+	}
+	return early.addRelease(ctx)
 }
 
-func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle *throttle) (*OpenedRound, error) {
+// openRound either calls deliver once or fails.
+func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle *throttle, deliver func(*EarlyRound)) error {
 	ctx, cancel := e.client.bindContext(ctx)
 	defer cancel()
 	if err := e.waitForHorizon(ctx, round); err != nil {
-		return nil, fmt.Errorf("open round %d: %w", round, err)
+		return fmt.Errorf("open round %d: %w", round, err)
 	}
 	entry, err := e.client.waitScheduleEntry(ctx, round)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var retry backoff
 	var lastError error
@@ -42,13 +47,13 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 		if isSingle {
 			gateways = e.client.bulkNodes.listGateways()[:1]
 		}
-		opened, err := newOpening(e, entry, round, gateways, throttle).run(ctx, lastError)
+		err := newOpening(e, entry, round, gateways, throttle).run(ctx, lastError, deliver)
+		if err == nil {
+			return nil
+		}
 		restart, isRestart := errors.AsType[restartError](err)
 		if !isRestart {
-			if err != nil {
-				return nil, fmt.Errorf("open round %d: %w", round, markExpired(err))
-			}
-			return opened, nil
+			return fmt.Errorf("open round %d: %w", round, markExpired(err))
 		}
 		if errors.Is(restart.cause, ErrInvalidAnswer) {
 			e.logWarning("a round has failed verification and is being retried", "", "round", round, "error", restart.cause)
@@ -56,7 +61,7 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 		// If the gateways' answers do not fit together, only those of a single one show whether it is right.
 		lastError, isSingle = restart.cause, !isSingle && errors.Is(restart.cause, ErrInvalidAnswer)
 		if !wakeup.Sleep(ctx, retry.getNext()-minBackoff) {
-			return nil, fmt.Errorf("open round %d: %w", round, explainTimeout(ctx, lastError))
+			return fmt.Errorf("open round %d: %w", round, explainTimeout(ctx, lastError))
 		}
 	}
 }

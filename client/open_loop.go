@@ -39,7 +39,7 @@ func newConflictError(format string, values ...any) error {
 
 // opening is one attempt to open a round. Its steps overlap:
 //
-//  1. Every gateway reports the round's size, bid set, key and release (open_watch.go).
+//  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go).
 //  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
 //  3. Their keys are requested in parts, which wait at the workers for the round key (open_keys.go).
 //  4. Each key decrypts its bids, and the client itself decides on those that fail (open_table.go).
@@ -65,9 +65,11 @@ type opening struct {
 	fetcher *fetcher
 	deriver *deriver
 	table   *bidTable
-	// bidSet is the first that a gateway has signed, and summary the first that has an anchor, if any.
-	bidSet  *proof.SignedBidSet
-	summary *roundSummary
+	// bidSet is the first that a gateway has signed, and evidence the first that has an anchor, if any.
+	bidSet   *proof.SignedBidSet
+	evidence *roundEvidence
+	// release is set only after evidence.
+	release *network.Release
 	// bids has been checked against bidSet, and has its payloads once isDecrypted is set.
 	bids                                  []OpenedBid
 	isChecking, isDecrypting, isDecrypted bool
@@ -100,8 +102,8 @@ func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 	}
 }
 
-// run returns the round. lastError is what ended the preceding attempt.
-func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error) {
+// run either calls deliver once and then waits for the release, or fails. lastError is what ended the preceding attempt.
+func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyRound)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer o.tasks.Wait()
 	defer cancel()
@@ -110,14 +112,34 @@ func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error
 	for _, gateway := range o.gateways {
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
 	}
+	if err := o.handleEvents(ctx, o.canDeliver); err != nil {
+		return err
+	}
+	early := o.createResult()
+	defer close(early.watchEnded)
+	deliver(early)
+	// After an error, WaitRelease asks the keypers too.
+	_ = o.handleEvents(ctx, func() bool { return o.release != nil })
+	early.release = o.release
+	return nil
+}
+
+// canDeliver makes an unanchored round wait for its release. Its anchor may still be on its
+// way, and a single gateway that omits it must not make the round appear unanchored.
+func (o *opening) canDeliver() bool {
+	return o.isDecrypted && o.evidence != nil && (o.evidence.anchor != nil || o.release != nil)
+}
+
+// handleEvents advances the opening until isDone holds.
+func (o *opening) handleEvents(ctx context.Context, isDone func() bool) error {
 	replan, overdue := time.NewTimer(time.Hour), time.NewTimer(max(time.Until(o.triggerTime), 0)+overdueInterval)
 	defer replan.Stop()
 	defer overdue.Stop()
-	for !o.isDecrypted || o.summary == nil {
+	for !isDone() {
 		var err error
 		select {
 		case <-ctx.Done():
-			return nil, fmt.Errorf("wait for %s: %w", o.describeMissingStep(), explainTimeout(ctx, o.lastError.err))
+			return fmt.Errorf("wait for %s: %w", o.describeMissingStep(), explainTimeout(ctx, o.lastError.err))
 		case handle := <-o.events:
 			err = handle()
 		case <-overdue.C:
@@ -127,14 +149,14 @@ func (o *opening) run(ctx context.Context, lastError error) (*OpenedRound, error
 		case <-o.throttle.changed:
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 		// A plan that ignored answers which have already arrived would take their workers for slow.
 		if len(o.events) == 0 {
 			replan.Reset(o.advance(ctx))
 		}
 	}
-	return o.createResult(), nil
+	return nil
 }
 
 // advance starts whatever has become possible, and returns the time after which to call it again without an event.
@@ -210,11 +232,13 @@ func (o *opening) finishDecryption(ctx context.Context) {
 	})
 }
 
-func (o *opening) createResult() *OpenedRound {
-	return &OpenedRound{
-		Release: o.summary.release, Root: o.summary.root, BidSet: *o.bidSet, Anchor: o.summary.anchor, Bids: o.bids,
-		held: o.table.bids, opener: o.roundKey.Get().Opener,
-	}
+func (o *opening) createResult() *EarlyRound {
+	roundKey := o.roundKey.Get()
+	return &EarlyRound{client: o.exchange.client, watchEnded: make(chan struct{}), OpenedRound: OpenedRound{
+		Release: network.Release{Round: o.target.Round, Epoch: o.target.Epoch, Key: roundKey.Key},
+		Root:    o.evidence.root, BidSet: *o.bidSet, Anchor: o.evidence.anchor, Bids: o.bids,
+		held: o.table.bids, opener: roundKey.Opener,
+	}}
 }
 
 // handleGatewayError ends the opening if enough gateways have refused the round, or if it was to use only this one.
@@ -244,7 +268,7 @@ func (o *opening) describeMissingStep() string {
 		return "the gateways' close"
 	case o.roundKey.Get() == nil:
 		return "the keypers' round key"
-	case o.summary == nil:
+	case o.release == nil:
 		return "the keypers' signature"
 	case o.bids == nil:
 		return "the sealed bids"
@@ -260,11 +284,14 @@ func (o *opening) handleOverdue() error {
 		attributes = append(attributes, "error", o.lastError.err)
 	}
 	// The later rounds of OpenRounds wait for the oldest. A released round without errors is merely large.
-	if o.throttle.isOldest() && (hasCurrentError || o.summary == nil) {
+	if o.throttle.isOldest() && (hasCurrentError || o.release == nil) {
 		o.exchange.logWarning("a round is overdue and is being retried", o.describeMissingStep(), attributes...)
 	}
+	if o.canDeliver() {
+		return errors.New("no gateway has sent the release")
+	}
 	// Starting again discards what has been fetched, so it is only for an opening that has no gateway left to ask.
-	if o.hasOtherRoster() && (o.summary == nil || !slices.ContainsFunc(o.gateways, (*endpoint).isHealthy)) {
+	if o.hasOtherRoster() && (o.release == nil || !slices.ContainsFunc(o.gateways, (*endpoint).isHealthy)) {
 		return restartError{errors.New("the gateways have changed")}
 	}
 	return nil

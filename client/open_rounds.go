@@ -63,7 +63,7 @@ func (t *throttle) isOldest() bool { return *t.allowance.Load() == unlimited }
 type pendingRound struct {
 	*throttle
 	done   chan struct{}
-	opened *OpenedRound
+	opened *EarlyRound
 	err    error
 }
 
@@ -72,6 +72,22 @@ type pendingRound struct {
 // survives node failures and outages; an error is its last element.
 func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq2[*OpenedRound, error] {
 	return func(yield func(*OpenedRound, error) bool) {
+		for early, err := range e.OpenRoundsEarly(ctx, first) {
+			var opened *OpenedRound
+			if err == nil {
+				opened, err = early.addRelease(ctx)
+			}
+			if !yield(opened, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// OpenRoundsEarly is OpenRounds, but yields an anchored round as soon as its bids are open, which is up to one
+// network trip before the keypers' signature exists. An unanchored round comes no earlier than from OpenRounds.
+func (e *Exchange) OpenRoundsEarly(ctx context.Context, first network.Round) iter.Seq2[*EarlyRound, error] {
+	return func(yield func(*EarlyRound, error) bool) {
 		var requests sync.WaitGroup
 		ctx, cancel := context.WithCancel(ctx)
 		defer requests.Wait()
@@ -80,16 +96,7 @@ func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq
 		next := first
 		startNext := func() {
 			round, started := next, &pendingRound{throttle: newThrottle(allowance{}), done: make(chan struct{})}
-			requests.Go(func() {
-				defer close(started.done)
-				// An error ahead of the round's turn may have passed by then, so it does not end the sequence.
-				for {
-					started.opened, started.err = e.openRound(ctx, round, started.throttle)
-					if started.err == nil || started.isOldest() || !wakeup.Wait(ctx, started.changed, overdueInterval) {
-						return
-					}
-				}
-			})
+			requests.Go(func() { e.openPendingRound(ctx, round, started) })
 			pending, next = append(pending, started), next+1
 		}
 		ticker := time.NewTicker(throttleInterval)
@@ -114,6 +121,25 @@ func (e *Exchange) OpenRounds(ctx context.Context, first network.Round) iter.Seq
 					startNext()
 				}
 			}
+		}
+	}
+}
+
+// openPendingRound closes pending.done once it has the round or a final error.
+func (e *Exchange) openPendingRound(ctx context.Context, round network.Round, pending *pendingRound) {
+	for {
+		err := e.openRound(ctx, round, pending.throttle, func(opened *EarlyRound) {
+			pending.opened = opened
+			close(pending.done)
+		})
+		if err == nil {
+			return
+		}
+		// An error ahead of the round's turn may have passed by then, so it does not end the sequence.
+		if pending.isOldest() || !wakeup.Wait(ctx, pending.changed, overdueInterval) {
+			pending.err = err
+			close(pending.done)
+			return
 		}
 	}
 }

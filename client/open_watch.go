@@ -18,11 +18,10 @@ import (
 // maxRoundBids is far above the gateways' limit, and bounds what a wrong count can make the client plan for.
 const maxRoundBids = 1 << 22
 
-// roundSummary is the verified last message of a gateway's watch.
-type roundSummary struct {
-	release network.Release
-	root    proof.BidRoot
-	anchor  *proof.Anchor
+// roundEvidence is a gateway's verified root, and the round's anchor if it has one.
+type roundEvidence struct {
+	root   proof.BidRoot
+	anchor *proof.Anchor
 }
 
 // answerVerifier does the pairings for a round's key and for its release once, not once per gateway.
@@ -84,6 +83,11 @@ func (o *opening) readWatch(ctx context.Context, gateway *endpoint) error {
 				return markInvalid(err)
 			}
 		}
+		if message.GetRoot() != nil {
+			if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), set); err != nil {
+				return err
+			}
+		}
 	}
 	return getStreamError(stream.Err())
 }
@@ -142,42 +146,57 @@ func (o *opening) receiveRoundKey(ctx context.Context, encoded []byte, verify fu
 	return nil
 }
 
-func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message *tuvalov1.RoundSummary, set *proof.SignedBidSet) error {
+// receiveEvidence verifies that a gateway's root and anchor are those of its bid set.
+func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMessage *tuvalov1.BidRoot,
+	anchorMessage *tuvalov1.Anchor, set *proof.SignedBidSet,
+) error {
 	var reader convert.Reader
-	summary := &roundSummary{release: reader.ReadRelease(message.GetRelease()), root: reader.ReadBidRoot(message.GetRoot())}
-	if message.GetAnchor() != nil {
-		summary.anchor = dropLostAnchor(reader.ReadAnchor(message.GetAnchor()), summary.root)
+	evidence := &roundEvidence{root: reader.ReadBidRoot(rootMessage)}
+	if anchorMessage != nil {
+		evidence.anchor = dropLostAnchor(reader.ReadAnchor(anchorMessage), evidence.root)
 	}
-	root, client := &summary.root, o.exchange.client
+	root, client := &evidence.root, o.exchange.client
 	switch {
 	case reader.Err != nil:
 		return markInvalid(reader.Err)
 	case root.MayBeIncomplete && !client.options.AcceptIncomplete:
 		return markInvalid(ErrIncomplete)
 	case set == nil || root.Round != set.Round || root.BidCount != set.BidCount || root.Root != set.Root:
-		return markInvalid(errors.New("the summary's root is not that of the gateway's bid set"))
+		return markInvalid(errors.New("the signed root is not that of the gateway's bid set"))
 	}
 	if err := client.verifyGatewayAnswer(ctx, gateway, root.Gateway, root.Verify); err != nil {
 		return err
 	}
-	if summary.anchor != nil {
-		if err := summary.anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
+	if evidence.anchor != nil {
+		if err := evidence.anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
 			return markInvalid(err)
 		}
 	}
-	if err := o.verifyRelease(summary.release); err != nil {
-		return err
-	}
-	// The release covers its key.
-	if err := o.receiveRoundKey(ctx, summary.release.Key[:], func(*bid.Opener) error { return nil }); err != nil {
-		return err
-	}
 	o.sendEvent(ctx, func() error {
-		if o.summary == nil || o.summary.anchor == nil {
-			o.summary = summary
+		if o.evidence == nil || o.evidence.anchor == nil {
+			o.evidence = evidence
 		}
 		return nil
 	})
+	return nil
+}
+
+func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message *tuvalov1.RoundSummary, set *proof.SignedBidSet) error {
+	if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), set); err != nil {
+		return err
+	}
+	release, err := decodeAnswer((*convert.Reader).ReadRelease, message.GetRelease())
+	if err == nil {
+		err = o.verifyRelease(release)
+	}
+	if err != nil {
+		return err
+	}
+	// The release covers its key.
+	if err := o.receiveRoundKey(ctx, release.Key[:], func(*bid.Opener) error { return nil }); err != nil {
+		return err
+	}
+	o.sendEvent(ctx, func() error { o.release = &release; return nil })
 	return nil
 }
 

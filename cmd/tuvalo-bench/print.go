@@ -80,6 +80,7 @@ func (p *printer) printWindow(title string, window scenario.WindowReport) {
 		scenario.Latency
 	}{
 		{"open", window.OpenMs},
+		{"plaintext", window.PlaintextMs},
 		{"release", window.ReleaseMs},
 		{"ack", window.AckMs},
 		{"acknowledged", window.AcknowledgedMs},
@@ -90,8 +91,9 @@ func (p *printer) printWindow(title string, window scenario.WindowReport) {
 	} {
 		p.printLine(nil, "  %-12s  p50 %9.1f ms   p99 %9.1f ms   max %9.1f ms", row.name, row.P50, row.P99, row.Max)
 	}
-	p.printLine(nil, "  %d of %d rounds anchored; from the cutoff, %.0f ms earlier: open p99 %.1f ms, release p99 %.1f ms",
-		window.AnchoredCount, window.RoundCount, window.CutoffMarginMs, window.OpenFromCutoffMs.P99, window.ReleaseFromCutoffMs.P99)
+	p.printLine(nil, "  %d of %d rounds anchored; from the cutoff, %.0f ms earlier: open p99 %.1f ms, plaintext p99 %.1f ms, release p99 %.1f ms",
+		window.AnchoredCount, window.RoundCount, window.CutoffMarginMs,
+		window.OpenFromCutoffMs.P99, window.PlaintextFromCutoffMs.P99, window.ReleaseFromCutoffMs.P99)
 	p.printLine(nil, "  %.2f%% of the bids acknowledged, %.2f%% too late, %.2f%% refused, %.2f%% unknown",
 		100*window.AcknowledgedShare, 100*window.TooLateShare, 100*window.RefusedShare, 100*window.UnknownShare)
 	p.printLine(nil, "  elections: %.0f of the gateways, %.0f of the registry", window.ElectionCount, window.RegistryElectionCount)

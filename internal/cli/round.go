@@ -26,6 +26,14 @@ func (s *session) describeRelease(release network.Release) releaseOutput {
 	return releaseOutput{Release: release, TriggerTime: s.genesis.GetTriggerTime(release.Round)}
 }
 
+func (s *session) printReceivedRelease(release network.Release) error {
+	output := s.describeRelease(release)
+	output.ReceivedAt = time.Now().UTC()
+	latency := output.ReceivedAt.Sub(output.TriggerTime).Round(time.Millisecond)
+	return printResult(s.command, output, "round %d  epoch %d  due %s  received after %s  key %.16s...",
+		release.Round, release.Epoch, formatTime(output.TriggerTime), latency, release.Key)
+}
+
 type bidOutput struct {
 	BidID   bid.ID
 	Trader  network.Identity
@@ -128,11 +136,7 @@ func newRoundWatchCommand() *cobra.Command {
 			if err != nil {
 				return ignoreInterrupt(command, err)
 			}
-			output := s.describeRelease(release)
-			output.ReceivedAt = time.Now().UTC()
-			err := printResult(command, output, "round %d  epoch %d  due %s  received after %s  key %.16s...",
-				release.Round, release.Epoch, formatTime(output.TriggerTime), output.ReceivedAt.Sub(output.TriggerTime).Round(time.Millisecond), release.Key)
-			if err != nil || isLast() {
+			if err := s.printReceivedRelease(release); err != nil || isLast() {
 				return err
 			}
 		}

@@ -115,6 +115,7 @@ func newRoundStreamCommand() *cobra.Command {
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
 	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
+	isEarly := command.Flags().Bool("early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
 	exportRound := addExportFlag(command)
 	isLast := addCountFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
@@ -145,10 +146,10 @@ func newRoundStreamCommand() *cobra.Command {
 			if err != nil {
 				return ignoreInterrupt(command, err)
 			}
-			if err := printOpenedRound(s, opened); err != nil {
-				return err
+			if err := s.printOpenedRound(opened, *isEarly); err != nil {
+				return ignoreInterrupt(command, err)
 			}
-			if err := exportRound(s, opened); err != nil {
+			if err := exportRound(s, &opened.OpenedRound); err != nil {
 				return ignoreInterrupt(command, err)
 			}
 			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1); err != nil || isLast() {
@@ -159,13 +160,13 @@ func newRoundStreamCommand() *cobra.Command {
 	})
 }
 
-// openRounds is OpenRounds, but continues with a renewed credential once the gateways refuse the current one.
-func (s *session) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.OpenedRound, error] {
-	return func(yield func(*client.OpenedRound, error) bool) {
-		var opened *client.OpenedRound
+// openRounds is OpenRoundsEarly, but continues with a renewed credential once the gateways refuse the current one.
+func (s *session) openRounds(exchange *client.Exchange, next network.Round) iter.Seq2[*client.EarlyRound, error] {
+	return func(yield func(*client.EarlyRound, error) bool) {
+		var opened *client.EarlyRound
 		var err error
 		for err == nil {
-			for opened, err = range exchange.OpenRounds(s.ctx, next) {
+			for opened, err = range exchange.OpenRoundsEarly(s.ctx, next) {
 				if err != nil {
 					break
 				}
@@ -202,13 +203,35 @@ func isBeforeSchedule(err error) bool {
 // openedRoundOutput is a line of "round stream --json" without its last field, the list "bids".
 type openedRoundOutput struct {
 	releaseOutput
+	// Signature replaces that of the release, so that --early can omit it.
+	Signature       network.G2   `json:"signature,omitzero"`
 	BidRoot         network.Hash `json:"bid_root"`
 	Anchored        bool         `json:"anchored"`
 	MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
 }
 
-func printOpenedRound(s *session, opened *client.OpenedRound) error {
-	header := openedRoundOutput{s.describeRelease(opened.Release), opened.Root.Root, opened.Anchor != nil, opened.Root.MayBeIncomplete}
+// printOpenedRound prints the round with its signature or, if isEarly is set, first the round and then its release.
+func (s *session) printOpenedRound(early *client.EarlyRound, isEarly bool) (err error) {
+	opened := early.OpenedRound
+	if isEarly {
+		if err := s.printRoundWithBids(&opened); err != nil {
+			return err
+		}
+	}
+	if opened.Release, err = early.WaitRelease(s.ctx); err != nil {
+		return err
+	}
+	if isEarly {
+		return s.printReceivedRelease(opened.Release)
+	}
+	return s.printRoundWithBids(&opened)
+}
+
+func (s *session) printRoundWithBids(opened *client.OpenedRound) error {
+	header := openedRoundOutput{
+		releaseOutput: s.describeRelease(opened.Release), Signature: opened.Release.Signature,
+		BidRoot: opened.Root.Root, Anchored: opened.Anchor != nil, MayBeIncomplete: opened.Root.MayBeIncomplete,
+	}
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	// A bufio.Writer keeps its first error for Flush.

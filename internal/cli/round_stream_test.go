@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // hookedFile is an output whose Sync calls a function.
@@ -44,12 +45,12 @@ func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
 	cluster := devnettest.Start(t, devnet.Options{
 		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 200 * time.Millisecond,
 	})
-	streamRounds := func(t *testing.T, output io.Writer, cursorPath string) error {
+	streamRounds := func(t *testing.T, output io.Writer, cursorPath string, flags ...string) error {
 		command := cli.NewCommand()
 		command.SilenceErrors, command.SilenceUsage = true, true
 		command.SetOut(output)
-		command.SetArgs([]string{"round", "stream", "--json", "--count", "3", "--cursor", cursorPath,
-			"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.ExchangeKeyFileName)})
+		command.SetArgs(append([]string{"round", "stream", "--json", "--count", "3", "--cursor", cursorPath,
+			"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.ExchangeKeyFileName)}, flags...))
 		return command.ExecuteContext(devnettest.NewContext(t))
 	}
 
@@ -61,6 +62,26 @@ func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
 			return nil
 		}
 		require.NoError(t, streamRounds(t, output, cursorPath))
+		require.Equal(t, 3, syncCount)
+	})
+
+	t.Run("with --early, the release follows the bids before the cursor passes them", func(t *testing.T) {
+		cursorPath, output, syncCount := filepath.Join(t.TempDir(), "cursor.json"), &hookedFile{}, 0
+		connection, _ := devnettest.Connect(t, cluster)
+		output.onSync = func() error {
+			syncCount++
+			bidsLine, releaseLine, _ := bytes.Cut(output.Next(output.Len()), []byte("\n"))
+			require.Contains(t, string(bidsLine), `"bids":[`)
+			require.NotContains(t, string(bidsLine), "signature")
+			var early, release network.Release
+			require.NoError(t, errors.Join(json.Unmarshal(bidsLine, &early), json.Unmarshal(releaseLine, &release)))
+			expected, err := connection.GetRelease(devnettest.NewContext(t), network.Round(readCursor(t, cursorPath)))
+			require.NoError(t, err)
+			require.Equal(t, expected, release)
+			require.Equal(t, network.Release{Round: expected.Round, Epoch: expected.Epoch, Key: expected.Key}, early)
+			return nil
+		}
+		require.NoError(t, streamRounds(t, output, cursorPath, "--early"))
 		require.Equal(t, 3, syncCount)
 	})
 

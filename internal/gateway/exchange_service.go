@@ -62,19 +62,25 @@ func (g *gateway) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, 
 	return convert.EncodeSignedBidSet(proof.SignBidSet(set, g.runtime.Keys.Identity, g.runtime.MarketID, rosterVersion)), nil
 }
 
-func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, error) {
-	root := summary.BidSet.GetRoot()
+// encodeEvidence returns the signed root of set, and its anchor or nil.
+func (g *gateway) encodeEvidence(set proof.BidSet) (*tuvalov1.BidRoot, *tuvalov1.Anchor, error) {
+	root := set.GetRoot()
 	if err := g.signRoot(&root); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	anchor, err := g.anchors.FindAnchor(summary.BidSet)
+	anchor, err := g.anchors.FindAnchor(set)
+	return convert.EncodeBidRoot(root), convert.EncodeAnchor(anchor), err
+}
+
+func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, error) {
+	root, anchor, err := g.encodeEvidence(summary.BidSet)
 	if err != nil {
 		return nil, err
 	}
 	bidSet, err := g.encodeSignedBidSet(summary.BidSet)
 	return &tuvalov1.RoundSummary{
-		Release: convert.EncodeRelease(summary.Release), Root: convert.EncodeBidRoot(root), StripeBidCount: summary.BidCount,
-		BidSet: bidSet, Anchor: convert.EncodeAnchor(anchor),
+		Release: convert.EncodeRelease(summary.Release), Root: root, StripeBidCount: summary.BidCount,
+		BidSet: bidSet, Anchor: anchor,
 	}, err
 }
 

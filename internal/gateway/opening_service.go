@@ -37,6 +37,14 @@ func (s openingService) WatchOpening(ctx context.Context, request *connect.Reque
 			if response.Summary, err = s.signSummary(*summary); err != nil {
 				return err
 			}
+		} else if status.BidSet != nil && status.RoundKey != nil {
+			root, anchor, err := s.encodeEvidence(*status.BidSet)
+			if err != nil {
+				return err
+			}
+			if anchor != nil {
+				response.Root, response.Anchor = root, anchor
+			}
 		}
 		sent = status
 		return sendWithTimeout(ctx, stream, response)

@@ -76,8 +76,11 @@ type WatchOpeningResponse struct {
 	// Sent at the close.
 	BidSet *SignedBidSet `protobuf:"bytes,3,opt,name=bid_set,json=bidSet,proto3" json:"bid_set,omitempty"`
 	// Sent as soon as the gateway has it, which is before its signature exists.
-	RoundKey      []byte        `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
-	Summary       *RoundSummary `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
+	RoundKey []byte        `protobuf:"bytes,4,opt,name=round_key,json=roundKey,proto3" json:"round_key,omitempty"`
+	Summary  *RoundSummary `protobuf:"bytes,5,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Those of the summary, sent ahead of it once the gateway has the bid set, the round key and an anchor.
+	Root          *BidRoot `protobuf:"bytes,95,opt,name=root,proto3" json:"root,omitempty"`
+	Anchor        *Anchor  `protobuf:"bytes,96,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +146,20 @@ func (x *WatchOpeningResponse) GetRoundKey() []byte {
 func (x *WatchOpeningResponse) GetSummary() *RoundSummary {
 	if x != nil {
 		return x.Summary
+	}
+	return nil
+}
+
+func (x *WatchOpeningResponse) GetRoot() *BidRoot {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *WatchOpeningResponse) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
 	}
 	return nil
 }
@@ -526,14 +543,16 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\n" +
 	"\x17tuvalo/v1/opening.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/gateway.proto\x1a\x17tuvalo/v1/network.proto\"+\n" +
 	"\x13WatchOpeningRequest\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\"\xd4\x01\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\"\xa7\x02\n" +
 	"\x14WatchOpeningResponse\x12\x1b\n" +
 	"\tbid_count\x18\x01 \x01(\x04R\bbidCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x120\n" +
 	"\abid_set\x18\x03 \x01(\v2\x17.tuvalo.v1.SignedBidSetR\x06bidSet\x12\x1b\n" +
 	"\tround_key\x18\x04 \x01(\fR\broundKey\x121\n" +
-	"\asummary\x18\x05 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"c\n" +
+	"\asummary\x18\x05 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\x12&\n" +
+	"\x04root\x18_ \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12)\n" +
+	"\x06anchor\x18` \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"c\n" +
 	"\x14GetSealedBidsRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -591,25 +610,29 @@ var file_tuvalo_v1_opening_proto_goTypes = []any{
 	(*SetRoundKeyResponse)(nil),   // 8: tuvalo.v1.SetRoundKeyResponse
 	(*SignedBidSet)(nil),          // 9: tuvalo.v1.SignedBidSet
 	(*RoundSummary)(nil),          // 10: tuvalo.v1.RoundSummary
+	(*BidRoot)(nil),               // 11: tuvalo.v1.BidRoot
+	(*Anchor)(nil),                // 12: tuvalo.v1.Anchor
 }
 var file_tuvalo_v1_opening_proto_depIdxs = []int32{
 	9,  // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
 	10, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	4,  // 2: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
-	4,  // 3: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
-	0,  // 4: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
-	2,  // 5: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
-	5,  // 6: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
-	7,  // 7: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
-	1,  // 8: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
-	3,  // 9: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
-	6,  // 10: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
-	8,  // 11: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
+	12, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
+	4,  // 4: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
+	4,  // 5: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
+	0,  // 6: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
+	2,  // 7: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
+	5,  // 8: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
+	7,  // 9: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
+	1,  // 10: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
+	3,  // 11: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
+	6,  // 12: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
+	8,  // 13: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_opening_proto_init() }

@@ -171,6 +171,8 @@ type Delivery struct {
 type Opening struct {
 	Release    network.Release
 	ReceivedAt Instant
+	// PlaintextAt is when the early call delivered a live opening. ReceivedAt also waits for its release.
+	PlaintextAt Instant
 	// Live marks the SDK's stream of opened rounds. Other openings are repeated later, at Node.
 	Live bool
 	Node string

@@ -53,18 +53,20 @@ func measureMillis(start, end checker.Instant) Figure {
 
 // RoundResult is what clients measured for one round, from its trigger time.
 type RoundResult struct {
-	Round     network.Round `json:"round"`
-	Epoch     network.Epoch `json:"epoch"`
-	BidCount  int           `json:"bid_count"`
-	ReleaseMs Figure        `json:"release_ms"`
-	OpenMs    Figure        `json:"open_ms"`
-	Anchored  bool          `json:"anchored"`
+	Round       network.Round `json:"round"`
+	Epoch       network.Epoch `json:"epoch"`
+	BidCount    int           `json:"bid_count"`
+	ReleaseMs   Figure        `json:"release_ms"`
+	PlaintextMs Figure        `json:"plaintext_ms"`
+	OpenMs      Figure        `json:"open_ms"`
+	Anchored    bool          `json:"anchored"`
 }
 
 func listRounds(history *checker.History) []RoundResult {
 	var rounds []RoundResult
 	for round := history.FirstRound; round <= history.LastRound; round++ {
-		rounds = append(rounds, RoundResult{Round: round, ReleaseMs: measureMillis(0, 0), OpenMs: measureMillis(0, 0)})
+		missing := measureMillis(0, 0)
+		rounds = append(rounds, RoundResult{Round: round, ReleaseMs: missing, PlaintextMs: missing, OpenMs: missing})
 	}
 	isInRun := func(round network.Round) bool { return history.FirstRound <= round && round <= history.LastRound }
 	for _, stream := range history.Streams {
@@ -79,6 +81,7 @@ func listRounds(history *checker.History) []RoundResult {
 		if round := opening.Release.Round; opening.Live && isInRun(round) {
 			result := &rounds[round-history.FirstRound]
 			result.BidCount, result.OpenMs = len(opening.Bids), measureMillis(history.GetTriggerTime(round), opening.ReceivedAt)
+			result.PlaintextMs = measureMillis(history.GetTriggerTime(round), opening.PlaintextAt)
 			result.Anchored = opening.Anchor != nil
 		}
 	}
@@ -112,6 +115,7 @@ type Summary struct {
 	BacklogMs Figure `json:"backlog_ms"`
 
 	OpenMs       Latency `json:"open_ms"`
+	PlaintextMs  Latency `json:"plaintext_ms"`
 	ReleaseMs    Latency `json:"release_ms"`
 	AckMs        Latency `json:"ack_ms"`
 	SubscriberMs Latency `json:"subscriber_ms"`
@@ -120,15 +124,16 @@ type Summary struct {
 	TooLateMs      Latency `json:"too_late_ms"`
 	RefusedMs      Latency `json:"refused_ms"`
 	// These add the cutoff margin, which traders lose from their bidding time.
-	OpenFromCutoffMs    Latency `json:"open_from_cutoff_ms"`
-	ReleaseFromCutoffMs Latency `json:"release_from_cutoff_ms"`
+	OpenFromCutoffMs      Latency `json:"open_from_cutoff_ms"`
+	PlaintextFromCutoffMs Latency `json:"plaintext_from_cutoff_ms"`
+	ReleaseFromCutoffMs   Latency `json:"release_from_cutoff_ms"`
 	// SendLagMs is the load generator's own delay, which AckMs includes.
 	SendLagMs Latency `json:"send_lag_ms"`
 }
 
 func summarizeInterval(history *checker.History, rounds []RoundResult, start, end checker.Instant) Summary {
 	var summary Summary
-	var opens, releases, acks, sendLags, subscribers []Figure
+	var opens, plaintexts, releases, acks, sendLags, subscribers []Figure
 	answers := map[checker.Outcome][]Figure{}
 	contains := func(instant checker.Instant) bool { return start < instant && instant <= end }
 	for index, round := range rounds {
@@ -148,6 +153,7 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 			summary.BacklogMs = max(summary.BacklogMs, round.ReleaseMs-measureMillis(due, earliest))
 		}
 		opens, releases = append(opens, round.OpenMs), append(releases, round.ReleaseMs)
+		plaintexts = append(plaintexts, round.PlaintextMs)
 	}
 	for _, stream := range history.Streams {
 		for _, delivery := range stream.Deliveries {
@@ -194,5 +200,7 @@ func summarizeInterval(history *checker.History, rounds []RoundResult, start, en
 	margin := Figure(history.CutoffMargin.Milliseconds())
 	summary.CutoffMarginMs, summary.AnchoredShare = margin, Figure(summary.AnchoredCount)/Figure(max(summary.RoundCount, 1))
 	summary.OpenFromCutoffMs, summary.ReleaseFromCutoffMs = summary.OpenMs.addMillis(margin), summary.ReleaseMs.addMillis(margin)
+	summary.PlaintextMs = summarize(plaintexts)
+	summary.PlaintextFromCutoffMs = summary.PlaintextMs.addMillis(margin)
 	return summary
 }

@@ -70,26 +70,31 @@ func (r *recorder) watchReleases(ctx context.Context, onRelease func(network.Rou
 	return nil
 }
 
-// openRounds returns after the last round.
+// openRounds returns after the last round. OpenRounds makes the same two calls, so one sequence gives both times.
 func (r *recorder) openRounds(ctx context.Context) error {
 	// Hashing a large round must not delay the arrival time of the next.
 	var hashing sync.WaitGroup
 	defer hashing.Wait()
-	for opened, err := range r.exchange.OpenRounds(ctx, r.history.FirstRound) {
+	for early, err := range r.exchange.OpenRoundsEarly(ctx, r.history.FirstRound) {
+		opening := checker.Opening{PlaintextAt: checker.Now(), Live: true}
+		if err == nil {
+			opening.Release, err = early.WaitRelease(ctx)
+		}
 		if err != nil {
 			return fmt.Errorf("open rounds: %w", err)
 		}
-		hashing.Go(r.recordOpening(opened))
-		if opened.Release.Round >= r.history.LastRound {
+		opening.ReceivedAt = checker.Now()
+		hashing.Go(r.recordOpening(opening, &early.OpenedRound))
+		if opening.Release.Round >= r.history.LastRound {
 			break
 		}
 	}
 	return nil
 }
 
-// recordOpening notes the arrival and returns the function that fills in the bids.
-func (r *recorder) recordOpening(opened *client.OpenedRound) func() {
-	opening := checker.Opening{Release: opened.Release, ReceivedAt: checker.Now(), Live: true, Bids: make([]checker.OpenedBid, len(opened.Bids))}
+// recordOpening adds opening to the history, and returns the function that fills in its bids.
+func (r *recorder) recordOpening(opening checker.Opening, opened *client.OpenedRound) func() {
+	opening.Bids = make([]checker.OpenedBid, len(opened.Bids))
 	opening.Anchor = opened.Anchor
 	for index := range opened.Bids {
 		opening.ByteCount += len(opened.Bids[index].Payload)
