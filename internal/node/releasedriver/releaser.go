@@ -79,6 +79,7 @@ func New(config Config) (*Releaser, error) {
 			_, found := source.GetChain().GetLatestRoster().FindMember(network.RoleGateway, node)
 			return found
 		},
+		IsInNamedMarket: r.isInNamedMarket,
 		// Two workers at least, so that a job in an fsync does not stop the combining.
 		WorkerCount: max(runtime.GOMAXPROCS(0), 2),
 		Seed:        rand.Uint64(),

@@ -47,8 +47,10 @@ type Config struct {
 	Backend Backend
 	// GetEntry returns the verified schedule entry of round, or nil if the node has none.
 	GetEntry func(round network.Round) *network.ScheduleEntry
-	// IsGateway reports whether the latest roster lists a node as a gateway.
+	// IsGateway reports whether the latest roster lists a node as a gateway of the default market.
 	IsGateway func(node network.Identity) bool
+	// IsInNamedMarket reports whether a node is a gateway of another market. Such a node relays nothing.
+	IsInNamedMarket func(node network.Identity) bool
 	// Held is the set of releases on disk.
 	Held roundset.Set
 	// WorkerCount bounds the jobs that run at once, apart from one for range sync.

@@ -38,7 +38,8 @@ const (
 type peer struct {
 	identity network.Identity
 	// isKeyper is set once the peer has appeared in a committee.
-	isKeyper bool
+	isKeyper        bool
+	isInNamedMarket bool
 	// connected is set if messages to the peer may arrive; live, if its messages do.
 	connected, live bool
 	heardAt, sentAt time.Time
@@ -110,7 +111,7 @@ func (m *Machine) HandleConnect(identity network.Identity) {
 		return
 	}
 	target := m.getPeer(identity)
-	target.connected = true
+	target.connected, target.isInNamedMarket = true, m.config.IsInNamedMarket(identity)
 	target.getOutbox()
 	m.repeatRequests(target)
 }
@@ -215,18 +216,36 @@ func (p *peer) hasOnlyValuesQueued() bool {
 	return len(p.outbox) == 1 && len(p.outbox[0].Values) > 0 && len(p.outbox[0].Values) == p.outbox[0].countItems()
 }
 
+// The default market's gateways come first, because they relay keys. The gateways of named
+// markets can be hundreds, so they follow the combiners, for which every market's signature waits.
+const (
+	sendToDefaultMarket = iota
+	sendToKeypers
+	sendToNamedMarkets
+	sendOrderCount
+)
+
+func (p *peer) getSendOrder() int {
+	switch {
+	case p.isKeyper:
+		return sendToKeypers
+	case p.isInNamedMarket:
+		return sendToNamedMarkets
+	}
+	return sendToDefaultMarket
+}
+
 func (m *Machine) flushOutboxes(now time.Time, hasLargeBacklog bool) {
 	advertised := m.held
 	if excess := len(advertised) - maxAdvertisedRanges; excess > 0 {
 		advertised = slices.Concat(advertised[:maxAdvertisedRanges/2], advertised[maxAdvertisedRanges/2+excess:])
 	}
-	// Gateways come first, because opening waits for them.
-	for _, isKeyper := range []bool{false, true} {
+	for sendOrder := range sendOrderCount {
 		for _, target := range m.peers {
-			if len(target.outbox) == 0 || target.isKeyper != isKeyper {
+			if len(target.outbox) == 0 || target.getSendOrder() != sendOrder {
 				continue
 			}
-			if hasLargeBacklog && isKeyper && target.hasOnlyValuesQueued() && !m.isDue(now, target.sentAt.Add(backlogValueInterval)) {
+			if hasLargeBacklog && target.isKeyper && target.hasOnlyValuesQueued() && !m.isDue(now, target.sentAt.Add(backlogValueInterval)) {
 				continue
 			}
 			if target.connected {

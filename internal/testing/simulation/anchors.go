@@ -20,7 +20,7 @@ type roundOfNode struct {
 	node  *node
 }
 
-// anchorRecords holds what the correct registry nodes have countersigned, across their restarts.
+// anchorRecords holds what the correct registry nodes have countersigned in one market, across their restarts.
 type anchorRecords struct {
 	sets    map[roundOfNode]proof.BidSet
 	signers map[proof.BidSet][]*node
@@ -39,12 +39,18 @@ func (n *node) startOffers() {
 	var closed network.Round
 	n.runEvery(anchor.ClockQueryInterval, func() { n.queryClocks(cutoff.AddQuery) })
 	n.runEvery(2*pollInterval, func() {
-		if last, _ := cutoff.FindLastRound(n.genesis, network.DefaultCutoffMargin, n.getTriggeredRound(), n.getUptime()); last > closed {
+		if last, _ := cutoff.FindLastRound(n.genesis, n.getCutoffMargin(), n.getTriggeredRound(), n.getUptime()); last > closed {
 			closed = last
 			n.checker.checkClose(n, last)
 			n.offerBidSet(proof.BidSet{Round: last}, n.registries)
 		}
 	})
+	if n.getCutoffMargin() > anchor.OfferLead {
+		n.runEvery(anchor.OfferLead/10, func() {
+			last, _ := cutoff.FindLastRound(n.genesis, anchor.OfferLead, n.getTriggeredRound(), n.getUptime())
+			n.offerBidSet(proof.BidSet{Round: last}, n.registries)
+		})
+	}
 	n.runEvery(forgeryInterval, func() {
 		round := n.genesis.GetDueRound(n.getNow().Add(n.sampleDuration(0, sampleElement(n.random, time.Second, 4*time.Second))))
 		n.offerBidSet(proof.BidSet{Round: round, BidCount: n.random.Uint64N(3)}, n.shuffleNodes(n.registries)[n.random.IntN(len(n.registries)):])
@@ -52,22 +58,26 @@ func (n *node) startOffers() {
 }
 
 func (n *node) offerBidSet(set proof.BidSet, servers []*node) {
-	offer := proof.SignBidSet(set, n.Key, n.view.chain.ID, 0)
+	chain := n.view.chain.SelectMarket(n.market)
+	if chain.CheckMarket() != nil {
+		return
+	}
+	offer := proof.SignBidSet(set, n.Key, chain.MarketID, chain.GetFoundingRoster().Version)
 	for _, server := range servers {
 		n.send(server, func() {
 			entry := server.view.getEntry(set.Round)
 			if entry == nil || server.countersignsAnything {
 				return
 			}
-			if _, err := server.registry.countersigner.Countersign(server.view.chain, entry.Epoch.Roster, offer, server.registry.readClocks()); err == nil {
-				n.checker.checkCountersignature(server, entry.Epoch.Roster, set)
+			if signed, err := server.registry.countersigner.Countersign(server.view.chain, entry.Epoch.Roster, offer, server.registry.readClocks()); err == nil {
+				n.checker.checkCountersignature(server, entry.Epoch.Roster, n.checker.findSignedMarket(server, signed), set)
 			}
 		})
 	}
 }
 
 func (c *checker) checkClose(n *node, round network.Round) {
-	early := c.computeTriggerTime(round).Sub(c.getNow()) - network.DefaultCutoffMargin
+	early := c.computeTriggerTime(round).Sub(c.getNow()) - n.getCutoffMargin()
 	isSettled := n.isHealed && c.getNow().Sub(c.healedAt) > cutoffSettlingTime
 	if early > c.plan.Period || (isSettled && early > 4*c.plan.MaxDelay+maxClockSkew) {
 		c.fail(checkCutoff, "%s closes round %d %v before its cutoff", n.Member.Name, round, early)
@@ -75,8 +85,8 @@ func (c *checker) checkClose(n *node, round network.Round) {
 }
 
 // checkCountersignature checks promise 7. The lying registry nodes are assumed to sign every set.
-func (c *checker) checkCountersignature(n *node, roster *network.Roster, set proof.BidSet) {
-	records, key := c.anchors, roundOfNode{set.Round, n}
+func (c *checker) checkCountersignature(n *node, roster *network.Roster, market string, set proof.BidSet) {
+	records, key := c.anchors[market], roundOfNode{set.Round, n}
 	c.recordTrace(n, uint64(set.Round), []byte{byte(set.BidCount)})
 	if late := c.getNow().Sub(c.computeTriggerTime(set.Round)); late >= 0 {
 		c.fail(checkAnchor, "%s countersigns round %d %v after its trigger time", n.Member.Name, set.Round, late)
@@ -93,6 +103,9 @@ func (c *checker) checkCountersignature(n *node, roster *network.Roster, set pro
 	}
 	if earlier, found := records.anchored[set.Round]; !found {
 		c.countEvent("round anchored")
+		if _, found := c.anchors[marketName].anchored[set.Round]; found {
+			c.countEvent("round anchored in two markets")
+		}
 	} else if earlier != set {
 		c.fail(checkAnchor, "round %d has anchors of two bid sets", set.Round)
 	}

@@ -75,7 +75,7 @@ type checker struct {
 	releases  map[network.Round]network.Release
 	// everSynced holds the releases that each node has had on disk at some time.
 	everSynced map[*node]roundset.Set
-	anchors    anchorRecords
+	anchors    map[string]anchorRecords
 
 	wasByzantine   map[*node]bool
 	secretShares   map[epochOfNode]*threshold.SecretShare
@@ -87,7 +87,7 @@ type checker struct {
 
 func newChecker(s *simulation) *checker {
 	return &checker{
-		anchors:    newAnchorRecords(),
+		anchors:    map[string]anchorRecords{"": newAnchorRecords(), marketName: newAnchorRecords()},
 		simulation: s, highestTicks: map[*node]network.Round{}, sentShares: map[shareOfNode]release.Share{}, releases: map[network.Round]network.Release{},
 		everSynced: map[*node]roundset.Set{}, wasByzantine: map[*node]bool{}, secretShares: map[epochOfNode]*threshold.SecretShare{},
 		verifiedShares: map[*threshold.SecretShare]bool{}, isExcluded: map[epochOfNode]bool{}, repairCounts: map[epochOfNode]int{},

@@ -33,7 +33,7 @@ func (s *simulation) connectLinks() {
 func isReliable(from, to *node) bool { return from == to || (from.isHealed && to.isHealed) }
 
 func (s *simulation) isBlocked(from, to *node) bool {
-	return !isReliable(from, to) && s.links.blocked[from.index][to.index]
+	return areInDifferentMarkets(from, to) || !isReliable(from, to) && s.links.blocked[from.index][to.index]
 }
 
 func (s *simulation) isConnected(from, to *node) bool {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"crypto/ed25519"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -177,10 +178,18 @@ func (l *registryLog) changeRoster(edit func(*network.Roster)) {
 	next := *current
 	next.Version, next.Previous = current.Version+1, current.ComputeHash()
 	edit(&next)
+	var keys []ed25519.PrivateKey
 	for _, approver := range l.shuffleNodes(l.getNodes(current.Keypers))[:current.Threshold] {
-		signature := network.Sign(approver.Key, network.ComputeApprovalDigest(l.view.chain.ID, &next))
+		keys = append(keys, approver.Key)
+	}
+	if _, needsExchange := current.GetRequiredApprovals(&next); needsExchange {
+		keys = append(keys, l.fixture.ExchangeKey)
+	}
+	for _, key := range keys {
+		signer := network.GetIdentity(key)
+		signature := network.Sign(key, network.ComputeApprovalDigest(l.view.chain.ID, &next))
 		l.appendCommand(&peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_ProposeRoster{ProposeRoster: &tuvalov1.ProposeRosterRequest{
-			Roster: convert.EncodeRoster(next), Approval: &tuvalov1.RosterApproval{Signer: approver.Member.Identity[:], Signature: signature[:]},
+			Roster: convert.EncodeRoster(next), Approval: &tuvalov1.RosterApproval{Signer: signer[:], Signature: signature[:]},
 		}}})
 	}
 	if l.view.chain.GetLatestRoster().Version != next.Version {

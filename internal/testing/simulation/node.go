@@ -21,6 +21,8 @@ type node struct {
 	networktest.Node
 	role  network.Role
 	index int
+	// market is empty except for the gateways of the named market.
+	market string
 	// isSpare is set until a roster change brings the node in.
 	isSpare bool
 	// addedVersion is the roster version that brought a spare registry node in.

@@ -38,6 +38,8 @@ type Plan struct {
 	UpgradeDelay time.Duration
 	// AbsentCount honest keypers are down until the healing. The liars cheat them in every DKG, and stop when they return.
 	AbsentCount int
+	// HasMarket adds a named market with gateways of its own.
+	HasMarket bool
 }
 
 // NewPlan returns the plan of seed. Its remainders select the committee size, so

@@ -18,7 +18,8 @@
 //     of future shares and requests; forged ticks; early erasure votes.
 //   - Lying dealer: bad shares for present, slow or only absent keypers; false coverage proofs; false complaints
 //     with valid proofs; withheld repairs.
-//   - Operator: replacing 1 to all keypers, replacing a registry node, requesting a DKG, upgrading node by node.
+//   - Operator: replacing 1 to all keypers, replacing a registry node, requesting a DKG, upgrading node by node,
+//     creating a market.
 //
 // Invariant: a run is a function of its Plan. It uses one goroutine, reads no
 // clock and iterates over no map. Production code must not import this package.
@@ -81,10 +82,15 @@ type simulation struct {
 // Run executes plan and fails t at the first violation.
 func Run(t testing.TB, plan Plan) Result {
 	s := &simulation{t: t, plan: plan, trace: fnv.New64a(), result: Result{Counts: map[string]int{}}, dealings: newDealingCache()}
-	s.fixture = networktest.New(t, networktest.Options{
+	options := networktest.Options{
 		Keypers: plan.KeyperCount, Threshold: plan.Threshold, Registries: plan.RegistryCount, Gateways: gatewayCount,
 		Period: plan.Period, EpochRounds: uint64(plan.EpochRounds), Seed: plan.Seed,
-	})
+	}
+	s.fixture = networktest.New(t, options)
+	if plan.HasMarket && !plan.createsMarket() {
+		options.EditGenesis = func(genesis *network.Genesis) { addMarket(s.fixture, &genesis.Roster) }
+		s.fixture = networktest.New(t, options)
+	}
 	s.genesis, s.checker = s.fixture.Genesis, newChecker(s)
 	s.createNodes()
 	s.log = newRegistryLog(s)
@@ -97,6 +103,9 @@ func Run(t testing.TB, plan Plan) Result {
 	s.updateConnections(true)
 	s.log.runElections()
 	s.scheduleFault()
+	if plan.createsMarket() {
+		s.scheduleMarketCreation()
+	}
 	s.cluster.Run(plan.FaultDuration)
 	s.heal()
 	s.requireProgress()
@@ -115,7 +124,10 @@ func (s *simulation) createNodes() {
 		return nodes
 	}
 	s.keypers = create(network.RoleKeyper, s.plan.KeyperCount, s.plan.ReplacedCount)
-	s.gateways = create(network.RoleGateway, gatewayCount, 0)
+	s.gateways = create(network.RoleGateway, gatewayCount, s.plan.getMarketGatewayCount())
+	for _, n := range s.gateways[gatewayCount:] {
+		n.market, n.isSpare = marketName, s.plan.createsMarket()
+	}
 	external := &releasetest.External{Genesis: s.genesis, GetRelease: s.checker.getRelease}
 	for _, n := range s.nodes {
 		external.Identities = append(external.Identities, n.Member.Identity)
@@ -124,6 +136,7 @@ func (s *simulation) createNodes() {
 	s.cluster = releasetest.NewCluster(s.t, releasetest.Options{
 		NodeCount: len(external.Identities), Period: s.plan.Period, EpochRounds: s.plan.EpochRounds, Seed: s.plan.Seed,
 		External: external, GatewayCount: gatewayCount, GetCommittee: s.plan.getModelCommittee,
+		MarketGatewayCount: s.plan.getMarketGatewayCount(),
 	})
 	s.random = s.cluster.Random
 	for index, releaser := range s.cluster.Nodes {

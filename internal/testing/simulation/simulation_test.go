@@ -23,7 +23,7 @@ var (
 var requiredEvents = []string{
 	"power loss", "wipe", "stale restore", "partition", "clock step", "unsynced release lost", "flood", "range request", "probe answered", "attestation delayed", "round anchored",
 	"keypers replaced", "registry node replaced", "DKG abort", "DKG complaint", "DKG late_complaint", "false complaint",
-	"secret share repaired", "secret share derived again", "epoch extended", "erasure",
+	"secret share repaired", "secret share derived again", "epoch extended", "erasure", "market created", "round anchored in two markets",
 	"DKG coverage proof", "false coverage proof", "share recovered from a coverage proof",
 }
 
@@ -42,12 +42,23 @@ func TestSeeds(t *testing.T) {
 			}
 		}
 	})
+	var plans []simulation.Plan
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		plan := simulation.NewPlan(seed)
 		if *keyperCount > 0 {
 			plan = simulation.NewSizedPlan(seed, *keyperCount, simulation.Cryptography(*cryptography))
 		}
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		plans = append(plans, plan)
+		if plan.HasMarket = true; seed%3 == 0 {
+			plans = append(plans, plan)
+		}
+	}
+	for _, plan := range plans {
+		name := fmt.Sprint(plan.Seed)
+		if plan.HasMarket {
+			name += "-market"
+		}
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result := simulation.Run(t, plan)
 			mutex.Lock()

@@ -18,6 +18,8 @@ type Options struct {
 	NodeCount int
 	// The last GatewayCount nodes are gateways.
 	GatewayCount int
+	// MarketGatewayCount nodes follow those, as the gateways of a named market.
+	MarketGatewayCount int
 	// GetCommittee returns the roster version of an epoch and the range of node indexes that it lists.
 	GetCommittee func(epoch network.Epoch) (version uint64, firstNode, size, threshold int)
 	EpochRounds  network.Round

@@ -71,7 +71,11 @@ func (n *Node) StartMachine(backend release.Backend, getEntry func(network.Round
 		Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk, WorkerCount: 2,
 		Seed: c.Random.Uint64(),
 		IsGateway: func(identity network.Identity) bool {
-			return slices.Contains(c.Nodes[len(c.Nodes)-c.options.GatewayCount:], c.nodesByIdentity[identity])
+			end := len(c.Nodes) - c.options.MarketGatewayCount
+			return slices.Contains(c.Nodes[end-c.options.GatewayCount:end], c.nodesByIdentity[identity])
+		},
+		IsInNamedMarket: func(identity network.Identity) bool {
+			return slices.Contains(c.Nodes[len(c.Nodes)-c.options.MarketGatewayCount:], c.nodesByIdentity[identity])
 		},
 	})
 	n.SetSchedule(first, last)
