@@ -7,23 +7,12 @@ import { verifySignature } from "./ed25519.js";
 import { VerificationError } from "./errors.js";
 import { AnchorSchema, type BidSet, BidSetSchema, type Anchor as WireAnchor } from "./generated/tuvalo/v1/network_pb.js";
 import type { NodePool } from "./nodes.js";
-import { type MerkleProof, verifyBidRoot } from "./statements.js";
+import { type Anchor, type MerkleProof, verifyBidRoot } from "./statements.js";
 
 /** How long a silent registry node, or another gateway, can delay the answer about an unanchored round. */
 const WITNESS_TIMEOUT_MS = 1000;
 
 export const ACCEPT_INCOMPLETE_HEADERS = { "Tuvalo-Accept-Incomplete": "true" };
-
-/** It holds against the exchange, all gateways and a minority of the registry nodes. */
-export interface Anchor {
-  round: number;
-  bidCount: number;
-  root: string;
-  /** The SHA-256 of the concatenated bid hashes in commit order. */
-  orderHash: string;
-  /** Indexed by the registry nodes of the roster in the round's epoch record. */
-  signatures: { index: number; signature: string }[];
-}
 
 function getMajority(nodeCount: number): number {
   return Math.floor(nodeCount / 2) + 1;

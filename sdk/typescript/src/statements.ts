@@ -2,7 +2,6 @@
 import { equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
-import type { Anchor } from "./anchor.js";
 import { BID_ID_SIZE } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
 import { prepareKeyCheck } from "./curve.js";
@@ -37,6 +36,17 @@ export interface Receipt extends GatewaySignature {
   bidHash: string;
   /** Set if the gateway signed several receipts together: the sibling hashes up to the signed root. */
   path?: string;
+}
+
+/** It holds against the exchange, all gateways and a minority of the registry nodes. */
+export interface Anchor {
+  round: number;
+  bidCount: number;
+  root: string;
+  /** The SHA-256 of the concatenated bid hashes in commit order. */
+  orderHash: string;
+  /** Indexed by the registry nodes of the roster in the round's epoch record. */
+  signatures: { index: number; signature: string }[];
 }
 
 /** A verified proof that a bid is, or is not, in a closed round. `tuvalo verify` checks its JSON offline. */
