@@ -76,8 +76,6 @@ type batch struct {
 	cancel       context.CancelFunc
 	waitingCount atomic.Int32
 	lastError    atomic.Pointer[error]
-	// answeredBy is nil unless a gateway has answered. Only the sending goroutine uses it.
-	answeredBy *endpoint
 }
 
 // add takes a submission unless its submitter has left.
@@ -172,8 +170,8 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 			sender.sendBids(next, next.submissions)
 			next.cancel()
 			<-slots
-			if next.answeredBy != nil {
-				sender.latency.sampleRoundTrip(ctx, next.answeredBy)
+			if sender.latency.getMean() > 2*nearMargin { // The gateways may be in several regions.
+				c.distances.requestMeasurement()
 			}
 		})
 		if len(c.submissions) < fullBatchBids {
@@ -242,9 +240,6 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			outcome.verdict = result.verdicts[index]
 		}
 		item.outcome <- outcome
-	}
-	if err == nil {
-		b.answeredBy = result.gateway
 	}
 }
 

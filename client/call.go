@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 )
 
 const (
@@ -21,11 +23,9 @@ const (
 	// 26 nodes that may be silent while rounds are released: 5 gateways and 21 keypers.
 	maxActiveAttempts  = 8
 	maxOverdueAttempts = 32
-	// refusalLifetime is above maxBackoff, so a node that goes on refusing renews its refusal in time.
+	// refusalLifetime is above retryPolicy.Max, so a node that goes on refusing renews its refusal in time.
 	refusalLifetime = time.Second
 	attemptTimeout  = 10 * time.Second
-	minBackoff      = 10 * time.Millisecond
-	maxBackoff      = 250 * time.Millisecond
 )
 
 // callPlan says which nodes one call asks, and when.
@@ -110,12 +110,14 @@ func (r refusals) markFailed() {
 	}
 }
 
-// backoff yields exponentially growing delays with jitter.
-type backoff struct{ delay time.Duration }
+var retryPolicy = backoff.Policy{Min: 10 * time.Millisecond, Max: 250 * time.Millisecond}
 
-func (b *backoff) getNext() time.Duration {
-	b.delay = min(max(2*b.delay, minBackoff), maxBackoff)
-	return b.delay/2 + rand.N(b.delay/2)
+// retryCounter counts one loop's failures for retryPolicy.
+type retryCounter struct{ failureCount int }
+
+func (r *retryCounter) drawNextDelay() time.Duration {
+	r.failureCount++
+	return retryPolicy.DrawDelay(r.failureCount-1, rand.Int64N)
 }
 
 // callNodes returns the first result that attempt produces without an error. It
@@ -135,7 +137,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		startedAt = map[*endpoint]time.Time{} // Active attempts only.
 		tried     = map[*endpoint]bool{}      // In the current pass over the nodes.
 		refused   = refusals{}
-		retry     backoff
+		retry     retryCounter
 		lastError error
 	)
 	ctx, cancel := c.bindContext(ctx)
@@ -210,7 +212,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			if startNext() {
 				timer.Reset(getHedgeDelay())
 			} else {
-				timer.Reset(retry.getNext())
+				timer.Reset(retry.drawNextDelay())
 			}
 		}
 	}

@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
@@ -68,7 +67,7 @@ type Client struct {
 	encapsulations   encapsulationCache
 	triggers         triggerTracker
 	submissions      chan *submission
-	distanceSchedule rate.Sometimes
+	distances        *distanceMeter
 	// getKeyPool starts the threads that compute bid keys, which only the exchange needs.
 	getKeyPool     func() *keypool.Pool
 	keyConnections keyConnections
@@ -95,7 +94,6 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 		return nil, err
 	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
-	c.distanceSchedule.Interval = distanceInterval
 	c.triggers.querying = semaphore.NewWeighted(1)
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
@@ -103,6 +101,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	c.keyConnections.requested = make(chan struct{}, 1)
 	c.chain.Store(network.NewChain(genesis).SelectMarket(options.Market))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
+	c.distances = newDistanceMeter(c.nodes)
 	if options.ReleaseURL != "" {
 		if err := network.CheckURL(options.ReleaseURL); err != nil {
 			return nil, err
@@ -115,7 +114,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 		return nil, err
 	}
 	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.encapsulations.expireEntries,
-		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways, c.maintainKeyConnections} {
+		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways, c.distances.measureOnRequest, c.maintainKeyConnections} {
 		c.tasks.Go(func() { task(c.lifetime) })
 	}
 	return c, nil

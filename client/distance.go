@@ -1,55 +1,104 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// distanceInterval is the shortest time between two measurements of the gateways' distance.
-	distanceInterval = time.Minute
-	distanceTimeout  = 2 * hedgeDelay
+	// nearMargin separates the round trips within a region from those between regions.
+	nearMargin = 25 * time.Millisecond
+	// distanceInterval is the shortest time between two measurements of the gateways' round trips.
+	distanceInterval = 20 * time.Second
+	// distanceTimeout bounds how long a call waits for the first measurement.
+	distanceTimeout = 2 * hedgeDelay
+	// roundTripProbeCount is above 1 because a probe may include a handshake or a pause of either process.
+	roundTripProbeCount = 3
 )
 
-// measureDistances marks the gateways that answer more than nearMargin after the first as far.
-// A release takes a further one-way trip from those. It returns within distanceTimeout.
-func (c *Client) measureDistances(ctx context.Context) {
-	if c.pinned != nil {
-		return
-	}
-	c.distanceSchedule.Do(func() {
-		ctx, cancel := context.WithTimeout(ctx, distanceTimeout)
-		defer cancel()
-		startMargin := sync.OnceFunc(func() { time.AfterFunc(nearMargin, cancel) })
-		var probes sync.WaitGroup
-		for _, gateway := range c.nodes.getMembers(network.RoleGateway) {
-			probes.Go(func() {
-				_, err := gateway.fetchStatus(ctx, c.GetChain().ID)
-				if gateway.isFar.Store(err != nil); err == nil {
-					startMargin()
-				}
-			})
-		}
-		probes.Wait()
-	})
+// distanceMeter keeps the client's one estimate of each gateway's round trip, in endpoint.roundTrip. Submissions,
+// releases, the scheduling of an opening and the key connections all read it. It measures only on request.
+type distanceMeter struct {
+	nodes     *endpointPool
+	requested chan struct{}
+	// nearestKnown is closed nearMargin after the first answer, and allKnown after the first measurement.
+	nearestKnown, allKnown chan struct{}
 }
 
-// putNearFirst moves the candidates that are healthy, near and among gateways to the front.
+func newDistanceMeter(nodes *endpointPool) *distanceMeter {
+	return &distanceMeter{nodes, make(chan struct{}, 1), make(chan struct{}), make(chan struct{})}
+}
+
+func (m *distanceMeter) requestMeasurement() { wakeup.Signal(m.requested) }
+
+// waitForNearest returns within distanceTimeout.
+func (m *distanceMeter) waitForNearest(ctx context.Context) {
+	m.requestMeasurement()
+	wakeup.Wait(ctx, m.nearestKnown, distanceTimeout)
+}
+
+// measureOnRequest runs until ctx ends.
+func (m *distanceMeter) measureOnRequest(ctx context.Context) {
+	onAnswer := sync.OnceFunc(func() { time.AfterFunc(nearMargin, func() { close(m.nearestKnown) }) })
+	onMeasurement := sync.OnceFunc(func() { close(m.allKnown) })
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, distanceInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-m.requested:
+		}
+		var probes sync.WaitGroup
+		for _, gateway := range m.nodes.getMembers(network.RoleGateway) {
+			probes.Go(func() { m.probeGateway(ctx, gateway, onAnswer) })
+		}
+		probes.Wait()
+		onMeasurement()
+	}
+}
+
+// probeGateway times status calls, unless gateway is known to be in the client's region.
+func (m *distanceMeter) probeGateway(ctx context.Context, gateway *endpoint, onAnswer func()) {
+	ctx, cancel := context.WithTimeout(ctx, roundTripProbeCount*probeTimeout)
+	defer cancel()
+	for range roundTripProbeCount {
+		if known := gateway.getRoundTrip(); known > 0 && known < nearMargin {
+			return
+		}
+		sentAt := time.Now()
+		if _, err := gateway.fetchStatus(ctx, m.nodes.getChain().ID); err != nil {
+			return
+		}
+		gateway.addRoundTrip(time.Since(sentAt))
+		onAnswer()
+	}
+}
+
+// getDistance returns the round trip to a gateway in another region, and otherwise 0.
+func (m *distanceMeter) getDistance(gateway *endpoint) time.Duration {
+	if roundTrip := m.nodes.getEndpoint(gateway.member).getRoundTrip(); roundTrip >= nearMargin {
+		return roundTrip
+	}
+	return 0
+}
+
+// putNearFirst moves the candidates that are healthy and among the nearest of gateways to the front.
 func putNearFirst(candidates, gateways []*endpoint) []*endpoint {
+	lowest := attemptTimeout
+	for _, gateway := range gateways {
+		lowest = min(lowest, cmp.Or(gateway.getRoundTrip(), lowest))
+	}
 	var near, others []*endpoint
 	for _, node := range candidates {
-		if node.isHealthy() && !node.isFar.Load() && slices.Contains(gateways, node) {
+		if roundTrip := node.getRoundTrip(); node.isHealthy() && roundTrip > 0 && roundTrip <= lowest+nearMargin {
 			near = append(near, node)
 		} else {
 			others = append(others, node)
 		}
 	}
-	// Rotation alone would favour the near gateway that follows the far ones.
-	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	return append(near, others...)
 }

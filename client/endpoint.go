@@ -44,8 +44,8 @@ type endpoint struct {
 	credentials tuvalov1connect.CredentialServiceClient
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
-	// isFar is set by measureDistances.
-	isFar atomic.Bool
+	// roundTrip is the fastest probe of distanceMeter in nanoseconds, or 0. A mean would measure queues too.
+	roundTrip atomic.Int64
 	// pendingBidCount counts the bids in this client's unanswered requests to the node.
 	pendingBidCount atomic.Int64
 }
@@ -53,6 +53,13 @@ type endpoint struct {
 func (e *endpoint) markFailed()     { e.failedAt.Store(time.Now().UnixNano()) }
 func (e *endpoint) markHealthy()    { e.failedAt.Store(0) }
 func (e *endpoint) isHealthy() bool { return e.failedAt.Load() == 0 }
+
+func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTrip.Load()) }
+
+// addRoundTrip has one caller at a time.
+func (e *endpoint) addRoundTrip(sample time.Duration) {
+	e.roundTrip.Store(int64(min(cmp.Or(e.getRoundTrip(), sample), sample)))
+}
 
 // fetchStatus returns the node's report, provided that it is the expected node.
 func (e *endpoint) fetchStatus(ctx context.Context, networkID network.Hash) (*tuvalov1.NodeStatus, error) {

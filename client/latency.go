@@ -2,24 +2,14 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
-
-	"connectrpc.com/connect"
-
-	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 )
 
-const (
-	// A gateway is near if its cost is within nearMargin, or an eighth, of the lowest.
-	// A mean would measure queues too, and under load send all bids to the gateways whose queues happen to be short.
-	nearMargin = 25 * time.Millisecond
-	// resampleInterval is how often one request measures a gateway that is not near.
-	resampleInterval = 5 * time.Second
-)
+// resampleInterval is how often one request measures a gateway that is not near.
+const resampleInterval = 5 * time.Second
 
 // submitLatencies tracks how long submissions take, so that a client in one
 // region does not add a round trip to another. It is safe for concurrent use.
@@ -32,17 +22,15 @@ type submitLatencies struct {
 
 type gatewayLatency struct {
 	// minimum covers the samples since windowStartedAt, and previousMinimum those of the window before.
+	// A mean would measure queues too, and under load send all bids to the gateways whose queues happen to be short.
 	minimum, previousMinimum  time.Duration
 	windowStartedAt, chosenAt time.Time
-	// roundTrip is the fastest status call, or 0 before the first.
-	roundTrip          time.Duration
-	roundTripSampledAt time.Time
 }
 
 // getCost counts the distance twice. A remote leader answers as fast as a local follower that
 // forwards to it, but only bids at the follower make the leadership move to the client's region.
-func (g gatewayLatency) getCost() time.Duration {
-	return min(g.minimum, g.previousMinimum) + g.roundTrip
+func (g gatewayLatency) getCost(gateway *endpoint) time.Duration {
+	return min(g.minimum, g.previousMinimum) + gateway.getRoundTrip()
 }
 
 func (l *submitLatencies) getMean() time.Duration {
@@ -67,48 +55,21 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
-// sampleRoundTrip times a status call to gateway, if one is due and the latency suggests several regions.
-func (l *submitLatencies) sampleRoundTrip(ctx context.Context, gateway *endpoint) {
-	l.mutex.Lock()
-	latency, start := l.gateways[gateway], time.Now()
-	isDue := latency.minimum > 2*nearMargin && start.Sub(latency.roundTripSampledAt) >= resampleInterval
-	if isDue {
-		latency.roundTripSampledAt = start
-		l.gateways[gateway] = latency
-	}
-	l.mutex.Unlock()
-	if !isDue {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, latency.minimum)
-	defer cancel()
-	if _, err := gateway.node.GetStatus(ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})); err == nil {
-		l.addRoundTrip(gateway, time.Since(start))
-	}
-}
-
-func (l *submitLatencies) addRoundTrip(gateway *endpoint, sample time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	latency := l.gateways[gateway]
-	latency.roundTrip = min(cmp.Or(latency.roundTrip, sample), sample)
-	l.gateways[gateway] = latency
-}
-
 // preferNear moves to the front the healthy gateway with the fewest pending bids among those that
 // are near, have no sample yet or are due for one. The other candidates keep their order.
+// A gateway is near if its cost is within nearMargin, or an eighth, of the lowest.
 func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lowest, now := attemptTimeout, time.Now()
 	for _, gateway := range candidates {
 		if latency, found := l.gateways[gateway]; found && gateway.isHealthy() {
-			lowest = min(lowest, latency.getCost())
+			lowest = min(lowest, latency.getCost(gateway))
 		}
 	}
 	eligible := slices.DeleteFunc(slices.Clone(candidates), func(gateway *endpoint) bool {
 		latency := l.gateways[gateway]
-		return !gateway.isHealthy() || (latency.getCost() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
+		return !gateway.isHealthy() || (latency.getCost(gateway) > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
 	})
 	if len(eligible) == 0 {
 		return candidates

@@ -49,9 +49,9 @@ func TestLocalFollowerIsPreferredToAnEquallyFastRemoteLeader(t *testing.T) {
 	latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
 	latencies.addSample(follower, 250*time.Millisecond)
 	latencies.addSample(leader, 245*time.Millisecond)
-	latencies.addRoundTrip(follower, 2*time.Millisecond)
-	latencies.addRoundTrip(follower, 200*time.Millisecond)
-	latencies.addRoundTrip(leader, 80*time.Millisecond)
+	follower.addRoundTrip(2 * time.Millisecond)
+	follower.addRoundTrip(200 * time.Millisecond)
+	leader.addRoundTrip(80 * time.Millisecond)
 	for range 100 {
 		require.Same(t, follower, latencies.preferNear([]*endpoint{leader, follower})[0])
 	}
@@ -77,7 +77,9 @@ func TestQueuesDoNotMakeAGatewayFar(t *testing.T) {
 
 func TestReleasesAreReadFromNearGatewaysFirst(t *testing.T) {
 	far, near, failed, keyper := &endpoint{}, &endpoint{}, &endpoint{}, &endpoint{}
-	far.isFar.Store(true)
+	far.addRoundTrip(80 * time.Millisecond)
+	near.addRoundTrip(2 * time.Millisecond)
+	failed.addRoundTrip(time.Millisecond)
 	failed.markFailed()
 	ordered := putNearFirst([]*endpoint{far, near, keyper, failed}, []*endpoint{failed, near, far})
 	if !slices.Equal(ordered, []*endpoint{near, far, keyper, failed}) {

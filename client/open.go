@@ -40,7 +40,7 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 	if err != nil {
 		return err
 	}
-	var retry backoff
+	var retry retryCounter
 	var lastError error
 	for isSingle := false; ; {
 		gateways := e.client.bulkNodes.getMembers(network.RoleGateway)
@@ -60,7 +60,7 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 		}
 		// If the gateways' answers do not fit together, only those of a single one show whether it is right.
 		lastError, isSingle = restart.cause, !isSingle && errors.Is(restart.cause, ErrInvalidAnswer)
-		if !wakeup.Sleep(ctx, retry.getNext()-minBackoff) {
+		if !wakeup.Sleep(ctx, retry.drawNextDelay()-retryPolicy.Min) {
 			return fmt.Errorf("open round %d: %w", round, explainTimeout(ctx, lastError))
 		}
 	}

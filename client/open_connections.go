@@ -20,8 +20,6 @@ const (
 	keyConnectionCount = 16
 	// keyConnectionInterval is below the idle timeout of the transport, and of common proxies.
 	keyConnectionInterval = 20 * time.Second
-	// roundTripProbeCount is above 1 because a probe may include a handshake or a pause of either process.
-	roundTripProbeCount = 3
 )
 
 // keyConnections holds additional connections to each distant gateway, for the bid keys of live rounds.
@@ -67,8 +65,14 @@ func (c *Client) maintainKeyConnections(ctx context.Context) {
 		pools[index] = newEndpointPool(c.GetChain, c.options)
 	}
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, keyConnectionInterval) {
+		c.distances.requestMeasurement()
+		wakeup.Wait(ctx, c.distances.allKnown, keyConnectionInterval)
 		var probes sync.WaitGroup
 		for _, gateway := range c.nodes.getMembers(network.RoleGateway) {
+			if c.distances.getDistance(gateway) == 0 {
+				c.keyConnections.rotations.Delete(gateway.member)
+				continue
+			}
 			probes.Go(func() { c.keyConnections.connectGateway(ctx, gateway, c.GetChain().ID, pools) })
 		}
 		probes.Wait()
@@ -82,10 +86,6 @@ func (c *Client) maintainKeyConnections(ctx context.Context) {
 func (k *keyConnections) connectGateway(ctx context.Context, gateway *endpoint, networkID network.Hash, pools []*endpointPool) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if !isDistant(ctx, gateway, networkID) {
-		k.rotations.Delete(gateway.member)
-		return
-	}
 	var probes errgroup.Group
 	rotation := &connectionRotation{}
 	for _, pool := range pools {
@@ -101,17 +101,6 @@ func (k *keyConnections) connectGateway(ctx context.Context, gateway *endpoint, 
 		return
 	}
 	k.rotations.LoadOrStore(gateway.member, rotation)
-}
-
-// isDistant reports whether gateway answers every probe, and none within nearMargin.
-func isDistant(ctx context.Context, gateway *endpoint, networkID network.Hash) bool {
-	for range roundTripProbeCount {
-		sentAt := time.Now()
-		if _, err := gateway.fetchStatus(ctx, networkID); err != nil || time.Since(sentAt) < nearMargin {
-			return false
-		}
-	}
-	return true
 }
 
 // requestKeys calls request concurrently for every maxWindowKeys of bids, each on the next connection, and concatenates the keys.

@@ -48,7 +48,9 @@ type fetcher struct {
 func newFetcher(o *opening) *fetcher {
 	config := scheduler.Config{MaxRequestCount: maxFetchRequests}
 	for _, gateway := range o.gateways {
-		config.Profiles = append(config.Profiles, o.exchange.getProfile(profileKey{gateway.member.URL, true, o.isLive}, initialFetchSpeed))
+		profile := o.exchange.getProfile(profileKey{gateway.member.URL, true, o.isLive}, initialFetchSpeed)
+		profile.SetMinDelay(o.exchange.client.distances.getDistance(gateway))
+		config.Profiles = append(config.Profiles, profile)
 	}
 	f := &fetcher{opening: o, early: map[int]bidRange{}}
 	f.job = job{opening: o, scheduler: scheduler.New(config), urgentMinGain: fetchMinGain, handleError: f.handleError}

@@ -32,14 +32,14 @@ type answerVerifier struct {
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
 func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
-	for retry := (backoff{}); ; {
+	for retry := (retryCounter{}); ; {
 		err := o.readWatch(ctx, gateway)
 		if err == nil || isExpired(ctx) {
 			return
 		}
 		o.sendEvent(ctx, func() error { return o.handleGatewayError(gateway, err) })
 		// Hundreds of rounds may be watched, and only the nearest ones have to find a returning gateway soon.
-		delay := retry.getNext()
+		delay := retry.drawNextDelay()
 		if !o.throttle.allowance.Load().mayDeriveKeys {
 			delay = overdueInterval
 		}

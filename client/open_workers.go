@@ -50,14 +50,18 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	getProfile := func(url string, speed int) *scheduler.Profile {
 		return o.exchange.getProfile(profileKey{url, false, o.isLive}, float64(speed))
 	}
-	for _, gateway := range o.gateways {
+	distances := convert.Map(o.gateways, o.exchange.client.distances.getDistance)
+	for index, gateway := range o.gateways {
 		deriveKeys := func(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
 			if rotation := o.getRotation(gateway); rotation != nil {
 				return rotation.requestKeys(ctx, bids, o.deriveAtGateway)
 			}
 			return o.deriveAtGateway(ctx, gateway, bids)
 		}
-		workers = append(workers, keyWorker{gateway.member.Name, getProfile(gateway.member.URL, initialRemoteSpeed), deriveKeys})
+		// All gateways get the round key at about the same time, and the delay counts from the nearest one's copy.
+		profile := getProfile(gateway.member.URL, initialRemoteSpeed)
+		profile.SetMinDelay((distances[index] - slices.Min(distances)) / 2)
+		workers = append(workers, keyWorker{gateway.member.Name, profile, deriveKeys})
 	}
 	for _, opener := range o.exchange.openers {
 		session := &openerSession{opening: o, endpoint: opener}

@@ -47,8 +47,8 @@ func (c *Client) GetRelease(ctx context.Context, round network.Round) (network.R
 	if err != nil {
 		return network.Release{}, err
 	}
-	if time.Until(c.genesis.GetTriggerTime(round)) > 2*distanceTimeout {
-		c.measureDistances(ctx)
+	if c.pinned == nil && time.Until(c.genesis.GetTriggerTime(round)) > 2*distanceTimeout {
+		c.distances.waitForNearest(ctx)
 	}
 	return c.pollRelease(ctx, entry, round, c.genesis.GetTriggerTime(round))
 }

@@ -81,9 +81,9 @@ func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 	require.Equal(t, table.MaxActiveAttempts, maxActiveAttempts)
 	require.Equal(t, table.MaxOverdueAttempts, maxOverdueAttempts)
 	require.Equal(t, table.RefusalLifetime, refusalLifetime.Milliseconds())
-	var retry backoff
+	var retry retryCounter
 	for _, maximum := range table.MaxBackoffs {
-		require.InDelta(t, 0.75*float64(maximum), retry.getNext().Milliseconds(), 0.25*float64(maximum))
+		require.InDelta(t, 0.75*float64(maximum), retry.drawNextDelay().Milliseconds(), 0.25*float64(maximum))
 	}
 
 	genesis := networktest.New(t, networktest.Options{}).Genesis

@@ -48,13 +48,13 @@ func (c *Client) GetScheduleEntry(ctx context.Context, round network.Round) (*ne
 
 // waitScheduleEntry is GetScheduleEntry, but waits until the schedule reaches round.
 func (c *Client) waitScheduleEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
-	var retry backoff
+	var retry retryCounter
 	for {
 		entry, err := c.fetchScheduleEntry(ctx, round)
 		if connect.CodeOf(err) != connect.CodeOutOfRange || ctx.Err() != nil {
 			return entry, err
 		}
-		if !wakeup.Sleep(ctx, retry.getNext()) {
+		if !wakeup.Sleep(ctx, retry.drawNextDelay()) {
 			return nil, explainTimeout(ctx, err)
 		}
 	}

@@ -24,7 +24,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 		return nil, err
 	}
 	var (
-		retry     backoff
+		retry     retryCounter
 		lastError error
 		// unansweredCount counts the copies of the bid that a gateway may have received and not refused.
 		unansweredCount int
@@ -54,7 +54,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 			if errors.Is(refusal, ErrOverloaded) {
 				// The other copy may still be in a queue, so asking again can still settle the outcome.
 				lastError = errors.New(refusal.Error())
-				wakeup.Sleep(ctx, retry.getNext())
+				wakeup.Sleep(ctx, retry.drawNextDelay())
 				continue
 			}
 			// The cause is flattened to text, so that errors.As finds no RefusalError.
@@ -69,7 +69,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 		}
 		lastError = fmt.Errorf("%s: %w", outcome.gateway.member.Name, err)
 		outcome.gateway.markFailed()
-		wakeup.Sleep(ctx, retry.getNext())
+		wakeup.Sleep(ctx, retry.drawNextDelay())
 	}
 }
 

@@ -81,7 +81,9 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 		}
 		next = latest.Round + 1
 	}
-	c.measureDistances(ctx)
+	if c.pinned == nil {
+		c.distances.waitForNearest(ctx)
+	}
 	watch.next.Store(uint64(next))
 	untilTrigger := max(time.Until(c.genesis.GetTriggerTime(next)), 0)
 	watch.dueAt, watch.streamDueAt = time.Now().Add(untilTrigger), time.Now().Add(min(untilTrigger, attemptTimeout))
@@ -240,7 +242,7 @@ func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBa
 // In an outage every stream stalls and moves on. gatewaysOnly keeps one at the
 // gateways, which are the first to hold a backlog's releases.
 func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
-	var retry backoff
+	var retry retryCounter
 	for {
 		for _, node := range w.client.listReleaseNodes(network.Round(w.next.Load())) {
 			if gatewaysOnly && !slices.Contains(w.client.nodes.getMembers(network.RoleGateway), node) {
@@ -259,11 +261,11 @@ func (w *releaseWatch) maintainStream(ctx context.Context, gatewaysOnly bool) {
 			node.markFailed()
 			// A stall has taken a timeout already, and a back-off would delay the end of an outage.
 			if w.next.Load() > first || errors.Is(err, errStreamStalled) {
-				retry = backoff{}
+				retry = retryCounter{}
 			}
 			break
 		}
-		if !wakeup.Sleep(ctx, retry.getNext()) {
+		if !wakeup.Sleep(ctx, retry.drawNextDelay()) {
 			return
 		}
 	}

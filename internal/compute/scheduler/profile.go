@@ -3,6 +3,8 @@ package scheduler
 import (
 	"sync"
 	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 )
 
 const (
@@ -15,10 +17,9 @@ const (
 	maxDelaySample = 400 * time.Millisecond
 	// A job that a worker has no part in restores 1/relaxation of its initial estimates.
 	relaxation = 8
-
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = time.Second
 )
+
+var retryPolicy = backoff.Policy{Min: 10 * time.Millisecond, Max: time.Second}
 
 // Profile is what schedulers have learned about one worker. Successive and
 // concurrent jobs share it, so it is safe for concurrent use.
@@ -28,8 +29,10 @@ type Profile struct {
 	mutex sync.Mutex
 	estimate
 	// weight is the working time that speed is the mean of.
-	weight     time.Duration
-	retryDelay time.Duration
+	weight time.Duration
+	// minDelay is what the worker's distance alone adds to an answer.
+	minDelay     time.Duration
+	failureCount int
 	// queuedSize is the total size of the unanswered requests of the jobs that share the worker's queue.
 	queuedSize int
 }
@@ -59,6 +62,14 @@ func (p *Profile) Suspend(retryAt time.Time) {
 	p.retryAt = retryAt
 }
 
+// SetMinDelay bounds the estimated delay from below. Without it, a distant worker
+// would look nearer with every job that avoids it, until a part has to show otherwise.
+func (p *Profile) SetMinDelay(minDelay time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.minDelay, p.delay = minDelay, max(p.delay, minDelay)
+}
+
 // IsAvailable reports whether the worker can get a part at now.
 func (p *Profile) IsAvailable(now time.Time) bool { return !now.Before(p.getEstimate().retryAt) }
 
@@ -86,14 +97,14 @@ func (p *Profile) addSpeedSample(size int, elapsed time.Duration) {
 func (p *Profile) addDelaySample(sample time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.delay += (min(max(sample, 0), maxDelaySample) - p.delay) / delaySmoothing
+	p.delay += (max(min(sample, maxDelaySample), p.minDelay) - p.delay) / delaySmoothing
 }
 
 // relaxEstimate makes an unused worker look better, since only a part can show that it has recovered.
 func (p *Profile) relaxEstimate() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.delay -= p.delay / relaxation
+	p.delay -= (p.delay - p.minDelay) / relaxation
 	p.speed += max(p.initialSpeed-p.speed, 0) / relaxation
 }
 
@@ -104,12 +115,12 @@ func (p *Profile) addFailure(now time.Time) {
 	if now.Before(p.retryAt) {
 		return
 	}
-	p.retryDelay = min(max(2*p.retryDelay, minRetryDelay), maxRetryDelay)
-	p.retryAt = now.Add(p.retryDelay)
+	p.retryAt = now.Add(retryPolicy.GetDelay(p.failureCount))
+	p.failureCount++
 }
 
 func (p *Profile) resetRetryDelay() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.retryDelay = 0
+	p.failureCount = 0
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rogpeppe/go-internal/testscript"
 )
 
@@ -92,5 +94,17 @@ func (s *scriptState) runCommand(script *testscript.TestScript, name string, isN
 		if s.scheduler.Finish(); !s.scheduler.HasAllAnswers() {
 			script.Fatalf("a part is unanswered")
 		}
+	}
+}
+
+func TestAnUnusedDistantWorkerDoesNotComeToLookNear(t *testing.T) {
+	near, distant, now := NewProfile(1000), NewProfile(1000), time.Unix(1, 0)
+	distant.SetMinDelay(40 * time.Millisecond)
+	for range 100 {
+		s := New(Config{Profiles: []*Profile{near, distant}, MaxRequestCount: 8})
+		s.AddPart(10)
+		s.AddPart(10)
+		require.Equal(t, []Assignment{{0, 0}, {1, 0}}, s.Plan(now, time.Millisecond))
+		s.Finish()
 	}
 }

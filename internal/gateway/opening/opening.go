@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
@@ -33,10 +34,10 @@ const (
 	liveDuration = 3 * time.Second
 	// replayReadCount reads of other rounds may run at once, so that they leave the disk and the cores to live ones.
 	replayReadCount = 2
-	// The log announces no single bid, so a request for one that this replica lacks polls, ever more rarely.
-	minPollInterval = time.Millisecond
-	maxPollInterval = time.Second
 )
+
+// The log announces no single bid, so a request for one that this replica lacks polls, ever more rarely.
+var pollPolicy = backoff.Policy{Min: time.Millisecond, Max: time.Second}
 
 // ErrNoSuchBid refuses an index beyond the end of a closed round.
 var ErrNoSuchBid = errors.New("no such bid")
@@ -136,7 +137,7 @@ func (s *Service) readLog(ctx context.Context, round network.Round, read func() 
 
 // waitForBid waits until this replica holds the bid of round at index, which another one may have reported first.
 func (s *Service) waitForBid(ctx context.Context, round network.Round, index uint64) error {
-	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
+	for pollCount := 0; ; pollCount++ {
 		// The close is read first: a count that is read after it is final.
 		progressed, isClosed := s.Log.WatchProgress(), s.Log.GetProgress().ClosedThrough >= round
 		bidCount, err := s.Log.ReadBidCount(round)
@@ -145,7 +146,7 @@ func (s *Service) waitForBid(ctx context.Context, round network.Round, index uin
 			return err
 		case isClosed:
 			return fmt.Errorf("%w: index is %d, but round %d has %d bids", ErrNoSuchBid, index, round, bidCount)
-		case !wakeup.Wait(ctx, progressed, interval):
+		case !wakeup.Wait(ctx, progressed, pollPolicy.GetDelay(pollCount)):
 			return fmt.Errorf("wait for bid %d of round %d: %w", index, round, ctx.Err())
 		}
 	}
