@@ -102,7 +102,6 @@ func (s *store) enqueue(records []release.Record, shares []release.LoggedShare) 
 	defer s.mutex.Unlock()
 	for _, record := range records {
 		s.unsaved[record.Release.Round] = roundlog.Record{Release: record.Release}
-		wakeup.Signal(s.needsTimestamp)
 	}
 	s.queuedShares = append(s.queuedShares, shares[:min(len(shares), maxQueuedShares-len(s.queuedShares))]...)
 	wakeup.Signal(s.wake)
@@ -193,6 +192,8 @@ func (r *Releaser) saveRecords(waitsForTimestamp bool) error {
 	if len(pending) == 0 {
 		return nil
 	}
+	// Releases behind a gap get no time, and range sync must not pause for them: it may have to fill that gap.
+	waitsForTimestamp = waitsForTimestamp && len(pending) <= syncPauseRecords
 	var records []roundlog.Record
 	var attested, unattested []network.Round
 	var entryError error

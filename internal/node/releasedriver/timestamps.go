@@ -11,9 +11,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// An attestation's time must not precede the moment at which its keyper held the release. The
+// An attestation's time must not precede the moment at which its keyper served the release. The
 // keyper's wall clock may be slow, and a trigger may be old when it arrives. So the keyper
-// queries the registry's clocks once it holds the release.
+// queries the registry's clocks once it serves the release.
 //
 // A release normally waits for that query and is saved with its attestation. While the registry
 // does not answer, releases are saved without one, and attested with the time of a later query.
@@ -21,7 +21,7 @@ import (
 // maxQueryInterval spaces the queries of a backlog. One query covers any number of releases.
 const maxQueryInterval = 100 * time.Millisecond
 
-// timestamp states that the node held the releases of rounds no later than a Unix time.
+// timestamp states that the node served the releases of rounds no later than a Unix time.
 type timestamp struct {
 	rounds       roundset.Set
 	heldAtMillis uint64
@@ -32,9 +32,9 @@ func (r *Releaser) runTimestamper(ctx context.Context) error {
 	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, r.config.Chain.Genesis.GetPeriod()/2)), 2)
 	for limiter.Wait(ctx) == nil {
 		r.mutex.Lock()
-		held := r.machine.GetHeld()
+		served := r.machine.GetServed()
 		r.mutex.Unlock()
-		if len(held) > 0 && !r.timestampRounds(ctx, held) {
+		if len(served) > 0 && !r.timestampRounds(ctx, served) {
 			continue
 		}
 		select {
@@ -45,7 +45,7 @@ func (r *Releaser) runTimestamper(ctx context.Context) error {
 	return nil
 }
 
-// timestampRounds reports whether the registry answered. The node must already hold the releases of rounds.
+// timestampRounds reports whether the registry answered. The node must already serve the releases of rounds.
 func (r *Releaser) timestampRounds(ctx context.Context, rounds roundset.Set) bool {
 	defer wakeup.Signal(r.store.wake)
 	bound, ok := r.follower.QueryClocks(ctx).GetUpperBound()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -45,6 +46,7 @@ func (r *Releaser) publish(keys []release.RoundKey) {
 	if releasesChanged {
 		next.releasesChanged = make(chan struct{})
 		defer close(previous.releasesChanged)
+		wakeup.Signal(r.store.needsTimestamp)
 	}
 	r.view.Store(next)
 	close(previous.replaced)

@@ -317,6 +317,12 @@ func (m *Machine) GetReleasedThrough() network.Round { return m.releasedThrough 
 // GetHeld returns the rounds whose releases the node holds, saved or not.
 func (m *Machine) GetHeld() roundset.Set { return m.held }
 
+// GetServed returns the held rounds that may be shown to clients. Only these may be dated for an attestation:
+// a release behind an unfinished round stays hidden for as long as another outage lasts.
+func (m *Machine) GetServed() roundset.Set {
+	return m.held.Intersect(roundset.New(1, m.releasedThrough))
+}
+
 // Counts are totals since the start of the machine.
 type Counts struct {
 	// KeySharesSent counts the rounds whose own key share was offered to the peers.

@@ -48,6 +48,8 @@ type node struct {
 	startedAt, pausedUntil time.Time
 	view                   *view
 	tracker                *trigger.Tracker
+	// undated holds the releases that wait to be served before they are dated and saved.
+	undated roundset.Set
 	// releaser is nil in registry nodes, registry in the others, and keys in all but keypers.
 	releaser *releasetest.Node
 	registry *registryNode
@@ -166,7 +168,7 @@ func (n *node) start() {
 
 // losePower stops the node and keeps a random part of its unsynced writes.
 func (n *node) losePower() {
-	n.isUp, n.generation = false, n.generation+1
+	n.isUp, n.generation, n.undated = false, n.generation+1, nil
 	if n.releaser == nil {
 		return
 	}

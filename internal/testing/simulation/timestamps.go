@@ -14,25 +14,33 @@ const maxClockSkew = 5 * time.Millisecond
 
 func (n *node) getUptime() time.Duration { return n.getNow().Sub(n.startedAt) }
 
-// saveRecords syncs new releases. A keyper first asks for the time to attest, as package releasedriver does.
+// saveRecords syncs new releases. A keyper first waits until it serves them and
+// asks for the time to attest, as package releasedriver does.
 func (n *node) saveRecords(records []release.Record) {
-	if len(records) == 0 {
+	for _, record := range records {
+		n.undated = n.undated.Union(roundset.New(record.Release.Round, record.Release.Round))
+	}
+	rounds := n.undated
+	if n.role == network.RoleKeyper && len(rounds) > 0 {
+		rounds = rounds.Intersect(n.releaser.Machine.GetServed())
+	}
+	if len(rounds) == 0 {
 		return
 	}
-	var rounds []network.Round
-	for _, record := range records {
-		rounds = append(rounds, record.Release.Round)
-	}
-	save := func() { n.runAfter(n.fsyncDelay, func() { n.markSynced(roundset.CollectRounds(rounds)) }) }
+	n.undated = n.undated.Subtract(rounds)
+	save := func() { n.runAfter(n.fsyncDelay, func() { n.markSynced(rounds) }) }
 	if n.role != network.RoleKeyper {
 		save()
 		return
+	}
+	if served := n.releaser.Machine.GetReleasedThrough(); rounds.GetHighest() > served {
+		n.checker.fail(checkOpeningTime, "%s dates round %d, but serves through round %d", n.Member.Name, rounds.GetHighest(), served)
 	}
 	heldAt := n.getNow()
 	// A node with an old roster ignores the answers.
 	isHealthy := n.isHealed && n.view.chain.GetLatestRoster().Version == n.log.view.chain.GetLatestRoster().Version
 	n.queryClocks(func(query *trigger.ClockQuery) {
-		n.checker.checkAttestedTime(n, rounds[0], query, heldAt, isHealthy)
+		n.checker.checkAttestedTime(n, rounds[0].First, query, heldAt, isHealthy)
 		save()
 	})
 }
