@@ -58,8 +58,9 @@ func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.Recover
 // DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
 // become complete and no later round can be settled, although the group may have a leader.
 func (g rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
+	wasDamaged := len(g.store.GetMissing().Archive) > 0
 	lost, err := g.history.FindLost(ctx, ignoreUnreachable)
-	if err != nil {
+	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage may have kept every round.
 		return err
 	}
 	if lost.IsEmpty() {

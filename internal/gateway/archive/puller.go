@@ -2,12 +2,14 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,6 +37,8 @@ type keyperPuller struct {
 	sweepFrom network.Round
 	backoff   time.Duration
 	retryAt   time.Time
+	// refilled holds the salvaged rounds that have no hole any more.
+	refilled roundset.Set
 }
 
 // RunPuller requests missing attestations from connected keypers until ctx ends. A
@@ -84,7 +88,8 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			puller.busy.Store(true)
 			calls.Go(func() {
 				defer puller.busy.Store(false)
-				if err := a.pullHoles(ctx, puller, limit); err != nil && ctx.Err() == nil {
+				err := errors.Join(a.pullHoles(ctx, puller, limit), a.refillSalvagedRounds(ctx, puller))
+				if err != nil && ctx.Err() == nil {
 					a.Logger.Debug("attestations not pulled", "keyper", puller.identity, "error", err)
 				}
 			})
@@ -136,6 +141,23 @@ func (a *Archive) pullHoles(ctx context.Context, puller *keyperPuller, limit net
 		puller.sweepFrom = first + windowRounds
 	}
 	_, err = a.pullWindow(ctx, puller.identity, puller.sweepFrom, newest-1)
+	return err
+}
+
+// refillSalvagedRounds requests one window behind the keyper's cursor in which attestations may have been lost.
+// The window is random, so that a hole that the keyper cannot fill holds up no other.
+func (a *Archive) refillSalvagedRounds(ctx context.Context, puller *keyperPuller) error {
+	firstScheduled, _ := a.Schedule.GetScheduledRange()
+	rounds := a.Log.GetSalvagedRounds().Intersect(roundset.New(firstScheduled, puller.completeThrough))
+	if rounds = rounds.Subtract(puller.refilled); len(rounds) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	span := rounds[rand.N(len(rounds))]
+	first := span.First + network.Round(rand.N(span.Count())/windowRounds*windowRounds)
+	oldestHole, err := a.pullWindow(ctx, puller.identity, first, span.Last)
+	puller.refilled = puller.refilled.Union(roundset.New(first, oldestHole-1))
 	return err
 }
 

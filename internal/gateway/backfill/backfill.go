@@ -162,7 +162,7 @@ func (s *Service) runPass(ctx context.Context, missing bidstore.Rounds, failed *
 			continue
 		}
 		workers.Go(func() error {
-			if err := s.repairSegment(ctx, id, s.pauseForTriggers(s.newFetch(id))); err != nil {
+			if err := s.repairOrSalvage(ctx, id, s.pauseForTriggers(s.newFetch(id))); err != nil {
 				failed.add(id, err)
 			}
 			return nil

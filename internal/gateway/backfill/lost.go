@@ -15,6 +15,7 @@ import (
 
 // FindLost returns the segments of this gateway's state of which the reachable members together have no whole copy.
 // It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
+// A damaged archive segment is salvaged, so that only the rounds whose settlement may be lost count.
 // Unless ignoreUnreachable is set, it fails if a member does not answer for such a segment.
 func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bidstore.Rounds, err error) {
 	var view bidstore.View
@@ -30,6 +31,9 @@ func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bi
 	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, ignoreUnreachable)
 	if err != nil {
 		return lost, err
+	}
+	if len(unclaimed.Archive) > 0 { // A salvage can find further rounds missing.
+		unclaimed = s.findScarce(ctx, view, s.store.GetMissing(), s.group.ListReplicas()[1:], 1)
 	}
 	withoutExtent := lost.Archive.Intersect(roundset.New(1, view.SettledThrough))
 	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)}, ignoreUnreachable)
@@ -51,6 +55,9 @@ func (s *Service) findIrreparable(
 			if !hasNoCopy || len(noCopy.unreachable) > 0 && !ignoreUnreachable {
 				return err
 			}
+			if err := s.salvageSegment(ctx, id, true); !errors.Is(err, bidstore.ErrNotSalvaged) {
+				return err
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			rounds = rounds.Union(roundset.Set{id.GetRounds()})
@@ -59,4 +66,24 @@ func (s *Service) findIrreparable(
 	}
 	err := workers.Wait()
 	return rounds, err
+}
+
+// repairOrSalvage needs no operator, because a salvage gives up only records that no member has.
+func (s *Service) repairOrSalvage(ctx context.Context, id bidstore.SegmentID, fetch bidstore.Fetch) error {
+	err := s.repairSegment(ctx, id, fetch)
+	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
+	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, false) == nil {
+		return nil
+	}
+	return err
+}
+
+func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, isForced bool) error {
+	if id.Kind != bidstore.KindArchive {
+		return bidstore.ErrNotSalvaged
+	}
+	if err := s.store.Salvage(ctx, id, s.newFetch(id), isForced); err != nil {
+		return err
+	}
+	return s.repairSegment(ctx, id, s.newFetch(id))
 }

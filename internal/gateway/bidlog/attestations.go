@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -59,6 +60,9 @@ func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Atte
 		return err
 	})
 }
+
+// GetSalvagedRounds returns rounds that may have lost attestations although the cursors have passed them.
+func (l *Log) GetSalvagedRounds() roundset.Set { return l.machine.store.GetSalvagedRounds() }
 
 // ReadCursor returns the round through which the archive lacks no attestation of keyper.
 func (l *Log) ReadCursor(keyper network.Identity) (through network.Round, err error) {

@@ -20,6 +20,7 @@ const (
 	recordSettlement RecordType = iota + 1
 	RecordAttestations
 	RecordAnchor
+	recordSubstitute
 )
 
 const (
@@ -90,15 +91,16 @@ func (s *Store) Settle(set proof.BidSet) error {
 func (s *Store) ReadArchive(ctx context.Context, first network.Round, count int, recordType RecordType) ([][][]byte, error) {
 	records, end := make([][][]byte, count), first+network.Round(count)
 	for round := max(first, 1); round < end; round = GetArchiveID(round).Round + ArchiveRoundCount {
-		var index uint64 // A retry after a repair continues here.
 		err := s.readSegment(ctx, GetArchiveID(round), func(reader *segmentReader, loaded *table) error {
-			for ; index < loaded.extent.Count; index++ {
-				found := loaded.labels[index]
+			clear(records[round-first:]) // This may be the retry after a repair.
+			for index, found := range loaded.labels {
 				if found.recordType != recordType || found.round < first || found.round >= end {
 					continue
 				}
-				err := reader.scan(loaded.getOffset(index), loaded.ends[index], func(_ uint64, payload []byte) bool {
-					records[found.round-first] = append(records[found.round-first], slices.Clone(payload[labelSize:]))
+				err := reader.scan(loaded.getOffset(uint64(index)), loaded.ends[index], func(_ uint64, payload []byte) bool {
+					if parseLabel(payload) == found { // A substitute may have replaced the record since the table was loaded.
+						records[found.round-first] = append(records[found.round-first], slices.Clone(payload[labelSize:]))
+					}
 					return true
 				})
 				if err != nil {
@@ -120,6 +122,13 @@ func (s *Store) readSettlement(ctx context.Context, round network.Round) (settle
 		return settlement{}, nil
 	}
 	records, err := s.ReadArchive(ctx, round, 1, recordSettlement)
+	var substituted Extent
+	if err == nil && len(records[0]) == 0 {
+		err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
+			substituted = loaded.substituted[GetBidsID(round)]
+			return nil
+		})
+	}
 	switch {
 	case err != nil:
 		return settlement{}, err
@@ -129,7 +138,7 @@ func (s *Store) readSettlement(ctx context.Context, round network.Round) (settle
 		// The archive of an older view lacks the record, which must not read as a round without bids.
 		return settlement{}, fmt.Errorf("%w: round %d is not settled in the loaded state", ErrIncomplete, round)
 	}
-	return settlement{}, nil
+	return settlement{Extent: substituted}, nil
 }
 
 // ReadBidSet returns the bid set of a settled round, also after its bids have expired.
@@ -140,6 +149,10 @@ func (s *Store) ReadBidSet(ctx context.Context, round network.Round) (proof.BidS
 	}
 	if settled.Extent.Count == 0 {
 		return proof.ComputeBidSet(round, nil), nil
+	}
+	if settled.Root == (network.Hash{}) { // A substitute has no room for the bid set.
+		hashes, err := s.ReadBidHashes(ctx, round, 0)
+		return proof.ComputeBidSet(round, hashes), err
 	}
 	return proof.BidSet{Round: round, BidCount: settled.Extent.Count, Root: settled.Root, OrderHash: settled.OrderHash}, nil
 }
@@ -184,6 +197,9 @@ func (s *Store) findEmptyRounds(ctx context.Context, round network.Round) (empty
 				occupied = append(occupied, found.round)
 			}
 		}
+		for id := range loaded.substituted {
+			occupied = append(occupied, id.Round)
+		}
 		empty = settled.Subtract(roundset.CollectRounds(occupied).Subtract(s.getSegmentView(id).Discarded))
 		return nil
 	})
@@ -199,6 +215,7 @@ func (s *Store) readSettledExtents(id SegmentID, extent Extent) (map[SegmentID]E
 			settled, _ := parseSettlement(payload[labelSize:])
 			extents[GetBidsID(found.round)] = settled.Extent
 		}
+		addSubstitutedExtents(extents, payload)
 	})
 	if err != nil {
 		return nil, err

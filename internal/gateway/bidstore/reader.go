@@ -26,6 +26,8 @@ type segmentReader struct {
 	id     SegmentID
 	file   vfs.File
 	buffer *[readSize]byte
+	// lastSubstitute has the hash mask of a salvaged segment.
+	lastSubstitute substitute
 }
 
 func (s *Store) newReader(id SegmentID) *segmentReader {
@@ -101,6 +103,9 @@ func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(pay
 	err := r.scan(verified.Size, expected.Size, func(_ uint64, payload []byte) bool {
 		hash := hashPayload(r.id.Kind, payload)
 		verified.addRecord(len(payload), hash)
+		if r.id.Kind == KindArchive {
+			r.applyHashMask(verified, payload)
+		}
 		if visit != nil {
 			visit(payload, hash)
 		}
@@ -108,6 +113,8 @@ func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(pay
 	})
 	if err == nil && verified.RunningHash != expected.RunningHash {
 		return fmt.Errorf("read %s: %w", r.id, errHashMismatch)
+	} else if err == nil {
+		verified.Count = expected.Count // One substitute can stand in for several records.
 	}
 	return err
 }

@@ -37,9 +37,19 @@ func (s *Store) ReadChunk(id SegmentID, offset uint64, maxBytes int) ([]byte, er
 		return nil, err
 	}
 	if data = data[:measureIntactPrefix(id, offset, data)]; len(data) == 0 {
+		s.checkArchive(id, offset)
 		return nil, reader.newRecordError(offset)
 	}
 	return data, nil
+}
+
+// checkArchive follows a peer's failed read at offset. If this is the only copy, the peer waits for its salvage.
+func (s *Store) checkArchive(id SegmentID, offset uint64) {
+	if extent := s.GetExtent(id); id.Kind == KindArchive && offset < extent.Size && !s.GetMissing().Contains(id) {
+		if err := s.verifySegment(id, extent, nil); datadir.IsLost(err) {
+			_ = s.markDamaged(id, err) // An archive segment never expires.
+		}
+	}
 }
 
 // Repair verifies a segment, fetches the ranges that are absent or damaged, and removes the segment from
@@ -156,6 +166,9 @@ func (s *Store) fetchRange(ctx context.Context, id SegmentID, offset, end uint64
 
 // markRepaired makes the next Sync cover a segment to which a repair has written byteCount bytes.
 func (s *Store) markRepaired(id SegmentID, byteCount int) {
+	if id.Kind == KindArchive && byteCount > 0 {
+		s.tables.remove(id) // Substitutes have other boundaries than the records that they replace.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.markDirty(id, byteCount)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -88,6 +89,9 @@ func (e *Extent) addRecord(payloadSize int, hash network.Hash) {
 func hashPayload(kind Kind, payload []byte) network.Hash {
 	if kind == KindBids {
 		payload = payload[min(coordinateSize, len(payload)):]
+	} else if parseLabel(payload).recordType == recordSubstitute {
+		maskEnd := min(labelSize+unhashedSubstituteSize, len(payload))
+		payload = slices.Concat(payload[:labelSize], payload[maskEnd:])
 	}
 	return sha256.Sum256(payload)
 }

@@ -8,7 +8,7 @@
 //
 // A segment's bytes are a function of the Raft log, so they are equal at every gateway. The replicated
 // state holds only each segment's Extent. An append needs nothing else, and a file may therefore have
-// holes, which Repair fills with the same byte range of any peer.
+// holes, which Repair fills with the same byte range of any peer. If none has an archive record, Salvage replaces it.
 //
 // Invariants:
 //   - An append reads no file, so its result is the same whatever this disk lacks.
@@ -47,6 +47,8 @@ type Store struct {
 	log       *slog.Logger
 	ids       *idindex.Index
 	tables    tableCache
+	// salvaged has the SegmentID of each segment that is known to hold a substitute.
+	salvaged sync.Map
 
 	// mutex is never held during I/O, so a full or slow disk blocks no reader.
 	mutex sync.Mutex

@@ -3,6 +3,7 @@ package bidstore
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type table struct {
 	// hashes holds the bid hashes of a round, and labels the labels of an archive segment.
 	hashes []network.Hash
 	labels []label
+	// substituted holds the extents of the rounds whose settlement may be lost. It is replaced, never modified.
+	substituted map[SegmentID]Extent
 }
 
 func (t *table) getOffset(index uint64) uint64 {
@@ -56,6 +59,12 @@ func (c *tableCache) clear() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.entries = nil
+}
+
+func (c *tableCache) remove(id SegmentID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.entries = slices.DeleteFunc(c.entries, func(cached *cachedTable) bool { return cached.id == id })
 }
 
 // getEntry returns the entry of a segment that has recordCount records, and evicts others to make room for it.
@@ -97,11 +106,15 @@ func (r *segmentReader) loadTable(extent Extent) (table, error) {
 	if loaded.ends = slices.Grow(loaded.ends, addedCount); r.id.Kind == KindBids {
 		loaded.hashes = slices.Grow(loaded.hashes, addedCount)
 	}
+	substituted := map[SegmentID]Extent{}
+	maps.Copy(substituted, loaded.substituted)
+	loaded.substituted = substituted
 	err := r.verify(&loaded.extent, extent, func(payload []byte, hash network.Hash) {
 		if loaded.ends = append(loaded.ends, loaded.extent.Size); r.id.Kind == KindBids {
 			loaded.hashes = append(loaded.hashes, hash)
 		} else {
 			loaded.labels = append(loaded.labels, parseLabel(payload))
+			addSubstitutedExtents(substituted, payload)
 		}
 	})
 	if err != nil {
