@@ -6,9 +6,12 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -134,6 +137,36 @@ func TestLostRevocationRevivesNoCredential(t *testing.T) {
 	d.startNodes(gateway)
 	d.requireFailure("issue a new one", "trader list --key second.credential %s", networkFlags)
 	revokeNewCredential("third")
+}
+
+func TestRecoveryRevivesNoCredentialOfAFastClock(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	counts := map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1}
+	nodes := d.foundNetwork(counts)
+	gateway, registry := nodes[network.RoleGateway][0], nodes[network.RoleRegistry][0]
+	id := d.issueCredential("original", "manage-traders", "exchange.key")
+	issued, err := client.LoadCredential(d.join("original.credential"))
+	require.NoError(t, err)
+	root, err := client.LoadCredential(d.join("exchange.key"))
+	require.NoError(t, err)
+	claims := jwt.MapClaims{}
+	_, _, err = jwt.NewParser(jwt.WithJSONNumber()).ParseUnverified(issued.SignedGrant, claims)
+	require.NoError(t, err)
+	claims["iat_ms"] = time.Now().Add(2 * time.Hour).UnixMilli()
+	issued.SignedGrant, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(root.Key)
+	require.NoError(t, err)
+	require.NoError(t, client.SaveCredential(d.join("leaked.credential"), issued))
+
+	d.runCommand("trader list --key leaked.credential %s", networkFlags)
+	d.runCommand("credential revoke %s --key exchange.key %s", id, networkFlags)
+	d.wipeNodes(gateway)
+	registry.Stop()
+	d.startNodes(gateway, registry)
+	d.waitForStatus(`needs_recovery`)
+	d.runCommand("round get +2 %s", networkFlags)
+	d.recoverGroup(gateway, "")
+	d.requireFailure("is revoked", "trader list --key leaked.credential %s", networkFlags)
 }
 
 func TestStolenRootKey(t *testing.T) {

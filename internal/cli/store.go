@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/revocations"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -29,6 +30,9 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	},
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, founding.Subdirectory)
+	},
+	func(directory *datadir.Directory) ([]datadir.Damage, error) {
+		return datadir.VerifyFiles(directory, revocations.Subdirectory)
 	},
 }
 

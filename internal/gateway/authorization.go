@@ -114,11 +114,13 @@ func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 		return convertError(errors.New("this gateway has not caught up, so it may not know of every revocation"))
 	case g.log.GetProgress().Format < bidlog.SegmentFormat:
 		err = bidlog.ErrNoRevocations
-	case g.log.IsCredentialRevoked(grant.ID):
-		err = fmt.Errorf("credential %q with ID %s is revoked", grant.Name, grant.ID)
 	case !grant.IssuedAt.After(recoveredAt):
 		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
 			grant.Name, grant.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
+	case g.log.IsCredentialRevoked(grant.ID):
+		err = fmt.Errorf("credential %q with ID %s is revoked", grant.Name, grant.ID)
+	case !g.revocations.isCurrent(recoveredAt):
+		return convertError(errors.New("this gateway has yet to fetch the revocations that a recovery may have lost from the registry"))
 	case g.runtime.Env.Now().After(grant.ExpiresAt):
 		err = fmt.Errorf("credential %q has expired", grant.Name)
 	default:
@@ -149,9 +151,14 @@ func (s credentialService) RevokeCredential(
 	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.RevokeCredentialResponse, error) {
 		// A revoked credential may repeat its own revocation, which must not grow the log.
-		if s.log.IsCredentialRevoked(id) {
-			return &tuvalov1.RevokeCredentialResponse{}, nil
+		if !s.log.IsCredentialRevoked(id) {
+			if err := s.log.RevokeCredentials(ctx, id); err != nil {
+				return nil, err
+			}
 		}
-		return &tuvalov1.RevokeCredentialResponse{}, s.log.RevokeCredential(ctx, id)
+		if err := s.revocations.copyNewRevocations(ctx); err != nil {
+			return nil, fmt.Errorf("the revocation is in force, but may not survive a recovery yet: %w", err)
+		}
+		return &tuvalov1.RevokeCredentialResponse{}, nil
 	})
 }

@@ -54,6 +54,8 @@ type gateway struct {
 	metrics   *metrics
 	audit     auditLog
 
+	revocations *revocationCopier
+
 	// hasCheckedRollback is set once the gateway has compared its log with what the keypers remember.
 	hasCheckedRollback atomic.Bool
 }
@@ -82,6 +84,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	}
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
 	g.connectPeerLookups()
+	g.revocations = &revocationCopier{log: g.log, mesh: nodeRuntime.Mesh, getChain: g.follower.GetChain}
+	nodeRuntime.Go("revocation copies", g.revocations.run)
 	g.trees = bidtree.NewCache(g.log)
 	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group.IsLeader)
 	g.admitter = admission.New(admission.Config{

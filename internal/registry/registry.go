@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/revocations"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -92,6 +93,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
+	revocations.ServeCopies(runtime.Data, runtime.Mesh)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
 	runtime.Go("schedule publisher", s.runPublisher)

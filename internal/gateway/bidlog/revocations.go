@@ -78,12 +78,25 @@ func (m *Machine) applyRevokeCredential(batch *pebble.Batch, id credential.ID) e
 // ErrNoRevocations marks a group in which some gateway could not enforce a revocation.
 var ErrNoRevocations = errors.New("delegated credentials need every gateway to be upgraded")
 
-// RevokeCredential records that the credential with id is revoked.
-func (l *Log) RevokeCredential(ctx context.Context, id credential.ID) error {
+// RevokeCredentials records that the credentials with ids are revoked, and waits until this replica has applied that.
+func (l *Log) RevokeCredentials(ctx context.Context, ids ...credential.ID) error {
 	if l.GetProgress().Format < SegmentFormat {
 		return ErrNoRevocations
 	}
-	return proposeItems(ctx, l, commandRevokeCredential, id)
+	if err := proposeItems(ctx, l, commandRevokeCredential, ids...); err != nil {
+		return err
+	}
+	return l.WaitCurrent(ctx)
+}
+
+// ListRevokedCredentials returns the revocations that this replica knows of.
+func (l *Log) ListRevokedCredentials() (ids []credential.ID) {
+	for key := range l.machine.revocations.Load().Range {
+		if id, isCredential := key.(credential.ID); isCredential {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // IsCredentialRevoked reports whether this replica, which may lag, knows of a revocation of id.

@@ -96,6 +96,9 @@ const (
 	KindCheckArchived
 )
 
+// KindRevocations exchanges a market's revoked credentials with a registry node.
+const KindRevocations Kind = 79
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -147,6 +150,8 @@ var kindSpecs = [256]kindSpec{
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 2},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
+
+	KindRevocations: {"revocations", Bulk, gateways, 4 << 20, 3},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},
