@@ -26,6 +26,9 @@ const (
 	minPeerFormat = 2
 )
 
+// CurrentFormat is the highest format of the registry and of the gateways in this version.
+const CurrentFormat = 3
+
 // FormatActivator is a StateMachine whose behaviour depends on the group's format.
 type FormatActivator interface {
 	// ActivateFormat is called at the log index of an activation. It may be called again with the same format.

@@ -3,7 +3,6 @@ package bidlog
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -24,12 +23,10 @@ const (
 )
 
 // ActivateFormat changes the format at the current log index. It moves no data.
+// The group's formats above SegmentFormat only add commands, so they leave Progress.Format as it is.
 func (m *Machine) ActivateFormat(batch *pebble.Batch, format uint32) error {
-	if uint64(format) <= m.progress.Format {
+	if min(uint64(format), SegmentFormat) <= m.progress.Format {
 		return nil
-	}
-	if format != SegmentFormat {
-		return fmt.Errorf("the group activates format %d, expected at most %d: upgrade this gateway", format, SegmentFormat)
 	}
 	progress := &m.progress
 	iterator, err := batch.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixRound}, UpperBound: []byte{prefixRound + 1}})
