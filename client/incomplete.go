@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // ErrIncomplete marks a request about a round that may lack acknowledged bids, because the
@@ -25,13 +24,4 @@ func markIncomplete(err error) error {
 		}
 	}
 	return err
-}
-
-// dropLostAnchor returns nil for the anchor of bids that a recovery has lost, so that such a
-// round is unanchored and not invalid. For a complete round, a different anchor stays an error.
-func dropLostAnchor(anchor *proof.Anchor, root proof.BidRoot) *proof.Anchor {
-	if anchor != nil && root.MayBeIncomplete && anchor.Root != root.Root {
-		return nil
-	}
-	return anchor
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"path"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -44,6 +45,12 @@ func startEarlyNetwork(t *testing.T, lie watchEdit, beforeSummary func(context.C
 	}, 0)
 }
 
+// breakStream leaves the client time to act on a lie, and then lets the truth follow in a new stream.
+func breakStream(ctx context.Context) {
+	wakeup.Sleep(ctx, 300*time.Millisecond)
+	panic(http.ErrAbortHandler)
+}
+
 func waitForCancellation(ctx context.Context) { <-ctx.Done() }
 
 func (m *mockNetwork) requireEarlyRound(t *testing.T, early *client.EarlyRound) {
@@ -80,11 +87,7 @@ func TestEarlyRoundIsDeliveredOnlyWithVerifiedEvidence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// Each stream breaks after the client has had time to act on it, so that the truth can follow a lie.
-			m := startEarlyNetwork(t, lie, func(ctx context.Context) {
-				wakeup.Sleep(ctx, 300*time.Millisecond)
-				panic(http.ErrAbortHandler)
-			})
+			m := startEarlyNetwork(t, lie, breakStream)
 			for early, err := range m.exchange.OpenRoundsEarly(devnettest.NewContext(t), 2) {
 				require.NoError(t, err)
 				m.requireEarlyRound(t, early)
@@ -93,6 +96,37 @@ func TestEarlyRoundIsDeliveredOnlyWithVerifiedEvidence(t *testing.T) {
 			require.Positive(t, m.appliedCount.Load())
 		})
 	}
+}
+
+func TestIncompleteMarkDoesNotOutweighAnAnchorWhoseBidsExist(t *testing.T) {
+	t.Parallel()
+	var isHonest atomic.Bool
+	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.WatchOpeningResponse) {
+		if answer.Summary != nil {
+			answer.Summary.Anchor = convert.EncodeAnchor(m.signAnchor(m.getMockBids()))
+		}
+		if isHonest.Load() {
+			return
+		}
+		subset, key := m.getMockBids()[:3], m.Gateways[0].Key
+		root := buildTree(subset).ComputeRoot(2)
+		root.MayBeIncomplete = true
+		root.Sign(key, m.Chain.ID, 0)
+		if answer.BidCount, answer.BidSet = 3, m.signBidSet(key, 2, subset); answer.Summary != nil {
+			answer.Summary.Root = convert.EncodeBidRoot(root)
+		}
+	}), 1000)
+	// The lie lasts until the client asks whether the anchored bids still exist.
+	m.proxy.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
+		isHonest.CompareAndSwap(false, path.Base(request.URL.Path) == "GetInclusion")
+		return false
+	}))
+	connection := check(client.New(m.Genesis, client.Options{AcceptIncomplete: true}))
+	defer connection.Close()
+	opened, err := check(connection.NewExchange(m.ExchangeKey)).OpenRound(devnettest.NewContext(t), 2)
+	require.NoError(t, err)
+	require.Equal(t, m.getMockBids(), opened.Bids)
+	require.NotNil(t, opened.Anchor)
 }
 
 func TestReleaseFollowsAnEarlyRound(t *testing.T) {

@@ -153,7 +153,7 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 	var reader convert.Reader
 	evidence := &roundEvidence{root: reader.ReadBidRoot(rootMessage)}
 	if anchorMessage != nil {
-		evidence.anchor = dropLostAnchor(reader.ReadAnchor(anchorMessage), evidence.root)
+		evidence.anchor = reader.ReadAnchor(anchorMessage)
 	}
 	root, client := &evidence.root, o.exchange.client
 	switch {
@@ -166,6 +166,13 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 	}
 	if err := client.verifyGatewayAnswer(ctx, gateway, root.Gateway, root.Verify); err != nil {
 		return err
+	}
+	if root.MayBeIncomplete {
+		// The anchor may be that of bids which a recovery has lost.
+		var err error
+		if evidence.anchor, _, err = client.reconcileAnchor(ctx, o.entry, *root, evidence.anchor); err != nil {
+			return err
+		}
 	}
 	if evidence.anchor != nil {
 		if err := evidence.anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {

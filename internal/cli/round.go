@@ -171,9 +171,29 @@ func attachOpening(command *cobra.Command, use func(*session, *client.OpenedRoun
 	})
 }
 
+// addRecomputeFlag adds --recompute. The result corrects one round, if the flag is set.
+func addRecomputeFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
+	isSet := command.Flags().Bool("recompute", false, "open every bid again on this machine, so that no gateway or opener is trusted")
+	return func(s *session, opened *client.OpenedRound) error {
+		if !*isSet {
+			return nil
+		}
+		changedIndexes, err := opened.RecomputeRound(s.ctx)
+		for _, index := range changedIndexes {
+			printNote(command, "round %d: a gateway or opener had opened bid %s of trader %s wrongly; it is printed as recomputed",
+				opened.Release.Round, opened.Bids[index].ID, opened.Bids[index].Trader)
+		}
+		return err
+	}
+}
+
 func newRoundOpenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
-	return attachOpening(command, func(_ *session, opened *client.OpenedRound) error {
+	recomputeRound := addRecomputeFlag(command)
+	return attachOpening(command, func(s *session, opened *client.OpenedRound) error {
+		if err := recomputeRound(s, opened); err != nil {
+			return err
+		}
 		if !isJSON(command) {
 			printNote(command, "round %d has %d bids (bid ID, trader, status, payload) and is %s",
 				opened.Release.Round, len(opened.Bids), describeAnchor(opened.Anchor != nil))

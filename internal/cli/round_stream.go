@@ -116,7 +116,7 @@ func newRoundStreamCommand() *cobra.Command {
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
 	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
 	isEarly := command.Flags().Bool("early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
-	exportRound := addExportFlag(command)
+	recomputeRound, exportRound := addRecomputeFlag(command), addExportFlag(command)
 	isLast := addCountFlag(command)
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
 		exchange, err := s.client.NewExchangeWithCredential(s.credential)
@@ -144,6 +144,9 @@ func newRoundStreamCommand() *cobra.Command {
 		s.announceWait(first)
 		for opened, err := range s.openRounds(exchange, first) {
 			if err != nil {
+				return ignoreInterrupt(command, err)
+			}
+			if err := recomputeRound(s, &opened.OpenedRound); err != nil {
 				return ignoreInterrupt(command, err)
 			}
 			if err := s.printOpenedRound(opened, *isEarly); err != nil {
