@@ -1,0 +1,210 @@
+package openingbench
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const gatewayCount = 5
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+type workload struct {
+	bidCount, roundCount, openerCount int
+	// A round's bids arrive during the biddingDuration before its cutoff.
+	biddingDuration time.Duration
+	// closeDelay counts from the cutoff, and the other two from the trigger time.
+	closeDelay, keyDelay, releaseDelay time.Duration
+	distantGatewayCount                int
+	lossRate                           float64
+}
+
+// BenchmarkOneSite opens rounds beside their workers. Use -benchtime 1x. GOGC=100 gives the figures of a Go program.
+func BenchmarkOneSite(b *testing.B) {
+	for _, load := range []workload{
+		{bidCount: 14_000, roundCount: 10, openerCount: 10, biddingDuration: 2 * time.Second},
+		{bidCount: 300_000, roundCount: 1, openerCount: 40, biddingDuration: 4 * time.Second},
+		{bidCount: 1_000_000, roundCount: 1, openerCount: 40, biddingDuration: 10 * time.Second},
+	} {
+		load.closeDelay, load.keyDelay, load.releaseDelay = 50*time.Millisecond, 15*time.Millisecond, 25*time.Millisecond
+		b.Run(fmt.Sprintf("bids=%d", load.bidCount), load.measureRounds)
+	}
+}
+
+// BenchmarkRegions has three distant gateways. One opener stands for the client's own cores. Use -benchtime 1x.
+func BenchmarkRegions(b *testing.B) {
+	for _, bidCount := range []int{4000, 14_000} {
+		for _, lossRate := range []float64{0, 0.01} {
+			b.Run(fmt.Sprintf("bids=%d/loss=%g", bidCount, lossRate), workload{
+				bidCount: bidCount, roundCount: 60, openerCount: 1, biddingDuration: 2 * time.Second,
+				closeDelay: 120 * time.Millisecond, keyDelay: 86 * time.Millisecond, releaseDelay: 131 * time.Millisecond,
+				distantGatewayCount: 3, lossRate: lossRate,
+			}.measureRounds)
+		}
+	}
+}
+
+// startNetwork returns the gateways, and the flags with which the CLI uses the network.
+func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags []string) {
+	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, keyLink: rate.NewLimiter(100e6, 256<<10)}
+	epoch := networktest.New(b, networktest.Options{}).GetEntry(1).Epoch.Record.Epoch
+	for round := range uint64(load.roundCount) {
+		m.rounds[round+1] = newMockRound(b, network.Round(round+1), epoch, load.bidCount)
+	}
+	runtime.GC()
+	servers := make([]*httptest.Server, gatewayCount+load.openerCount)
+	for index := range servers {
+		servers[index] = httptest.NewUnstartedServer(nil)
+		b.Cleanup(servers[index].Close)
+	}
+	m.Network = networktest.New(b, networktest.Options{
+		Gateways: gatewayCount, Period: 500 * time.Millisecond, EpochRounds: 1000,
+		GenesisTime: time.Now().Add(load.biddingDuration + 2*time.Second).Truncate(time.Second),
+		EditGenesis: func(genesis *network.Genesis) {
+			for _, role := range network.Roles {
+				for index := range genesis.Roster.GetMembers(role) {
+					server := servers[index]
+					if role != network.RoleGateway {
+						server = httptest.NewServer(http.NotFoundHandler())
+						b.Cleanup(server.Close)
+					}
+					genesis.Roster.GetMembers(role)[index].URL = "http://" + server.Listener.Addr().String()
+				}
+			}
+		},
+	})
+	for _, round := range m.rounds {
+		votes := networktest.SignVotes(m.Registries, len(m.Registries), round.set.ComputeAnchorDigest(m.Chain.ID))
+		round.release, round.anchor = m.ComputeRelease(round.set.Round), convert.EncodeAnchor(&proof.Anchor{BidSet: round.set, Signatures: votes})
+	}
+	for index, node := range m.Gateways {
+		gateways = append(gateways, m.startGateway(servers[index], node, index < load.distantGatewayCount))
+	}
+	var list client.OpenerList
+	for _, server := range servers[gatewayCount:] {
+		list.Openers = append(list.Openers, m.startOpener(b, server))
+	}
+	directory := b.TempDir()
+	flags = []string{"--key", filepath.Join(directory, "exchange.key")}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(m.ExchangeKey)
+	require.NoError(b, errors.Join(err, keyfile.CreatePEM(flags[1], "PRIVATE KEY", encodedKey)))
+	for name, value := range map[string]any{"network": m.Genesis, "openers": list} {
+		data, err := json.Marshal(value)
+		require.NoError(b, errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600)))
+		flags = append(flags, "--"+name, filepath.Join(directory, name))
+	}
+	return gateways, flags
+}
+
+func (m *mockNetwork) attachWorker(server *httptest.Server, node networktest.Node) *mockWorker {
+	worker, mux := &mockWorker{network: m, node: node, cores: make(chan struct{}, 1)}, http.NewServeMux()
+	options := connect.WithCompression("gzip", nil, nil)
+	mux.Handle(tuvalov1connect.NewNodeServiceHandler(worker, options))
+	mux.Handle(tuvalov1connect.NewScheduleServiceHandler(worker, options))
+	mux.Handle(tuvalov1connect.NewOpeningServiceHandler(worker, options))
+	mux.Handle(tuvalov1connect.NewExchangeServiceHandler(worker, options))
+	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(worker, options))
+	server.Config.Handler, server.Config.HTTP2 = mux, &http.HTTP2Config{MaxConcurrentStreams: 8192}
+	return worker
+}
+
+func (m *mockNetwork) startGateway(server *httptest.Server, node networktest.Node, isDistant bool) *mockWorker {
+	worker := m.attachWorker(server, node)
+	if isDistant {
+		server.Listener = distantListener{server.Listener, m.lossRate}
+	}
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	return worker
+}
+
+func (m *mockNetwork) startOpener(b *testing.B, server *httptest.Server) client.Opener {
+	key := m.DeriveKey("opener")
+	certificate, err := pinnedtls.CreateCertificate(key)
+	require.NoError(b, err)
+	m.attachWorker(server, networktest.Node{})
+	server.EnableHTTP2, server.TLS = true, pinnedtls.CreateConfig(certificate, "", func(network.Identity) bool { return true })
+	server.StartTLS()
+	return client.Opener{URL: server.URL, Identity: network.GetIdentity(key)}
+}
+
+// readRound consumes a line of "round stream --json", checks its count of valid bids, and returns
+// the times from the trigger until the SDK had delivered the round and until the line has ended.
+func (load workload) readRound(b *testing.B, output *bufio.Reader) (plaintextMs, printedMs float64) {
+	var header struct {
+		TriggerTime time.Time `json:"trigger_time"`
+		ReceivedAt  time.Time `json:"received_at"`
+	}
+	start, err := output.ReadBytes('[')
+	require.NoError(b, errors.Join(err, json.Unmarshal(append(start, "]}"...), &header)))
+	for range load.bidCount {
+		object, err := output.ReadSlice('}')
+		if err != nil || !bytes.Contains(object[110:150], []byte(`"ok"`)) {
+			b.Fatalf("expected a valid bid, got %.200q with the error %v", object, err)
+		}
+	}
+	end, err := output.ReadString('\n')
+	printedAt := time.Now()
+	require.NoError(b, err)
+	require.Equal(b, "]}\n", end)
+	_, err = output.ReadString('\n') // The release.
+	require.NoError(b, err)
+	return header.ReceivedAt.Sub(header.TriggerTime).Seconds() * 1000, printedAt.Sub(header.TriggerTime).Seconds() * 1000
+}
+
+func (load workload) measureRounds(b *testing.B) {
+	for b.Loop() {
+		gateways, flags := load.startNetwork(b)
+		arguments := []string{"round", "stream", "--early", "--json", "--from", "1", "--count", strconv.Itoa(load.roundCount)}
+		command := exec.CommandContext(devnettest.NewContext(b), os.Args[0], append(arguments, flags...)...)
+		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=8"), os.Stderr
+		pipe, err := command.StdoutPipe()
+		require.NoError(b, errors.Join(err, command.Start()))
+		output := bufio.NewReaderSize(pipe, 1<<20)
+		plaintextMs, printedMs := make([]float64, load.roundCount), make([]float64, load.roundCount)
+		for index := range load.roundCount {
+			plaintextMs[index], printedMs[index] = load.readRound(b, output)
+		}
+		require.NoError(b, command.Wait())
+		for name, samples := range map[string][]float64{"plaintext": plaintextMs, "printed": printedMs} {
+			slices.Sort(samples)
+			b.ReportMetric(samples[len(samples)/2], name+"-p50-ms")
+			b.ReportMetric(slices.Max(samples), name+"-max-ms")
+		}
+		servedCounts := convert.Map(gateways, func(gateway *mockWorker) int64 { return gateway.servedBidCount.Load() })
+		b.ReportMetric(float64(slices.Max(servedCounts))/float64(load.bidCount*load.roundCount), "busiest-share")
+		b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "cpu-s")
+		b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "resident-MiB")
+		b.ReportMetric(0, "ns/op")
+	}
+}
