@@ -15,6 +15,7 @@ type metrics struct {
 
 func newMetrics(g *gateway) *metrics {
 	g.reportHistory()
+	g.runtime.OnStatus(g.fillOpeningStatus)
 	const prefix = "tuvalo_gateway_"
 	factory := promauto.With(g.runtime.Metrics)
 	addGauge := func(name, help string, read func() float64) {

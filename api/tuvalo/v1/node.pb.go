@@ -149,6 +149,10 @@ type NodeStatus struct {
 	// Gateways: how long before its trigger time a round closes, and the highest round that is past that cutoff.
 	CutoffMarginMs uint32 `protobuf:"varint,31,opt,name=cutoff_margin_ms,json=cutoffMarginMs,proto3" json:"cutoff_margin_ms,omitempty"`
 	CutoffRound    uint64 `protobuf:"varint,32,opt,name=cutoff_round,json=cutoffRound,proto3" json:"cutoff_round,omitempty"`
+	// Gateways, unless the cutoff margin is 0.
+	Anchors *AnchorStatus `protobuf:"bytes,81,opt,name=anchors,proto3" json:"anchors,omitempty"`
+	// Gateways: released rounds that are not closed, and so cannot open.
+	UnclosedRoundCount uint64 `protobuf:"varint,82,opt,name=unclosed_round_count,json=unclosedRoundCount,proto3" json:"unclosed_round_count,omitempty"`
 	// The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
 	PairingKernel string `protobuf:"bytes,42,opt,name=pairing_kernel,json=pairingKernel,proto3" json:"pairing_kernel,omitempty"`
 	// What an operator should correct, although the node does its job.
@@ -385,6 +389,20 @@ func (x *NodeStatus) GetCutoffRound() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetAnchors() *AnchorStatus {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnclosedRoundCount() uint64 {
+	if x != nil {
+		return x.UnclosedRoundCount
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetPairingKernel() string {
 	if x != nil {
 		return x.PairingKernel
@@ -427,6 +445,85 @@ func (x *NodeStatus) GetNeededMarginMs() uint32 {
 	return 0
 }
 
+type AnchorStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The most recent rounds since the gateway started, at most 60, and how many of them have an anchor.
+	RoundCount    uint32 `protobuf:"varint,1,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	AnchoredCount uint32 `protobuf:"varint,2,opt,name=anchored_count,json=anchoredCount,proto3" json:"anchored_count,omitempty"`
+	// The current epoch's registry nodes that the gateway reaches, and how many must sign an anchor.
+	SignerCount uint32 `protobuf:"varint,3,opt,name=signer_count,json=signerCount,proto3" json:"signer_count,omitempty"`
+	Threshold   uint32 `protobuf:"varint,4,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	// Set while 3 of the last 10 rounds have no anchor, or too few signers are reachable.
+	FailureCause  string `protobuf:"bytes,5,opt,name=failure_cause,json=failureCause,proto3" json:"failure_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnchorStatus) Reset() {
+	*x = AnchorStatus{}
+	mi := &file_tuvalo_v1_node_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnchorStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnchorStatus) ProtoMessage() {}
+
+func (x *AnchorStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_node_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnchorStatus.ProtoReflect.Descriptor instead.
+func (*AnchorStatus) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AnchorStatus) GetRoundCount() uint32 {
+	if x != nil {
+		return x.RoundCount
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetAnchoredCount() uint32 {
+	if x != nil {
+		return x.AnchoredCount
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetSignerCount() uint32 {
+	if x != nil {
+		return x.SignerCount
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetThreshold() uint32 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *AnchorStatus) GetFailureCause() string {
+	if x != nil {
+		return x.FailureCause
+	}
+	return ""
+}
+
 type DkgStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -441,7 +538,7 @@ type DkgStatus struct {
 
 func (x *DkgStatus) Reset() {
 	*x = DkgStatus{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +550,7 @@ func (x *DkgStatus) String() string {
 func (*DkgStatus) ProtoMessage() {}
 
 func (x *DkgStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[3]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +563,7 @@ func (x *DkgStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DkgStatus.ProtoReflect.Descriptor instead.
 func (*DkgStatus) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DkgStatus) GetEpoch() uint64 {
@@ -513,7 +610,7 @@ type GetRosterChangesRequest struct {
 
 func (x *GetRosterChangesRequest) Reset() {
 	*x = GetRosterChangesRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +622,7 @@ func (x *GetRosterChangesRequest) String() string {
 func (*GetRosterChangesRequest) ProtoMessage() {}
 
 func (x *GetRosterChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[4]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +635,7 @@ func (x *GetRosterChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterChangesRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterChangesRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetRosterChangesRequest) GetAfterVersion() uint64 {
@@ -558,7 +655,7 @@ type GetRosterChangesResponse struct {
 
 func (x *GetRosterChangesResponse) Reset() {
 	*x = GetRosterChangesResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +667,7 @@ func (x *GetRosterChangesResponse) String() string {
 func (*GetRosterChangesResponse) ProtoMessage() {}
 
 func (x *GetRosterChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[5]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +680,7 @@ func (x *GetRosterChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterChangesResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterChangesResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRosterChangesResponse) GetChanges() []*RosterChange {
@@ -602,7 +699,7 @@ type GetAssignmentRequest struct {
 
 func (x *GetAssignmentRequest) Reset() {
 	*x = GetAssignmentRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +711,7 @@ func (x *GetAssignmentRequest) String() string {
 func (*GetAssignmentRequest) ProtoMessage() {}
 
 func (x *GetAssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[6]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +724,7 @@ func (x *GetAssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssignmentRequest.ProtoReflect.Descriptor instead.
 func (*GetAssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetAssignmentRequest) GetRound() uint64 {
@@ -647,7 +744,7 @@ type GetAssignmentResponse struct {
 
 func (x *GetAssignmentResponse) Reset() {
 	*x = GetAssignmentResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +756,7 @@ func (x *GetAssignmentResponse) String() string {
 func (*GetAssignmentResponse) ProtoMessage() {}
 
 func (x *GetAssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[7]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +769,7 @@ func (x *GetAssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAssignmentResponse.ProtoReflect.Descriptor instead.
 func (*GetAssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetAssignmentResponse) GetAssignment() *SignedAssignment {
@@ -702,7 +799,7 @@ type GetRoundRequest struct {
 
 func (x *GetRoundRequest) Reset() {
 	*x = GetRoundRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +811,7 @@ func (x *GetRoundRequest) String() string {
 func (*GetRoundRequest) ProtoMessage() {}
 
 func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[8]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +824,7 @@ func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRoundRequest) GetSelector() isGetRoundRequest_Selector {
@@ -780,7 +877,7 @@ type GetRoundResponse struct {
 
 func (x *GetRoundResponse) Reset() {
 	*x = GetRoundResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +889,7 @@ func (x *GetRoundResponse) String() string {
 func (*GetRoundResponse) ProtoMessage() {}
 
 func (x *GetRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +902,7 @@ func (x *GetRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRoundResponse) GetRelease() *Release {
@@ -825,7 +922,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +934,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +947,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WatchRoundsRequest) GetFirstRound() uint64 {
@@ -869,7 +966,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +978,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +991,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchRoundsResponse) GetReleases() []*Release {
@@ -911,8 +1008,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xda\n" +
-	"\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xbf\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -944,7 +1040,9 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x127\n" +
 	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x03R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
-	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x12%\n" +
+	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x121\n" +
+	"\aanchors\x18Q \x01(\v2\x17.tuvalo.v1.AnchorStatusR\aanchors\x120\n" +
+	"\x14unclosed_round_count\x18R \x01(\x04R\x12unclosedRoundCount\x12%\n" +
 	"\x0epairing_kernel\x18* \x01(\tR\rpairingKernel\x12\x1a\n" +
 	"\bwarnings\x18+ \x03(\tR\bwarnings\x12.\n" +
 	"\x13intake_window_bytes\x18< \x01(\x04R\x11intakeWindowBytes\x12%\n" +
@@ -954,7 +1052,14 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x0f_last_bid_roundB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
 	"\x11_history_completeB\x18\n" +
-	"\x16_oldest_roster_version\"\xb2\x01\n" +
+	"\x16_oldest_roster_version\"\xbc\x01\n" +
+	"\fAnchorStatus\x12\x1f\n" +
+	"\vround_count\x18\x01 \x01(\rR\n" +
+	"roundCount\x12%\n" +
+	"\x0eanchored_count\x18\x02 \x01(\rR\ranchoredCount\x12!\n" +
+	"\fsigner_count\x18\x03 \x01(\rR\vsignerCount\x12\x1c\n" +
+	"\tthreshold\x18\x04 \x01(\rR\tthreshold\x12#\n" +
+	"\rfailure_cause\x18\x05 \x01(\tR\ffailureCause\"\xb2\x01\n" +
 	"\tDkgStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12#\n" +
@@ -1005,50 +1110,52 @@ func file_tuvalo_v1_node_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_node_proto_rawDescData
 }
 
-var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tuvalo_v1_node_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: tuvalo.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: tuvalo.v1.GetStatusResponse
 	(*NodeStatus)(nil),               // 2: tuvalo.v1.NodeStatus
-	(*DkgStatus)(nil),                // 3: tuvalo.v1.DkgStatus
-	(*GetRosterChangesRequest)(nil),  // 4: tuvalo.v1.GetRosterChangesRequest
-	(*GetRosterChangesResponse)(nil), // 5: tuvalo.v1.GetRosterChangesResponse
-	(*GetAssignmentRequest)(nil),     // 6: tuvalo.v1.GetAssignmentRequest
-	(*GetAssignmentResponse)(nil),    // 7: tuvalo.v1.GetAssignmentResponse
-	(*GetRoundRequest)(nil),          // 8: tuvalo.v1.GetRoundRequest
-	(*GetRoundResponse)(nil),         // 9: tuvalo.v1.GetRoundResponse
-	(*WatchRoundsRequest)(nil),       // 10: tuvalo.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),      // 11: tuvalo.v1.WatchRoundsResponse
-	(*IncompleteRounds)(nil),         // 12: tuvalo.v1.IncompleteRounds
-	(*RosterChange)(nil),             // 13: tuvalo.v1.RosterChange
-	(*SignedAssignment)(nil),         // 14: tuvalo.v1.SignedAssignment
-	(*EndorsedEpoch)(nil),            // 15: tuvalo.v1.EndorsedEpoch
-	(*Release)(nil),                  // 16: tuvalo.v1.Release
+	(*AnchorStatus)(nil),             // 3: tuvalo.v1.AnchorStatus
+	(*DkgStatus)(nil),                // 4: tuvalo.v1.DkgStatus
+	(*GetRosterChangesRequest)(nil),  // 5: tuvalo.v1.GetRosterChangesRequest
+	(*GetRosterChangesResponse)(nil), // 6: tuvalo.v1.GetRosterChangesResponse
+	(*GetAssignmentRequest)(nil),     // 7: tuvalo.v1.GetAssignmentRequest
+	(*GetAssignmentResponse)(nil),    // 8: tuvalo.v1.GetAssignmentResponse
+	(*GetRoundRequest)(nil),          // 9: tuvalo.v1.GetRoundRequest
+	(*GetRoundResponse)(nil),         // 10: tuvalo.v1.GetRoundResponse
+	(*WatchRoundsRequest)(nil),       // 11: tuvalo.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),      // 12: tuvalo.v1.WatchRoundsResponse
+	(*IncompleteRounds)(nil),         // 13: tuvalo.v1.IncompleteRounds
+	(*RosterChange)(nil),             // 14: tuvalo.v1.RosterChange
+	(*SignedAssignment)(nil),         // 15: tuvalo.v1.SignedAssignment
+	(*EndorsedEpoch)(nil),            // 16: tuvalo.v1.EndorsedEpoch
+	(*Release)(nil),                  // 17: tuvalo.v1.Release
 }
 var file_tuvalo_v1_node_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.v1.GetStatusResponse.status:type_name -> tuvalo.v1.NodeStatus
-	3,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
-	12, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
-	13, // 3: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
-	14, // 4: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
-	15, // 5: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	16, // 6: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
-	16, // 7: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
-	0,  // 8: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
-	4,  // 9: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
-	6,  // 10: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
-	8,  // 11: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
-	10, // 12: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
-	1,  // 13: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
-	5,  // 14: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
-	7,  // 15: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
-	9,  // 16: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
-	11, // 17: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
+	13, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	3,  // 3: tuvalo.v1.NodeStatus.anchors:type_name -> tuvalo.v1.AnchorStatus
+	14, // 4: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
+	15, // 5: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
+	16, // 6: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	17, // 7: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
+	17, // 8: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
+	0,  // 9: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
+	5,  // 10: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
+	7,  // 11: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
+	9,  // 12: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
+	11, // 13: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
+	1,  // 14: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
+	6,  // 15: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
+	8,  // 16: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
+	10, // 17: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
+	12, // 18: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_node_proto_init() }
@@ -1059,7 +1166,7 @@ func file_tuvalo_v1_node_proto_init() {
 	file_tuvalo_v1_network_proto_init()
 	file_tuvalo_v1_recovery_proto_init()
 	file_tuvalo_v1_node_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tuvalo_v1_node_proto_msgTypes[8].OneofWrappers = []any{
+	file_tuvalo_v1_node_proto_msgTypes[9].OneofWrappers = []any{
 		(*GetRoundRequest_Round)(nil),
 		(*GetRoundRequest_Latest)(nil),
 	}
@@ -1069,7 +1176,7 @@ func file_tuvalo_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_node_proto_rawDesc), len(file_tuvalo_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -69,6 +69,7 @@ func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log
 	runtime.Mesh.Handle(transport.KindCountersignature, s.handleCountersignature)
 	runtime.Go("bid set offers", s.runOffers)
 	runtime.Go("anchor commits", s.runCommitter)
+	registerCoverageMonitor(s)
 	return s
 }
 

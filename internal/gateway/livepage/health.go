@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"time"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// stopTimeout is the bound of promise 3. A release that is this late has stopped.
-	stopTimeout = 3 * time.Second
+	// roundDeadline is the bound of promises 3 and 8. Beyond it a round is late.
+	roundDeadline = 3 * time.Second
 	// startTimeout is how long a gateway may take to connect before the page believes what it sees.
 	startTimeout = 10 * time.Second
 )
@@ -46,14 +47,15 @@ func (g groupState) explainShortage(noun string) string {
 	return fmt.Sprintf("this gateway reaches %d of %d %s, and %d are needed", g.UpCount, g.Count, noun, g.NeededCount)
 }
 
-// health is the page's headline. State is "starting", "stopped", "refusing", "no_spare", "degraded" or "live".
+// health is the page's headline. State is "starting", "stopped", "not_opening", "refusing", "limited",
+// "unanchored", "no_spare", "degraded" or "live".
 type health struct {
 	State    string   `json:"state"`
 	Messages []string `json:"messages,omitempty"`
 }
 
 // assessHealth puts what a trader would notice before what only an operator can act on.
-func (s *server) assessHealth(state *snapshot, lastReleaseAt time.Time) (result health) {
+func (s *server) assessHealth(state *snapshot, status *tuvalov1.NodeStatus, lastReleaseAt time.Time) (result health) {
 	addFinding := func(name, message string) {
 		result = health{cmp.Or(result.State, name), append(result.Messages, message)}
 	}
@@ -65,15 +67,28 @@ func (s *server) assessHealth(state *snapshot, lastReleaseAt time.Time) (result 
 	}
 	registryShortage := state.Registry.explainShortage("registry nodes")
 	period := time.Duration(state.PeriodMillis) * time.Millisecond
-	if time.Since(cmp.Or(lastReleaseAt, s.startedAt)) > period+stopTimeout {
+	if time.Since(cmp.Or(lastReleaseAt, s.startedAt)) > period+roundDeadline {
 		cause := "no release has reached this gateway"
 		if state.TriggeredRound > state.ScheduledRound {
 			cause = "no key is scheduled for the due rounds"
 		}
 		addFinding("stopped", "releases have stopped: "+cmp.Or(registryShortage, state.Committee.explainShortage("keypers"), cause))
 	}
-	if cause := cmp.Or(state.Gateways.explainShortage("voting gateways"), registryShortage, s.ExplainRefusals()); cause != "" {
+	gatewayShortage := state.Gateways.explainShortage("voting gateways")
+	unclosedCount := status.GetUnclosedRoundCount()
+	if gatewayShortage != "" || unclosedCount > 1+uint64(roundDeadline/period) {
+		cause := fmt.Sprintf("the gateways have not closed %d rounds whose keys are released", unclosedCount)
+		addFinding("not_opening", "rounds have stopped opening: "+cmp.Or(gatewayShortage, cause))
+	}
+	if cause := cmp.Or(gatewayShortage, registryShortage, s.ExplainRefusals()); cause != "" {
 		addFinding("refusing", "bids are not being accepted: "+cause)
+	}
+	if status.GetIntakeLimited() {
+		addFinding("limited", "some bids are being refused: intake is limited by the link to "+
+			cmp.Or(status.GetIntakeLimitingPeer(), "the other gateways"))
+	}
+	if cause := status.GetAnchors().GetFailureCause(); cause != "" {
+		addFinding("unanchored", "rounds are not being anchored: "+cause)
 	}
 	if state.Committee.UpCount == state.Committee.NeededCount {
 		addFinding("no_spare", "there is no spare keyper: releases stop if another one fails")

@@ -2,6 +2,7 @@ package livepage
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -34,10 +37,21 @@ type History interface {
 // requestError is the viewer's mistake. Any other error is worth a retry.
 type requestError struct{ error }
 
+// The states of an answer. A round is pending or opened, and a receipt has any state but opened.
+const (
+	statePending  = "pending"
+	stateOpened   = "opened"
+	stateIncluded = "included"
+	stateAbsent   = "absent"
+	stateExpired  = "expired"
+)
+
+var errPending = errors.New("has not opened at this gateway yet")
+
 func (s *server) serveLookup(answer func(context.Context, *http.Request) ([]byte, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		if !s.lookups.Allow() {
-			http.Error(writer, "this gateway is answering too many lookups; try again in a moment", http.StatusTooManyRequests)
+			writeError(writer, http.StatusTooManyRequests, errors.New("this gateway is answering too many lookups"))
 			return
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), lookupTimeout)
@@ -45,74 +59,114 @@ func (s *server) serveLookup(answer func(context.Context, *http.Request) ([]byte
 		request.Body = http.MaxBytesReader(writer, request.Body, maxReceiptSize)
 		encoded, err := answer(ctx, request)
 		if _, isMistake := errors.AsType[requestError](err); isMistake {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
+			writeError(writer, http.StatusBadRequest, err)
 		} else if err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			writeError(writer, http.StatusServiceUnavailable, err)
 		} else {
 			writeJSON(writer, encoded)
 		}
 	}
 }
 
+func writeError(writer http.ResponseWriter, statusCode int, err error) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(map[string]string{"error": err.Error()}) // The viewer may be gone.
+}
+
+// explainUnavailable replaces an error of History, which is written for operators and is usually a timeout.
+func (s *server) explainUnavailable(round network.Round) error {
+	shortage := s.describeGroup(s.Schedule.GetChain().GetGateways()).explainShortage("voting gateways")
+	return fmt.Errorf("the key of round %d is released, but the round cannot be read yet: %s",
+		round, cmp.Or(shortage, s.ExplainRefusals(), "this gateway is catching up"))
+}
+
 // checkReleased explains why a round has no key, so that no lookup waits for it.
 func (s *server) checkReleased(round network.Round) error {
-	genesis, status := s.Schedule.GetChain().Genesis, s.GetStatus()
-	if err := genesis.CheckRound(round); err != nil {
+	status := s.GetStatus()
+	if err := s.Schedule.GetChain().Genesis.CheckRound(round); err != nil {
 		return requestError{err}
 	}
 	if first := status.GetFirstScheduledRound(); uint64(round) < first {
 		return requestError{fmt.Errorf("round %d does not exist: the network's first round is %d", round, first)}
 	}
 	if uint64(round) > status.GetReleasedRound() {
-		due := genesis.GetTriggerTime(round).UTC().Format(time.DateTime)
-		return requestError{fmt.Errorf("round %d has not opened yet: it is due at %s UTC", round, due)}
+		return fmt.Errorf("round %d %w", round, errPending)
 	}
 	return nil
 }
 
-func (s *server) findProof(ctx context.Context, request *http.Request) (*proof.Proof, *network.ScheduleEntry, error) {
+// isDue reports whether a round may have been released elsewhere, which the page must then not deny.
+func (s *server) isDue(round network.Round) bool {
+	return uint64(round) <= s.GetStatus().GetTriggeredRound() || round <= s.Schedule.GetChain().Genesis.GetDueRound(time.Now())
+}
+
+// parseReleasedRound also returns the round with errPending.
+func (s *server) parseReleasedRound(request *http.Request) (network.Round, error) {
 	number, err := strconv.ParseUint(request.PathValue("round"), 10, 64)
 	if err != nil {
-		return nil, nil, requestError{fmt.Errorf("%.40q is not a round number", request.PathValue("round"))}
+		return 0, requestError{fmt.Errorf("%.40q is not a round number", request.PathValue("round"))}
 	}
-	round := network.Round(number)
-	if err := s.checkReleased(round); err != nil {
-		return nil, nil, err
-	}
+	return network.Round(number), s.checkReleased(network.Round(number))
+}
+
+func (s *server) findProof(ctx context.Context, round network.Round) (*proof.Proof, *network.ScheduleEntry, error) {
 	found, err := s.History.WaitProof(ctx, round)
 	if err != nil {
-		return nil, nil, fmt.Errorf("round %d has opened, but this gateway does not have its proof yet: %w", round, err)
+		return nil, nil, s.explainUnavailable(round)
 	}
 	entry, err := s.Schedule.FetchEntry(ctx, round)
-	return found, entry, err
+	if err != nil {
+		return nil, nil, s.explainUnavailable(round)
+	}
+	return found, entry, nil
 }
 
 type roundDetails struct {
+	State string `json:"state"`
 	*proof.Opening
+	Late            bool   `json:"late"`
 	BidCount        uint64 `json:"bid_count"`
 	MayBeIncomplete bool   `json:"may_be_incomplete"`
 }
 
 func (s *server) describeRound(ctx context.Context, request *http.Request) ([]byte, error) {
-	found, entry, err := s.findProof(ctx, request)
+	round, err := s.parseReleasedRound(request)
+	if errors.Is(err, errPending) {
+		triggerTime := s.Schedule.GetChain().Genesis.GetTriggerTime(round)
+		return json.Marshal(map[string]any{"state": statePending, "round": round, "trigger_time": triggerTime, "due": s.isDue(round)})
+	} else if err != nil {
+		return nil, err
+	}
+	root, err := s.History.WaitRoot(ctx, round)
+	if err != nil {
+		return nil, s.explainUnavailable(round)
+	}
+	found, entry, err := s.findProof(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	opening, verifyErr := found.Verify(s.Schedule.GetChain(), entry)
-	root, rootErr := s.History.WaitRoot(ctx, found.Release.Round)
-	if err := errors.Join(verifyErr, rootErr); err != nil {
+	opening, err := found.Verify(s.Schedule.GetChain(), entry)
+	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(roundDetails{opening, root.BidCount, root.MayBeIncomplete})
+	return json.Marshal(roundDetails{
+		State: stateOpened, Opening: opening, Late: opening.OpenedAt.After(opening.TriggerTime.Add(roundDeadline)),
+		BidCount: root.BidCount, MayBeIncomplete: root.MayBeIncomplete,
+	})
 }
 
 func (s *server) exportProof(ctx context.Context, request *http.Request) ([]byte, error) {
-	found, entry, err := s.findProof(ctx, request)
+	round, err := s.parseReleasedRound(request)
+	if err != nil {
+		return nil, err
+	}
+	found, entry, err := s.findProof(ctx, round)
 	if err != nil {
 		return nil, err
 	}
 	var file bytes.Buffer
-	chain, round := s.Schedule.GetChain(), found.Release.Round
+	chain := s.Schedule.GetChain()
 	writer, err := proof.NewWriter(&file, chain.ID, round, round)
 	if err == nil {
 		err = errors.Join(writer.Add(chain, entry, found), writer.Close())
@@ -121,17 +175,25 @@ func (s *server) exportProof(ctx context.Context, request *http.Request) ([]byte
 }
 
 type receiptVerdict struct {
-	Round network.Round `json:"round"`
-	BidID bid.ID        `json:"bid_id"`
-	// Included is nil until the round has opened.
-	Included *bool `json:"included"`
-	Anchored bool  `json:"anchored"`
+	IsDue           bool          `json:"due"`
+	Round           network.Round `json:"round"`
+	BidID           bid.ID        `json:"bid_id"`
+	State           string        `json:"state"`
+	MayBeIncomplete bool          `json:"may_be_incomplete"`
+	Anchored        bool          `json:"anchored"`
 }
 
 func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byte, error) {
 	chain := s.Schedule.GetChain()
 	var receipt *proof.Receipt
 	data, err := io.ReadAll(request.Body)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, requestError{fmt.Errorf("this text is larger than %d KiB; paste one receipt", maxReceiptSize>>10)}
+	}
+	if !bytes.ContainsRune(data, '{') {
+		return nil, requestError{errors.New(`this is not a receipt's JSON; "tuvalo bid submit --json" prints that, ` +
+			`and "tuvalo bid lookup BID_ID --json" prints it again`)}
+	}
 	if err == nil {
 		receipt, err = proof.ParseReceipt(data)
 	}
@@ -141,14 +203,29 @@ func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byt
 	if err != nil {
 		return nil, requestError{fmt.Errorf("this is not a valid receipt of this network: %w", err)}
 	}
-	verdict := receiptVerdict{Round: receipt.Round, BidID: receipt.BidID}
-	if s.checkReleased(receipt.Round) == nil {
-		inclusion, err := s.History.WaitInclusion(ctx, receipt.Round, receipt.BidHash)
-		if err != nil {
-			return nil, fmt.Errorf("the receipt is valid, but its round cannot be searched: %w", err)
-		}
-		isIncluded := slices.ContainsFunc(inclusion.Leaves, func(leaf proof.Leaf) bool { return leaf.BidHash == receipt.BidHash })
-		verdict.Included, verdict.Anchored = &isIncluded, inclusion.Anchor != nil
+	verdict, err := s.findVerdict(ctx, receipt)
+	if err != nil {
+		return nil, err
 	}
 	return json.Marshal(verdict)
+}
+
+func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (receiptVerdict, error) {
+	verdict := receiptVerdict{Round: receipt.Round, BidID: receipt.BidID, State: statePending, IsDue: s.isDue(receipt.Round)}
+	if uint64(receipt.Round) > s.GetStatus().GetReleasedRound() {
+		return verdict, nil
+	}
+	inclusion, err := s.History.WaitInclusion(ctx, receipt.Round, receipt.BidHash)
+	switch {
+	case connect.CodeOf(err) == connect.CodeFailedPrecondition:
+		verdict.State = stateExpired
+	case err != nil:
+		return verdict, fmt.Errorf("the receipt is valid; %w", s.explainUnavailable(receipt.Round))
+	case slices.ContainsFunc(inclusion.Leaves, func(leaf proof.Leaf) bool { return leaf.BidHash == receipt.BidHash }):
+		verdict.State = stateIncluded
+	default:
+		verdict.State = stateAbsent
+	}
+	verdict.Anchored, verdict.MayBeIncomplete = inclusion.Anchor != nil, inclusion.Root.MayBeIncomplete
+	return verdict, nil
 }

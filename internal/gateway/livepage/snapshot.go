@@ -63,6 +63,20 @@ type snapshot struct {
 	DKG            *tuvalov1.DkgStatus `json:"dkg"`
 	// DKGKeyperCount is the size of the latest roster, which a new DKG uses.
 	DKGKeyperCount int `json:"dkg_keyper_count"`
+
+	Anchors            *tuvalov1.AnchorStatus `json:"anchors,omitempty"`
+	CutoffMarginMillis uint32                 `json:"cutoff_margin_ms"`
+	NeededMarginMillis uint32                 `json:"needed_margin_ms"`
+	// Markets is empty in a network without named markets.
+	Markets []marketLink `json:"markets,omitempty"`
+}
+
+// marketLink leads to the page of one market's first gateway. Gateways of different markets know nothing else of each other.
+type marketLink struct {
+	Name       string `json:"name"`
+	URL        string `json:"url"`
+	IsCurrent  bool   `json:"current"`
+	IsRetiring bool   `json:"retiring"`
 }
 
 type keyperState struct {
@@ -77,6 +91,7 @@ type roundState struct {
 	Round network.Round `json:"round"`
 	// LatencyMillis counts from the due time. It is nil while the round is not released.
 	LatencyMillis *float64 `json:"latency_ms"`
+	IsLate        bool     `json:"late"`
 	KeyperCount   int      `json:"keyper_count"`
 	// Key is set for the listed rounds only.
 	Key network.G2 `json:"key,omitzero"`
@@ -108,6 +123,8 @@ func (s *server) buildSnapshot() snapshot {
 		Gateways: s.describeGroup(chain.GetGateways()),
 		Keypers:  listKeypers(committee, reports), Rounds: s.listRounds(reports), Epochs: s.listEpochs(current),
 		DKG: status.GetDkg(), DKGKeyperCount: len(chain.GetLatestRoster().Keypers),
+		Anchors: status.GetAnchors(), CutoffMarginMillis: status.GetCutoffMarginMs(), NeededMarginMillis: status.GetNeededMarginMs(),
+		Markets: listMarkets(chain),
 	}
 	state.Committee.NeededCount = committee.Threshold
 	if status.SpareKeyperCount != nil {
@@ -120,8 +137,22 @@ func (s *server) buildSnapshot() snapshot {
 			lastReleaseAt = report.ReleasedAt
 		}
 	}
-	state.Health = s.assessHealth(&state, lastReleaseAt)
+	state.Health = s.assessHealth(&state, status, lastReleaseAt)
 	return state
+}
+
+func listMarkets(chain *network.Chain) (links []marketLink) {
+	roster := chain.GetLatestRoster()
+	if len(roster.Markets) == 0 {
+		return nil
+	}
+	for _, market := range roster.ListMarkets() {
+		links = append(links, marketLink{
+			Name: market.GetDisplayName(), URL: market.Gateways[0].URL,
+			IsCurrent: market.ComputeID(chain.ID) == chain.MarketID, IsRetiring: market.Retiring,
+		})
+	}
+	return links
 }
 
 func listKeypers(committee *network.Roster, reports []releasedriver.Report) []keyperState {
@@ -152,6 +183,7 @@ func (s *server) listRounds(reports []releasedriver.Report) []roundState {
 		// If this gateway's clock is slow, the time since the trigger's arrival is the better bound.
 		latency := max(report.Latency, report.ReleasedAt.Sub(s.Schedule.GetChain().Genesis.GetTriggerTime(report.Round)))
 		rounds[position].LatencyMillis = new(float64(latency.Microseconds()) / 1000)
+		rounds[position].IsLate = latency > roundDeadline
 		if position >= len(reports)-listedRounds {
 			if release, err := s.Releases.WaitRelease(ended, report.Round); err == nil {
 				rounds[position].Key = release.Key

@@ -1,50 +1,131 @@
 // Looks up the round that the page's address names, and checks a pasted receipt.
+// An answer is shown only while its question is the current one.
 import { formatCount, formatSentence, getElement, setText } from "./text.js";
+
+const REQUEST_TIMEOUT_MS = 5000;
+const RETRY_DELAY_MS = 2000;
 
 const formatInstant = (text) => `${new Date(text).toISOString().replace("T", " ").slice(0, -1)} UTC`;
 
-async function fetchAnswer(path, options = {}) {
-  const response = await fetch(path, { ...options, signal: AbortSignal.timeout(5000) }).catch(() => undefined);
-  if (!response?.ok) throw new Error(response ? (await response.text()).trim() : "this gateway does not answer");
-  return response.json();
-}
-
-async function showRound(text) {
-  getElement("round-input").value = text;
-  // The page itself prints round numbers with commas.
-  const path = `live/rounds/${encodeURIComponent(text.replaceAll(/[\s,]/g, ""))}`;
+/** Returns `{ answer }`, or `{ error, isRetryable }`. */
+async function fetchAnswer(path, options) {
   try {
-    const round = await fetchAnswer(path);
-    const laterSigners = round.later_signers ? `; later: ${round.later_signers.join(", ")}` : "";
-    const fields = {
-      key: round.key,
-      epoch: String(round.epoch),
-      bids: formatCount(round.bid_count) + (round.may_be_incomplete ? " (a recovery of the gateways may have lost some)" : ""),
-      due: formatInstant(round.trigger_time),
-      opened: formatInstant(round.opened_at),
-      anchor: round.anchored ? "Anchored: its bids were fixed before it was due" : "Not anchored: only the gateways vouch for its bids",
-      signers: round.signers.join(", ") + laterSigners,
-    };
-    for (const [name, value] of Object.entries(fields)) setText(getElement(`round-${name}`), value);
-    Object.assign(getElement("round-proof"), { href: `${path}/proof.json`, download: `proof-${round.round}.json` });
-    getElement("round-details").hidden = false;
-  } catch (error) {
-    setText(getElement("round-message"), formatSentence(error.message));
+    const response = await fetch(path, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    // A proxy's error page is not JSON, and so counts as no answer.
+    const body = await response.json();
+    return response.ok ? { answer: body } : { error: formatSentence(body.error), isRetryable: response.status !== 400 };
+  } catch {
+    return { error: "This gateway does not answer.", isRetryable: true };
   }
 }
 
-function describeVerdict({ bid_id: bidId, round, included, anchored }) {
-  const name = `round ${formatCount(round)}`;
-  if (included === null) return `The receipt is valid. Bid ${bidId} is stored for ${name}, which has not opened yet.`;
-  if (!included) return `The receipt is valid, but bid ${bidId} is NOT in ${name}. Save the evidence with "tuvalo bid check".`;
-  return `Bid ${bidId} is in ${name}, which is ${anchored ? "anchored" : "not anchored"}.`;
+/** Resolves at the first accepted snapshot of page.js, so a waiting lookup costs the gateway nothing. */
+function waitForSnapshot(signal, isAccepted) {
+  return new Promise((resolve) => {
+    const handleSnapshot = ({ detail: state }) => {
+      if (!isAccepted(state)) return;
+      document.removeEventListener("snapshot", handleSnapshot);
+      resolve();
+    };
+    document.addEventListener("snapshot", handleSnapshot, { signal });
+  });
 }
 
-getElement("receipt-form").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  const answer = fetchAnswer("live/receipt", { method: "POST", body: getElement("receipt-input").value });
-  setText(getElement("receipt-message"), await answer.then(describeVerdict, (error) => formatSentence(error.message)));
-});
+/** Repeats one form's question until its answer is final or the question is replaced. */
+class Lookup {
+  #controller = new AbortController();
 
-const requestedRound = new URLSearchParams(location.search).get("round");
-if (requestedRound) await showRound(requestedRound);
+  /** `drawAnswer` returns the message for an answer. `details` is hidden with the message. */
+  constructor(message, drawAnswer, details) {
+    Object.assign(this, { message, drawAnswer, details });
+  }
+
+  clearAnswer() {
+    this.#controller.abort();
+    this.#controller = new AbortController();
+    setText(this.message, "");
+    if (this.details) this.details.hidden = true;
+  }
+
+  async sendQuestion(path, options) {
+    this.clearAnswer();
+    const { signal } = this.#controller;
+    setText(this.message, "Checking…");
+    for (let attemptCount = 0; !signal.aborted; attemptCount++) {
+      const { answer, error, isRetryable } = await fetchAnswer(path, options);
+      if (signal.aborted) return;
+      setText(this.message, answer ? this.drawAnswer(answer) : error + (isRetryable ? " Retrying." : ""));
+      this.message.classList.toggle("warning", !answer || answer.state === "absent");
+      if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
+      const retryAt = performance.now() + RETRY_DELAY_MS;
+      if (answer?.state === "pending") await waitForSnapshot(signal, (state) => state.released_round >= answer.round);
+      else if (isRetryable) await waitForSnapshot(signal, () => performance.now() >= retryAt);
+      else return;
+    }
+  }
+}
+
+function drawRound(round) {
+  if (round.state === "pending") {
+    const [name, due] = [`Round ${formatCount(round.round)}`, formatInstant(round.trigger_time)];
+    return round.due ? `${name} was due at ${due}, but its key has not reached this gateway.` : `${name} has not opened yet: it is due at ${due}.`;
+  }
+  const laterSigners = round.later_signers ? `; later: ${round.later_signers.join(", ")}` : "";
+  const delaySeconds = (Date.parse(round.opened_at) - Date.parse(round.trigger_time)) / 1000;
+  const fields = {
+    number: formatCount(round.round),
+    key: round.key,
+    epoch: String(round.epoch),
+    bids: formatCount(round.bid_count) + (round.may_be_incomplete ? " (a recovery of the gateways may have lost some)" : ""),
+    due: formatInstant(round.trigger_time),
+    anchor: round.anchored ? "Anchored: its bids were fixed before it was due" : "Not anchored: only the gateways vouch for its bids",
+    opened: formatInstant(round.opened_at) + (round.late ? `, ${delaySeconds.toFixed(1)} s late` : ""),
+    signers: round.signers.join(", ") + laterSigners,
+  };
+  for (const [name, value] of Object.entries(fields)) setText(getElement(`round-${name}`), value);
+  getElement("round-opened").classList.toggle("warning", round.late);
+  getElement("round-anchor").classList.toggle("warning", !round.anchored);
+  Object.assign(getElement("round-proof"), { href: `live/rounds/${round.round}/proof.json`, download: `proof-${round.round}.json` });
+  getElement("round-details").hidden = false;
+  return "";
+}
+
+function describeVerdict({ bid_id: bidId, round, state, due, anchored, may_be_incomplete: mayBeIncomplete }) {
+  const name = `round ${formatCount(round)}`;
+  const cause = mayBeIncomplete ? " A recovery of the gateways may have lost it." : "";
+  return {
+    pending: `The receipt is valid. Bid ${bidId} is stored for ${name}, ${due ? "whose key has not reached this gateway" : "which has not opened yet"}.`,
+    included: `Bid ${bidId} is in ${name}, which is ${anchored ? "anchored" : "not anchored"}.`,
+    absent: `The receipt is valid, but bid ${bidId} is NOT in ${name}.${cause} Save the evidence with "tuvalo bid check".`,
+    expired: `The receipt for bid ${bidId} is valid, but the bids of ${name} were deleted at the end of their retention, so it cannot be searched.`,
+  }[state];
+}
+
+const roundLookup = new Lookup(getElement("round-message"), drawRound, getElement("round-details"));
+const receiptLookup = new Lookup(getElement("receipt-message"), describeVerdict);
+
+function showAddressedRound() {
+  const text = new URLSearchParams(location.search).get("round")?.trim() ?? "";
+  getElement("round-input").value = text;
+  roundLookup.clearAnswer();
+  // The page itself prints round numbers with commas.
+  if (/^(\d+|\d{1,3}([\s,]\d{3})+)$/.test(text)) roundLookup.sendQuestion(`live/rounds/${text.replaceAll(/\D/g, "")}`);
+  else if (text !== "") setText(roundLookup.message, `"${text.slice(0, 40)}" is not a round number.`);
+}
+
+getElement("round-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const search = `?${new URLSearchParams({ round: getElement("round-input").value })}`;
+  if (search !== location.search) history.pushState(null, "", search);
+  showAddressedRound();
+});
+getElement("round-input").addEventListener("input", () => roundLookup.clearAnswer());
+addEventListener("popstate", showAddressedRound);
+addEventListener("pageshow", (event) => event.persisted && showAddressedRound());
+showAddressedRound();
+
+getElement("receipt-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  receiptLookup.sendQuestion("live/receipt", { method: "POST", body: getElement("receipt-input").value });
+});
+getElement("receipt-input").addEventListener("input", () => receiptLookup.clearAnswer());

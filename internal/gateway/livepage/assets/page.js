@@ -8,7 +8,10 @@ const HEALTH_LABELS = {
   live: "Live",
   starting: "Starting",
   stopped: "Releases stopped",
+  not_opening: "Rounds not opening",
   refusing: "Not accepting bids",
+  limited: "Intake limited",
+  unanchored: "Rounds not anchored",
   no_spare: "No spare keyper",
   degraded: "Degraded",
   unreachable: "Unreachable",
@@ -19,6 +22,7 @@ const DKG_PHASES = { dealing: "collecting dealings", complaints: "checking share
 
 const formatTime = (date) => date.toISOString().slice(11, 19);
 const formatLatency = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)}\u00a0s` : `${ms.toFixed(ms < 100 ? 1 : 0)}\u00a0ms`);
+const describeLatency = (round) => formatLatency(round.latency_ms) + (round.late ? " late" : "");
 const getTriggerTime = (state, round) => new Date(Date.parse(state.genesis_time) + (round - 1) * state.period_ms);
 
 function formatDuration(ms) {
@@ -43,8 +47,10 @@ function drawChildren(parent, tagName, items, drawItem) {
 function drawLatency({ rounds = [], window_rounds: windowRounds }) {
   const latencies = rounds.flatMap((round) => round.latency_ms ?? []).toSorted((a, b) => a - b);
   const maximum = latencies.at(-1) ?? 0;
+  const lateCount = rounds.filter((round) => round.late).length;
+  const detail = `median; maximum ${formatLatency(maximum)}${lateCount > 0 ? `; ${lateCount} late` : ""}`;
   if (latencies.length === 0) setFigure("latency", "–", "no recent release");
-  else setFigure("latency", formatLatency(latencies[latencies.length >> 1]), `median; maximum ${formatLatency(maximum)}`);
+  else setFigure("latency", formatLatency(latencies[latencies.length >> 1]), detail, lateCount > 0);
 
   const magnitude = 10 ** Math.floor(Math.log10(Math.max(maximum, 2)));
   const axisMaximum = magnitude * [2, 4, 6, 8, 10].find((step) => step * magnitude >= maximum);
@@ -54,9 +60,10 @@ function drawLatency({ rounds = [], window_rounds: windowRounds }) {
   drawChildren(getElement("latency-bars"), "div", slots, (bar, round, index) => {
     // The newest round is usually just being released.
     const isUnreleased = round?.latency_ms === null && index < slots.length - 1;
-    bar.className = isUnreleased ? "unreleased" : "";
+    bar.classList.toggle("unreleased", isUnreleased);
+    bar.classList.toggle("late", Boolean(round?.late));
     bar.style.height = `${isUnreleased ? 100 : (100 * (round?.latency_ms ?? 0)) / axisMaximum}%`;
-    bar.title = round ? `Round ${formatCount(round.round)}: ${round.latency_ms === null ? "not released" : formatLatency(round.latency_ms)}` : "";
+    bar.title = round ? `Round ${formatCount(round.round)}: ${round.latency_ms === null ? "not released" : describeLatency(round)}` : "";
   });
   setText(getElement("first-charted"), `last ${windowRounds} rounds`);
   setText(getElement("last-charted"), rounds.length > 0 ? `round ${formatCount(rounds.at(-1).round)}` : "");
@@ -68,15 +75,24 @@ function drawRounds(state) {
   if (released === 0) setFigure("latest-round", "–", "no round has opened yet");
   else if (waitingCount > 1) setFigure("latest-round", formatCount(released), `${formatCount(state.triggered_round - released)} due rounds are waiting`, true);
   else setFigure("latest-round", formatCount(released), `one every ${state.period_ms / 1000} s`);
+}
 
-  drawChildren(getElement("rounds"), "tr", rounds.slice(-LISTED_ROUND_COUNT).toReversed(), (row, round) => {
+function drawRoundTable(state) {
+  const { rounds = [] } = state;
+  const table = getElement("rounds");
+  // A link must not change between the viewer's choice and its activation. A touch screen keeps :hover after a tap.
+  const isPaused = table.matches(":focus-within") || (table.matches(":hover") && matchMedia("(hover: hover)").matches);
+  setText(getElement("rounds-detail"), isPaused ? "paused while you select one" : "as their keys are released");
+  if (isPaused) return;
+  drawChildren(table, "tr", rounds.slice(-LISTED_ROUND_COUNT).toReversed(), (row, round) => {
     const cells = [
       formatCount(round.round),
       formatTime(getTriggerTime(state, round.round)),
       round.key ? `${round.key.slice(0, 12)}…` : "",
       String(round.keyper_count),
-      round.latency_ms === null ? "waiting" : formatLatency(round.latency_ms),
+      round.latency_ms === null ? "waiting" : describeLatency(round),
     ];
+    row.classList.toggle("warning", round.late);
     drawChildren(row, "td", cells, (cell, text, index) => {
       if (index > 0) setText(cell, text);
       else drawChildren(cell, "a", [text], (link) => setText(Object.assign(link, { href: `?round=${round.round}` }), text));
@@ -84,13 +100,37 @@ function drawRounds(state) {
   });
 }
 
-function drawGroups({ committee, registry, gateways }) {
+const describeSpare = (count) => (count < 0 ? `${-count} short` : `${count} spare`);
+
+function drawGroups({ committee, registry, gateways, anchors }) {
   for (const [id, group] of Object.entries({ spare: committee, "spare-registry": registry, "spare-gateways": gateways })) {
     const spareCount = group.up_count - group.needed_count;
     const names = group !== committee && group.down_names ? `; down: ${group.down_names.join(", ")}` : "";
-    const detail = `${group.up_count} of ${group.count} up, ${group.needed_count} needed${names}`;
+    const signers = group === registry && anchors ? `; ${describeSpare((anchors.signer_count ?? 0) - anchors.threshold)} for anchors` : "";
+    const detail = `${group.up_count} of ${group.count} up, ${group.needed_count} needed${signers}${names}`;
     setFigure(id, spareCount < 0 ? `${-spareCount} short` : String(spareCount), detail, spareCount <= 0);
   }
+}
+
+function drawAnchors({ anchors = {}, cutoff_margin_ms: marginMs, needed_margin_ms: neededMs }) {
+  const { round_count: roundCount = 0, anchored_count: anchoredCount = 0 } = anchors;
+  const share = `${Math.floor((100 * anchoredCount) / roundCount)}%`;
+  if (marginMs === 0) setFigure("anchored", "Off", "anchors need a cutoff margin");
+  else if (roundCount === 0) setFigure("anchored", "–", "no recent round");
+  else setFigure("anchored", share, `${anchoredCount} of the last ${roundCount}`, anchoredCount < roundCount);
+
+  const isMeasured = marginMs > 0 && neededMs > 0;
+  const detail = isMeasured ? `recent rounds needed up to ${formatCount(neededMs)}\u00a0ms` : "from a round's cutoff to its due time";
+  setFigure("margin", `${formatCount(marginMs)}\u00a0ms`, detail, isMeasured && neededMs > marginMs && anchoredCount < roundCount);
+}
+
+function drawMarkets({ markets = [] }) {
+  getElement("markets").hidden = markets.length === 0;
+  drawChildren(getElement("markets"), "a", markets, (link, market) => {
+    setText(link, market.name + (market.retiring ? " (retiring)" : ""));
+    // A roster's URLs are http or https.
+    Object.assign(link, { href: market.current ? "." : `${market.url}/`, ariaCurrent: String(market.current) });
+  });
 }
 
 function drawKeypers({ keypers, rounds = [], committee, health }) {
@@ -144,11 +184,15 @@ function setHealth(health, notice) {
 }
 
 function drawState(state) {
-  setText(getElement("source"), `${state.gateway} · network ${state.network_id.slice(0, 12)}`);
+  const market = state.markets?.find(({ current }) => current);
+  setText(getElement("source"), `${state.gateway}${market ? ` · market ${market.name}` : ""} · network ${state.network_id.slice(0, 12)}`);
+  drawMarkets(state);
   setHealth(state.health.state, (state.health.messages ?? []).map(formatSentence).join("\n"));
   // A gateway that has not connected yet would show every other node as down.
   if (state.health.state === "starting") return;
-  for (const draw of [drawRounds, drawLatency, drawGroups, drawKeypers, drawSchedule, drawKeyGeneration]) draw(state);
+  for (const draw of [drawRounds, drawRoundTable, drawLatency, drawGroups, drawAnchors, drawKeypers, drawSchedule, drawKeyGeneration]) {
+    draw(state);
+  }
 }
 
 let lastUpdate;
@@ -169,6 +213,7 @@ async function pollGateway() {
   if (state) {
     lastUpdate = new Date();
     drawState(state);
+    document.dispatchEvent(new CustomEvent("snapshot", { detail: state }));
   } else {
     const age = lastUpdate ? ` The figures below are from ${formatTime(lastUpdate)} UTC.` : "";
     setHealth("unreachable", `This gateway does not answer; the network may still be running.${age} Retrying.`);

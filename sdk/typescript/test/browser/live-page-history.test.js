@@ -3,57 +3,46 @@ import { spawn } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
 import { launchBrowser } from "../support/browser.js";
-import { runCommand, startDevnet, waitUntil } from "../support/devnet.js";
+import { BINARY, startDevnet, waitUntil } from "../support/devnet.js";
+import { openLivePage } from "../support/live-page.js";
 
-const BINARY = fileURLToPath(new URL("../../../../bin/tuvalo", import.meta.url));
-let browser, devnet, page, registries, restarted;
+let browser, devnet, page, waitForText, checkReceipt, registries, restarted;
 
 before(async () => {
   browser = await launchBrowser();
   devnet = await startDevnet({ registryCount: 3 });
   registries = JSON.parse(await readFile(join(devnet.directory, "devnet.json"))).nodes.filter((node) => node.role === "registry");
-  page = await browser.newPage();
-  await page.goto(devnet.gateways[0].url);
+  ({ page, waitForText, checkReceipt } = await openLivePage(browser, devnet.gateways[0].url));
 });
 after(async () => {
   restarted?.kill("SIGKILL");
   await Promise.all([browser?.close(), devnet?.stop()]);
 });
 
-const waitForText = (selector, pattern) => waitUntil(`${selector} matches ${pattern}`, async () => pattern.exec(await page.textContent(selector)));
+test("the link that has the keyboard focus stays the same", async () => {
+  await waitForText("#health", /Live/);
+  await page.focus("#rounds a");
+  const readTarget = () => page.evaluate(() => document.activeElement.textContent);
+  const round = Number(await readTarget());
+  await waitUntil("two more rounds are released", async () => Number(await page.textContent("#latest-round")) >= round + 2);
+  assert.equal(Number(await readTarget()), round);
+  await page.keyboard.press("Enter");
+  await page.waitForURL(`**/?round=${round}`);
+  await waitForText("#round-number", new RegExp(`^${round}$`));
+});
 
-async function runTuvalo(line, input) {
-  const running = runCommand(BINARY, [...line.split(" "), "--network", "network.json"], { cwd: devnet.directory });
-  running.child.stdin.end(input);
-  return (await running).stdout;
-}
-
-async function checkReceipt(text, expected) {
-  await page.fill("#receipt-input", text);
-  await page.click("#receipt-form button");
-  await waitForText("#receipt-message", expected);
-}
-
-test("a past round has a link of its own with its proof, and a receipt can be checked", async () => {
-  const receipt = await runTuvalo("bid submit --key trader.key --round +5 --json", "1250");
-  const { round } = JSON.parse(receipt);
-  const { key } = JSON.parse(await runTuvalo(`round get ${round} --json`));
-  await runTuvalo(`proof export ${round}`);
-  await checkReceipt(receipt, new RegExp(`is in round ${round}, which is (not )?anchored`));
-  await checkReceipt(receipt.replace(`"round":${round}`, `"round":${round - 1}`), /not a valid receipt.*signature/);
-
-  await page.fill("#round-input", String(round));
-  await Promise.all([page.waitForURL(`**/?round=${round}`), page.press("#round-input", "Enter")]);
-  await waitForText("#round-key", new RegExp(`^${key}$`));
-  assert.equal(await page.textContent("#round-bids"), "1");
-  assert.match(await page.textContent("#round-signers"), /^keyper-\d, keyper-\d, keyper-\d/);
-  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#round-proof")]);
-  assert.match(await runTuvalo(`verify ${await download.path()}`), new RegExp(`round ${round} opened by`));
-
-  await page.goto(`${devnet.gateways[0].url}/?round=9,999,999`);
-  await waitForText("#round-message", /has not opened yet: it is due at/);
+test("without enough registry nodes for anchors, the page and status say so", async () => {
+  await waitForText("#spare-registry-detail", /3 of 3 up, 2 needed; 0 spare for anchors/);
+  process.kill(registries[2].pid, "SIGSTOP");
+  try {
+    await waitForText("#notice", /Rounds are not being anchored: an anchor needs 3 registry nodes, and this gateway reaches 2/);
+    await waitForText("#spare-registry-detail", /1 short for anchors/);
+    await waitForText("#anchored", /^\d\d?%$/);
+    assert.match(await devnet.runTuvalo("status --timeout 1s"), /gateway-0 .*rounds are not being anchored/);
+  } finally {
+    process.kill(registries[2].pid, "SIGCONT");
+  }
 });
 
 test("a registry outage is a stop with its cause, and its rounds are late afterwards", async () => {
@@ -66,14 +55,24 @@ test("a registry outage is a stop with its cause, and its rounds are late afterw
   assert.ok(Number(seconds) >= 3, `the maximum is ${seconds} s`);
   const { rounds } = await (await fetch(`${devnet.gateways[0].url}/live/state.json`)).json();
   assert.equal(rounds.at(-1).round - rounds[0].round + 1, rounds.length);
+
+  assert.match(await page.textContent("#latency-detail"), /; \d+ late$/);
+  const [, lateRound] = /^Round (\d+): .* late$/.exec(await page.getAttribute("#latency-bars .late", "title"));
+  await page.goto(`${devnet.gateways[0].url}/?round=${lateRound}`);
+  await waitForText("#round-opened", /UTC, [\d.]+ s late$/);
 });
 
-test("failed gateways are counted, then stop the bids, and a restarted one says that it is starting", async () => {
+test("failed gateways are counted, then stop bids and openings, and a restarted one says that it is starting", async () => {
   await waitForText("#spare-gateways", /^1$/);
   process.kill(devnet.gateways[1].pid, "SIGKILL");
   await waitForText("#spare-gateways-detail", /2 of 3 up, 2 needed; down: gateway-1/);
+  const receipt = JSON.parse(await devnet.runTuvalo("bid submit --key trader.key --round +5 --json", "1250"));
   process.kill(devnet.gateways[2].pid, "SIGKILL");
   await waitForText("#notice", /Bids are not being accepted: this gateway reaches 1 of 3 voting gateways/);
+  await waitForText("#notice", /Rounds have stopped opening: this gateway reaches 1 of 3 voting gateways/);
+  await page.goto(`${devnet.gateways[0].url}/?round=${receipt.round}`);
+  const explanation = /is released, but the round cannot be read yet: this gateway reaches 1 of 3 voting gateways, and 2 are needed. Retrying.$/;
+  await Promise.all([waitForText("#round-message", explanation), checkReceipt(receipt, explanation)]);
 
   process.kill(devnet.gateways[0].pid, "SIGKILL");
   await waitForText("#health", /Unreachable/);

@@ -42,6 +42,12 @@ export async function startDevnet({ keyperCount = 4, registryCount = 1, gatewayC
   return {
     directory,
     runAsExchange,
+    /** Runs a command in the devnet's directory, and returns its output. */
+    async runTuvalo(line, input) {
+      const running = runCommand(BINARY, [...line.split(" "), "--network", "network.json"], { cwd: directory });
+      running.child.stdin.end(input);
+      return (await running).stdout;
+    },
     networkFile: await readText("network.json"),
     traderPem: await readText("trader.key"),
     gateways: nodes.filter((node) => node.role === "gateway"),

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/node.proto.
  */
 export const file_tuvalo_v1_node: GenFile = /*@__PURE__*/
-  fileDesc("ChR0dXZhbG8vdjEvbm9kZS5wcm90bxIJdHV2YWxvLnYxIhIKEEdldFN0YXR1c1JlcXVlc3QiOgoRR2V0U3RhdHVzUmVzcG9uc2USJQoGc3RhdHVzGAEgASgLMhUudHV2YWxvLnYxLk5vZGVTdGF0dXMimAcKCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEhAKCGlkZW50aXR5GAMgASgMEhIKCm5ldHdvcmtfaWQYBCABKAwSDwoHdmVyc2lvbhgFIAEoCRIOCgZtYXJrZXQYMiABKAkSEQoJbWFya2V0X2lkGDMgASgMEhsKDmxhc3RfYmlkX3JvdW5kGDQgASgESACIAQESEAoIcHJvYmxlbXMYBiADKAkSFwoPdHJpZ2dlcmVkX3JvdW5kGAcgASgEEhYKDnJlbGVhc2VkX3JvdW5kGAggASgEEg0KBWVwb2NoGAkgASgEEh0KFWZpcnN0X3NjaGVkdWxlZF9yb3VuZBgKIAEoBBIcChRsYXN0X3NjaGVkdWxlZF9yb3VuZBgLIAEoBBIWCg5yb3N0ZXJfdmVyc2lvbhgMIAEoBBIfChJzcGFyZV9rZXlwZXJfY291bnQYDSABKAVIAYgBARIhCgNka2cYDiABKAsyFC50dXZhbG8udjEuRGtnU3RhdHVzEhIKCnJhZnRfc3RhdGUYDyABKAkSEQoJcmFmdF90ZXJtGFAgASgEEhsKE21pc3Npbmdfcm91bmRfY291bnQYECABKAQSFQoNYWN0aXZlX2Zvcm1hdBgZIAEoDRIdChBoaXN0b3J5X2NvbXBsZXRlGBEgASgISAKIAQESFgoObmVlZHNfcmVjb3ZlcnkYFCABKAgSNgoRaW5jb21wbGV0ZV9yb3VuZHMYFSADKAsyGy50dXZhbG8udjEuSW5jb21wbGV0ZVJvdW5kcxIiChVvbGRlc3Rfcm9zdGVyX3ZlcnNpb24YFiABKARIA4gBARIYChBjdXRvZmZfbWFyZ2luX21zGB8gASgNEhQKDGN1dG9mZl9yb3VuZBggIAEoBBIWCg5wYWlyaW5nX2tlcm5lbBgqIAEoCRIQCgh3YXJuaW5ncxgrIAMoCRIbChNpbnRha2Vfd2luZG93X2J5dGVzGDwgASgEEhYKDmludGFrZV9saW1pdGVkGD0gASgIEhwKFGludGFrZV9saW1pdGluZ19wZWVyGD4gASgJEhgKEG5lZWRlZF9tYXJnaW5fbXMYPyABKA1CEQoPX2xhc3RfYmlkX3JvdW5kQhUKE19zcGFyZV9rZXlwZXJfY291bnRCEwoRX2hpc3RvcnlfY29tcGxldGVCGAoWX29sZGVzdF9yb3N0ZXJfdmVyc2lvbiJ0CglEa2dTdGF0dXMSDQoFZXBvY2gYASABKAQSDQoFcGhhc2UYAiABKAkSFQoNZGVhbGluZ19jb3VudBgDIAEoDRIXCg9jb21wbGFpbnRfY291bnQYBCABKA0SGQoRZW5kb3JzZW1lbnRfY291bnQYBSABKA0iMAoXR2V0Um9zdGVyQ2hhbmdlc1JlcXVlc3QSFQoNYWZ0ZXJfdmVyc2lvbhgBIAEoBCJEChhHZXRSb3N0ZXJDaGFuZ2VzUmVzcG9uc2USKAoHY2hhbmdlcxgBIAMoCzIXLnR1dmFsby52MS5Sb3N0ZXJDaGFuZ2UiJQoUR2V0QXNzaWdubWVudFJlcXVlc3QSDQoFcm91bmQYASABKAQicQoVR2V0QXNzaWdubWVudFJlc3BvbnNlEi8KCmFzc2lnbm1lbnQYASABKAsyGy50dXZhbG8udjEuU2lnbmVkQXNzaWdubWVudBInCgVlcG9jaBgCIAEoCzIYLnR1dmFsby52MS5FbmRvcnNlZEVwb2NoIkAKD0dldFJvdW5kUmVxdWVzdBIPCgVyb3VuZBgBIAEoBEgAEhAKBmxhdGVzdBgCIAEoCEgAQgoKCHNlbGVjdG9yIjcKEEdldFJvdW5kUmVzcG9uc2USIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlIikKEldhdGNoUm91bmRzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBCI7ChNXYXRjaFJvdW5kc1Jlc3BvbnNlEiQKCHJlbGVhc2VzGAEgAygLMhIudHV2YWxvLnYxLlJlbGVhc2UyWgoLTm9kZVNlcnZpY2USSwoJR2V0U3RhdHVzEhsudHV2YWxvLnYxLkdldFN0YXR1c1JlcXVlc3QaHC50dXZhbG8udjEuR2V0U3RhdHVzUmVzcG9uc2UiA5ACATLMAQoPU2NoZWR1bGVTZXJ2aWNlEmAKEEdldFJvc3RlckNoYW5nZXMSIi50dXZhbG8udjEuR2V0Um9zdGVyQ2hhbmdlc1JlcXVlc3QaIy50dXZhbG8udjEuR2V0Um9zdGVyQ2hhbmdlc1Jlc3BvbnNlIgOQAgESVwoNR2V0QXNzaWdubWVudBIfLnR1dmFsby52MS5HZXRBc3NpZ25tZW50UmVxdWVzdBogLnR1dmFsby52MS5HZXRBc3NpZ25tZW50UmVzcG9uc2UiA5ACATKoAQoMUm91bmRTZXJ2aWNlEkgKCEdldFJvdW5kEhoudHV2YWxvLnYxLkdldFJvdW5kUmVxdWVzdBobLnR1dmFsby52MS5HZXRSb3VuZFJlc3BvbnNlIgOQAgESTgoLV2F0Y2hSb3VuZHMSHS50dXZhbG8udjEuV2F0Y2hSb3VuZHNSZXF1ZXN0Gh4udHV2YWxvLnYxLldhdGNoUm91bmRzUmVzcG9uc2UwAUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network, file_tuvalo_v1_recovery]);
+  fileDesc("ChR0dXZhbG8vdjEvbm9kZS5wcm90bxIJdHV2YWxvLnYxIhIKEEdldFN0YXR1c1JlcXVlc3QiOgoRR2V0U3RhdHVzUmVzcG9uc2USJQoGc3RhdHVzGAEgASgLMhUudHV2YWxvLnYxLk5vZGVTdGF0dXMi4AcKCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEhAKCGlkZW50aXR5GAMgASgMEhIKCm5ldHdvcmtfaWQYBCABKAwSDwoHdmVyc2lvbhgFIAEoCRIOCgZtYXJrZXQYMiABKAkSEQoJbWFya2V0X2lkGDMgASgMEhsKDmxhc3RfYmlkX3JvdW5kGDQgASgESACIAQESEAoIcHJvYmxlbXMYBiADKAkSFwoPdHJpZ2dlcmVkX3JvdW5kGAcgASgEEhYKDnJlbGVhc2VkX3JvdW5kGAggASgEEg0KBWVwb2NoGAkgASgEEh0KFWZpcnN0X3NjaGVkdWxlZF9yb3VuZBgKIAEoBBIcChRsYXN0X3NjaGVkdWxlZF9yb3VuZBgLIAEoBBIWCg5yb3N0ZXJfdmVyc2lvbhgMIAEoBBIfChJzcGFyZV9rZXlwZXJfY291bnQYDSABKAVIAYgBARIhCgNka2cYDiABKAsyFC50dXZhbG8udjEuRGtnU3RhdHVzEhIKCnJhZnRfc3RhdGUYDyABKAkSEQoJcmFmdF90ZXJtGFAgASgEEhsKE21pc3Npbmdfcm91bmRfY291bnQYECABKAQSFQoNYWN0aXZlX2Zvcm1hdBgZIAEoDRIdChBoaXN0b3J5X2NvbXBsZXRlGBEgASgISAKIAQESFgoObmVlZHNfcmVjb3ZlcnkYFCABKAgSNgoRaW5jb21wbGV0ZV9yb3VuZHMYFSADKAsyGy50dXZhbG8udjEuSW5jb21wbGV0ZVJvdW5kcxIiChVvbGRlc3Rfcm9zdGVyX3ZlcnNpb24YFiABKARIA4gBARIYChBjdXRvZmZfbWFyZ2luX21zGB8gASgNEhQKDGN1dG9mZl9yb3VuZBggIAEoBBIoCgdhbmNob3JzGFEgASgLMhcudHV2YWxvLnYxLkFuY2hvclN0YXR1cxIcChR1bmNsb3NlZF9yb3VuZF9jb3VudBhSIAEoBBIWCg5wYWlyaW5nX2tlcm5lbBgqIAEoCRIQCgh3YXJuaW5ncxgrIAMoCRIbChNpbnRha2Vfd2luZG93X2J5dGVzGDwgASgEEhYKDmludGFrZV9saW1pdGVkGD0gASgIEhwKFGludGFrZV9saW1pdGluZ19wZWVyGD4gASgJEhgKEG5lZWRlZF9tYXJnaW5fbXMYPyABKA1CEQoPX2xhc3RfYmlkX3JvdW5kQhUKE19zcGFyZV9rZXlwZXJfY291bnRCEwoRX2hpc3RvcnlfY29tcGxldGVCGAoWX29sZGVzdF9yb3N0ZXJfdmVyc2lvbiJ7CgxBbmNob3JTdGF0dXMSEwoLcm91bmRfY291bnQYASABKA0SFgoOYW5jaG9yZWRfY291bnQYAiABKA0SFAoMc2lnbmVyX2NvdW50GAMgASgNEhEKCXRocmVzaG9sZBgEIAEoDRIVCg1mYWlsdXJlX2NhdXNlGAUgASgJInQKCURrZ1N0YXR1cxINCgVlcG9jaBgBIAEoBBINCgVwaGFzZRgCIAEoCRIVCg1kZWFsaW5nX2NvdW50GAMgASgNEhcKD2NvbXBsYWludF9jb3VudBgEIAEoDRIZChFlbmRvcnNlbWVudF9jb3VudBgFIAEoDSIwChdHZXRSb3N0ZXJDaGFuZ2VzUmVxdWVzdBIVCg1hZnRlcl92ZXJzaW9uGAEgASgEIkQKGEdldFJvc3RlckNoYW5nZXNSZXNwb25zZRIoCgdjaGFuZ2VzGAEgAygLMhcudHV2YWxvLnYxLlJvc3RlckNoYW5nZSIlChRHZXRBc3NpZ25tZW50UmVxdWVzdBINCgVyb3VuZBgBIAEoBCJxChVHZXRBc3NpZ25tZW50UmVzcG9uc2USLwoKYXNzaWdubWVudBgBIAEoCzIbLnR1dmFsby52MS5TaWduZWRBc3NpZ25tZW50EicKBWVwb2NoGAIgASgLMhgudHV2YWxvLnYxLkVuZG9yc2VkRXBvY2giQAoPR2V0Um91bmRSZXF1ZXN0Eg8KBXJvdW5kGAEgASgESAASEAoGbGF0ZXN0GAIgASgISABCCgoIc2VsZWN0b3IiNwoQR2V0Um91bmRSZXNwb25zZRIjCgdyZWxlYXNlGAEgASgLMhIudHV2YWxvLnYxLlJlbGVhc2UiKQoSV2F0Y2hSb3VuZHNSZXF1ZXN0EhMKC2ZpcnN0X3JvdW5kGAEgASgEIjsKE1dhdGNoUm91bmRzUmVzcG9uc2USJAoIcmVsZWFzZXMYASADKAsyEi50dXZhbG8udjEuUmVsZWFzZTJaCgtOb2RlU2VydmljZRJLCglHZXRTdGF0dXMSGy50dXZhbG8udjEuR2V0U3RhdHVzUmVxdWVzdBocLnR1dmFsby52MS5HZXRTdGF0dXNSZXNwb25zZSIDkAIBMswBCg9TY2hlZHVsZVNlcnZpY2USYAoQR2V0Um9zdGVyQ2hhbmdlcxIiLnR1dmFsby52MS5HZXRSb3N0ZXJDaGFuZ2VzUmVxdWVzdBojLnR1dmFsby52MS5HZXRSb3N0ZXJDaGFuZ2VzUmVzcG9uc2UiA5ACARJXCg1HZXRBc3NpZ25tZW50Eh8udHV2YWxvLnYxLkdldEFzc2lnbm1lbnRSZXF1ZXN0GiAudHV2YWxvLnYxLkdldEFzc2lnbm1lbnRSZXNwb25zZSIDkAIBMqgBCgxSb3VuZFNlcnZpY2USSAoIR2V0Um91bmQSGi50dXZhbG8udjEuR2V0Um91bmRSZXF1ZXN0GhsudHV2YWxvLnYxLkdldFJvdW5kUmVzcG9uc2UiA5ACARJOCgtXYXRjaFJvdW5kcxIdLnR1dmFsby52MS5XYXRjaFJvdW5kc1JlcXVlc3QaHi50dXZhbG8udjEuV2F0Y2hSb3VuZHNSZXNwb25zZTABQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_tuvalo_v1_network, file_tuvalo_v1_recovery]);
 
 /**
  * @generated from message tuvalo.v1.GetStatusRequest
@@ -222,6 +222,20 @@ export type NodeStatus = Message<"tuvalo.v1.NodeStatus"> & {
   cutoffRound: bigint;
 
   /**
+   * Gateways, unless the cutoff margin is 0.
+   *
+   * @generated from field: tuvalo.v1.AnchorStatus anchors = 81;
+   */
+  anchors?: AnchorStatus | undefined;
+
+  /**
+   * Gateways: released rounds that are not closed, and so cannot open.
+   *
+   * @generated from field: uint64 unclosed_round_count = 82;
+   */
+  unclosedRoundCount: bigint;
+
+  /**
    * The code that opens bids: "avx512", "avx2", or the several times slower "gnark-crypto". Gateways only.
    *
    * @generated from field: string pairing_kernel = 42;
@@ -273,6 +287,49 @@ export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_node, 2);
 
 /**
+ * @generated from message tuvalo.v1.AnchorStatus
+ */
+export type AnchorStatus = Message<"tuvalo.v1.AnchorStatus"> & {
+  /**
+   * The most recent rounds since the gateway started, at most 60, and how many of them have an anchor.
+   *
+   * @generated from field: uint32 round_count = 1;
+   */
+  roundCount: number;
+
+  /**
+   * @generated from field: uint32 anchored_count = 2;
+   */
+  anchoredCount: number;
+
+  /**
+   * The current epoch's registry nodes that the gateway reaches, and how many must sign an anchor.
+   *
+   * @generated from field: uint32 signer_count = 3;
+   */
+  signerCount: number;
+
+  /**
+   * @generated from field: uint32 threshold = 4;
+   */
+  threshold: number;
+
+  /**
+   * Set while 3 of the last 10 rounds have no anchor, or too few signers are reachable.
+   *
+   * @generated from field: string failure_cause = 5;
+   */
+  failureCause: string;
+};
+
+/**
+ * Describes the message tuvalo.v1.AnchorStatus.
+ * Use `create(AnchorStatusSchema)` to create a new message.
+ */
+export const AnchorStatusSchema: GenMessage<AnchorStatus> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_node, 3);
+
+/**
  * @generated from message tuvalo.v1.DkgStatus
  */
 export type DkgStatus = Message<"tuvalo.v1.DkgStatus"> & {
@@ -309,7 +366,7 @@ export type DkgStatus = Message<"tuvalo.v1.DkgStatus"> & {
  * Use `create(DkgStatusSchema)` to create a new message.
  */
 export const DkgStatusSchema: GenMessage<DkgStatus> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 3);
+  messageDesc(file_tuvalo_v1_node, 4);
 
 /**
  * @generated from message tuvalo.v1.GetRosterChangesRequest
@@ -326,7 +383,7 @@ export type GetRosterChangesRequest = Message<"tuvalo.v1.GetRosterChangesRequest
  * Use `create(GetRosterChangesRequestSchema)` to create a new message.
  */
 export const GetRosterChangesRequestSchema: GenMessage<GetRosterChangesRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 4);
+  messageDesc(file_tuvalo_v1_node, 5);
 
 /**
  * @generated from message tuvalo.v1.GetRosterChangesResponse
@@ -345,7 +402,7 @@ export type GetRosterChangesResponse = Message<"tuvalo.v1.GetRosterChangesRespon
  * Use `create(GetRosterChangesResponseSchema)` to create a new message.
  */
 export const GetRosterChangesResponseSchema: GenMessage<GetRosterChangesResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 5);
+  messageDesc(file_tuvalo_v1_node, 6);
 
 /**
  * @generated from message tuvalo.v1.GetAssignmentRequest
@@ -362,7 +419,7 @@ export type GetAssignmentRequest = Message<"tuvalo.v1.GetAssignmentRequest"> & {
  * Use `create(GetAssignmentRequestSchema)` to create a new message.
  */
 export const GetAssignmentRequestSchema: GenMessage<GetAssignmentRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 6);
+  messageDesc(file_tuvalo_v1_node, 7);
 
 /**
  * @generated from message tuvalo.v1.GetAssignmentResponse
@@ -384,7 +441,7 @@ export type GetAssignmentResponse = Message<"tuvalo.v1.GetAssignmentResponse"> &
  * Use `create(GetAssignmentResponseSchema)` to create a new message.
  */
 export const GetAssignmentResponseSchema: GenMessage<GetAssignmentResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 7);
+  messageDesc(file_tuvalo_v1_node, 8);
 
 /**
  * @generated from message tuvalo.v1.GetRoundRequest
@@ -413,7 +470,7 @@ export type GetRoundRequest = Message<"tuvalo.v1.GetRoundRequest"> & {
  * Use `create(GetRoundRequestSchema)` to create a new message.
  */
 export const GetRoundRequestSchema: GenMessage<GetRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 8);
+  messageDesc(file_tuvalo_v1_node, 9);
 
 /**
  * @generated from message tuvalo.v1.GetRoundResponse
@@ -430,7 +487,7 @@ export type GetRoundResponse = Message<"tuvalo.v1.GetRoundResponse"> & {
  * Use `create(GetRoundResponseSchema)` to create a new message.
  */
 export const GetRoundResponseSchema: GenMessage<GetRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 9);
+  messageDesc(file_tuvalo_v1_node, 10);
 
 /**
  * @generated from message tuvalo.v1.WatchRoundsRequest
@@ -449,7 +506,7 @@ export type WatchRoundsRequest = Message<"tuvalo.v1.WatchRoundsRequest"> & {
  * Use `create(WatchRoundsRequestSchema)` to create a new message.
  */
 export const WatchRoundsRequestSchema: GenMessage<WatchRoundsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 10);
+  messageDesc(file_tuvalo_v1_node, 11);
 
 /**
  * @generated from message tuvalo.v1.WatchRoundsResponse
@@ -466,7 +523,7 @@ export type WatchRoundsResponse = Message<"tuvalo.v1.WatchRoundsResponse"> & {
  * Use `create(WatchRoundsResponseSchema)` to create a new message.
  */
 export const WatchRoundsResponseSchema: GenMessage<WatchRoundsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 11);
+  messageDesc(file_tuvalo_v1_node, 12);
 
 /**
  * Served by every node.
