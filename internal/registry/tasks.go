@@ -24,10 +24,6 @@ const (
 	retryDelay   = 100 * time.Millisecond
 	// idleInterval is how often a task that waits for a signal checks the state anyway.
 	idleInterval = time.Second
-
-	// Coverage proofs need this wire level of a dealer, and this format of the registry's log.
-	coverageWireLevel = 2
-	coverageFormat    = 2
 )
 
 // runPlanner proposes what the planner decides while this node is the leader.
@@ -56,8 +52,6 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 		wait = min(max(idle, planInterval), idleInterval)
 		observation := schedule.Observation{
 			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.runtime.Mesh.IsConnected,
-			SupportsCoverage:   func(keyper network.Identity) bool { return s.runtime.Mesh.GetWireLevel(keyper) >= coverageWireLevel },
-			IsRegistryUpgraded: s.group.GetActiveFormat() >= coverageFormat,
 		}
 		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
 			if err := s.propose(ctx, command); err != nil {

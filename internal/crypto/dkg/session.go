@@ -41,7 +41,7 @@ import (
 
 // The versions of a board.
 const (
-	// VersionRepair boards are started only until the registry and a threshold of keypers support VersionCoverage.
+	// VersionRepair boards are no longer started. Stored ones are still replayed, finished and repaired.
 	VersionRepair   = 1
 	VersionCoverage = 2
 )

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -39,7 +40,7 @@ func (m *Machine) requestShares(now time.Time, state *roundState, queuePosition 
 	if state.divided && state.requestCount > 0 && !state.requestedAll && queuePosition > maxEscalatedPosition {
 		return
 	}
-	delay := min(minRetransmitDelay<<min(state.requestCount, 8), maxRetransmitDelay)
+	delay := backoff.Policy{Min: minRetransmitDelay, Max: maxRetransmitDelay}.GetDelay(state.requestCount)
 	if !state.divided {
 		m.requestFromAll(state)
 	} else if m.requestDivided(state); !state.requestedAll {

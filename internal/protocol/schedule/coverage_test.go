@@ -45,26 +45,16 @@ func TestOnlyAbsentAndSilentKeypersAreCovered(t *testing.T) {
 	require.Zero(t, d.runKeyChange().GetCoveredCount())
 }
 
-func TestKeyChangesContinueDuringAnUpgradeWithAnAbsentKeyper(t *testing.T) {
+func TestBoardOfVersion1IsFollowedOnlyByBoardsWithCoverage(t *testing.T) {
 	d := newDriver(t, 10, 1)
 	d.connectedCount, d.answeringCount, d.hasOldRegistry = 3, 3, true
 	require.Equal(t, dkg.VersionRepair, d.runKeyChange().GetVersion())
-	d.hasOldRegistry = false
-	for d.oldKeyperCount = 3; d.oldKeyperCount > 0; d.oldKeyperCount-- {
-		require.Equal(t, dkg.VersionRepair, d.runKeyChange().GetVersion())
-	}
-	require.Equal(t, dkg.VersionCoverage, d.runKeyChange().GetVersion())
+	d.hasOldRegistry, d.state = false, d.load(d.store)
+	require.True(t, d.runKeyChange().IsCovered(3))
 
-	// A liar that claims an old version must not bring back a board on which it can cheat keyper 3.
-	d.oldKeyperCount, d.state, d.planner = 1, d.load(d.store), schedule.Planner{EpochsAhead: 1}
-	next := d.state.GetNextEpoch()
-	d.run(30*time.Second, nil)
-	require.Equal(t, next, d.state.GetNextEpoch())
-	require.ErrorContains(t, d.state.Check(newStart(next)), "board version 2 is required")
-
-	d.connectedCount, d.answeringCount = 4, 4
-	require.Equal(t, dkg.VersionCoverage, d.runKeyChange().GetVersion())
-	require.Len(t, d.board.GetQualifiedDealers(), 4, "an old keyper deals while nobody is covered")
+	// A stale command must not bring back a board on which a dealer can cheat keyper 3.
+	d.state = d.load(d.store)
+	require.ErrorContains(t, d.state.Check(newStart(d.state.GetNextEpoch())), "board version 2 is required")
 }
 
 func TestCoverageProofIsRequiredStoredAndPruned(t *testing.T) {

@@ -4,15 +4,17 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// DefaultEpochsAhead and MaxEpochsAhead are for Planner.EpochsAhead.
+	// DefaultEpochsAhead is for Planner.EpochsAhead.
 	DefaultEpochsAhead = 1
-	MaxEpochsAhead     = 16
+	// MaxEpochsAhead is two days of hourly keys. It leaves a quarter of MaxBoardCount for epochs that await their erasure.
+	MaxEpochsAhead = 48
 
 	// MinQuietPeriod is the shortest period at which DKG work avoids the releases. A shorter one leaves no room.
 	MinQuietPeriod = 250 * time.Millisecond
@@ -43,10 +45,6 @@ type Observation struct {
 	// Uptime is the leader's monotonic time, by which phases time out.
 	Uptime      time.Duration
 	IsConnected func(keyper network.Identity) bool
-	// SupportsCoverage reports whether a connected keyper can make coverage proofs, and
-	// IsRegistryUpgraded whether every registry node can apply them.
-	SupportsCoverage   func(keyper network.Identity) bool
-	IsRegistryUpgraded bool
 }
 
 // Planner decides what the leader proposes. It holds only what it has seen of
@@ -141,7 +139,7 @@ func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
 }
 
 func scaleByFailures(s *State, duration time.Duration) time.Duration {
-	return duration << min(s.GetFailureCount(), maxDoublingCount)
+	return backoff.Policy{Min: duration, Max: duration << maxDoublingCount}.GetDelay(int(s.GetFailureCount()))
 }
 
 // planPhaseEnd returns the entry that ends the board's phase, or nil while the phase goes on.

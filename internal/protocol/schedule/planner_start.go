@@ -55,14 +55,11 @@ func (p *Planner) planStart(s *State, observation Observation) *peerpb.RegistryC
 		return nil
 	}
 	roster, coverage := s.chain.GetLatestRoster(), &peerpb.BoardCoverage{}
-	connectedCount, upgradedCount := 0, 0
+	connectedCount := 0
 	for index, member := range roster.Keypers {
 		isConnected := observation.IsConnected(member.Identity)
 		if isConnected {
 			connectedCount++
-			if observation.SupportsCoverage(member.Identity) {
-				upgradedCount++
-			}
 		}
 		if !isConnected || p.missedReview[member.Identity] {
 			coverage.KeyperIndexes = append(coverage.KeyperIndexes, uint32(index))
@@ -76,21 +73,10 @@ func (p *Planner) planStart(s *State, observation Observation) *peerpb.RegistryC
 	}
 	p.peakConnectedCount = connectedCount
 
-	// Liars can claim an old version at any time, so a network never returns to boards without coverage,
-	// and a new network never has one. An old keyper can still do everything but make a coverage proof.
-	epoch := uint64(s.GetNextEpoch())
-	canCover := upgradedCount >= roster.Threshold
-	isCoverageRequired := s.GetBoardVersion() == dkg.VersionCoverage ||
-		(observation.IsRegistryUpgraded && (canCover || epoch == 1))
-	switch {
-	case connectedCount < roster.Threshold:
-		return nil
-	case !isCoverageRequired:
-		return &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_StartDkg{StartDkg: epoch}}
-	case !canCover && len(coverage.GetKeyperIndexes()) > 0, len(coverage.GetKeyperIndexes()) > MaxCoveredCount:
+	if connectedCount < roster.Threshold || len(coverage.GetKeyperIndexes()) > MaxCoveredCount {
 		return nil
 	}
-	start := &peerpb.RegistryCoveredStart{Epoch: epoch, RosterVersion: roster.Version, Coverage: coverage}
+	start := &peerpb.RegistryCoveredStart{Epoch: uint64(s.GetNextEpoch()), RosterVersion: roster.Version, Coverage: coverage}
 	return &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_CoveredStart{CoveredStart: start}}
 }
 

@@ -24,8 +24,7 @@ type driver struct {
 	uptime  time.Duration
 	// The first connectedCount keypers are connected, and the first answeringCount answer.
 	connectedCount, answeringCount int
-	// The first oldKeyperCount keypers cannot make coverage proofs.
-	oldKeyperCount int
+	// hasOldRegistry starts boards of dkg.VersionRepair, as the first version did.
 	hasOldRegistry bool
 	board          *dkg.Board
 	participants   []*dkg.Participant
@@ -75,16 +74,18 @@ func (d *driver) run(duration time.Duration, check func()) {
 			check()
 		}
 		observation := schedule.Observation{
-			Now: d.getNow(), Uptime: d.uptime, IsRegistryUpgraded: !d.hasOldRegistry,
-			IsConnected:      func(keyper network.Identity) bool { return findIndex(keyper) < d.connectedCount },
-			SupportsCoverage: func(keyper network.Identity) bool { return findIndex(keyper) >= d.oldKeyperCount },
+			Now: d.getNow(), Uptime: d.uptime,
+			IsConnected: func(keyper network.Identity) bool { return findIndex(keyper) < d.connectedCount },
 		}
 		for _, request := range d.planner.Plan(d.state, observation) {
+			if start := request.GetCoveredStart(); start != nil && d.hasOldRegistry {
+				request = newStart(network.Epoch(start.GetEpoch()))
+			}
 			d.applyOnce(request)
 		}
-		for index, participant := range d.participants[:min(len(d.participants), d.answeringCount)] {
+		for _, participant := range d.participants[:min(len(d.participants), d.answeringCount)] {
 			step, err := participant.ComputeStep()
-			if require.NoError(d.t, err); step.Entry != nil && (step.CoverageProof == nil || index >= d.oldKeyperCount) {
+			if require.NoError(d.t, err); step.Entry != nil {
 				d.applyOnce(schedule.NewEntryCommand(step.Entry, step.CoverageProof))
 			}
 		}

@@ -72,7 +72,7 @@ func (s *State) prepare(command *peerpb.RegistryCommand) (mutation, error) {
 		return s.prepareBoardEntry(GetPostedEntry(command))
 	case *peerpb.RegistryCommand_ErasureVote:
 		return s.prepareErasureVote(kind.ErasureVote)
-	case *peerpb.RegistryCommand_StartDkg:
+	case *peerpb.RegistryCommand_StartDkg: // Only the logs of earlier versions have this command.
 		return s.prepareStart(kind.StartDkg, nil)
 	case *peerpb.RegistryCommand_CoveredStart:
 		return s.prepareCoveredStart(kind.CoveredStart)

@@ -34,7 +34,7 @@ type Plan struct {
 	// MaxDelay bounds the one-way delay of a healthy link.
 	MaxDelay      time.Duration
 	FaultDuration time.Duration
-	// UpgradeDelay is the time from the genesis during which the nodes act as a version without coverage proofs.
+	// UpgradeDelay is the time from the genesis during which boards have no coverage, like those stored by the first version.
 	UpgradeDelay time.Duration
 	// AbsentCount honest keypers are down until the healing. The liars cheat them in every DKG, and stop when they return.
 	AbsentCount int
@@ -93,16 +93,6 @@ func NewSizedPlan(seed uint64, keyperCount int, cryptography Cryptography) Plan 
 		plan.UpgradeDelay = plan.FaultDuration / 2
 	}
 	return plan
-}
-
-// isUpgraded lets the registry nodes go first, and then the keypers one by one.
-func (n *node) isUpgraded() bool {
-	const keyperInterval = 300 * time.Millisecond
-	upgradeTime := n.genesis.Time.Add(n.plan.UpgradeDelay)
-	if n.role == network.RoleKeyper {
-		upgradeTime = upgradeTime.Add(time.Duration(n.index) * keyperInterval)
-	}
-	return n.plan.UpgradeDelay == 0 || n.getNow().After(upgradeTime)
 }
 
 // getModelCommittee replaces keypers from the second epoch on, under ModelOnly.

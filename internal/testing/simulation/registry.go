@@ -178,11 +178,14 @@ func (r *registryNode) runPlanner() {
 	}
 	r.planner.EpochsAhead = schedule.DefaultEpochsAhead
 	observation := schedule.Observation{
-		Now: now, Uptime: reading.Uptime, IsRegistryUpgraded: r.isUpgraded(),
-		IsConnected:      func(keyper network.Identity) bool { return r.isConnected(r.node, r.nodesByIdentity[keyper]) },
-		SupportsCoverage: func(keyper network.Identity) bool { return r.nodesByIdentity[keyper].isUpgraded() },
+		Now: now, Uptime: reading.Uptime,
+		IsConnected: func(keyper network.Identity) bool { return r.isConnected(r.node, r.nodesByIdentity[keyper]) },
 	}
 	for _, command := range r.planner.Plan(r.state, observation) {
+		isOldBoard := r.plan.UpgradeDelay > 0 && r.getNow().Before(r.genesis.Time.Add(r.plan.UpgradeDelay))
+		if start := command.GetCoveredStart(); start != nil && isOldBoard {
+			command.Kind = &peerpb.RegistryCommand_StartDkg{StartDkg: start.GetEpoch()}
+		}
 		r.log.propose(r.node, command, func() {})
 	}
 }

@@ -78,9 +78,6 @@ func (k *epochKeys) postEntry(post epochkeys.PostEntry, done func(succeeded bool
 		done(true)
 		return
 	}
-	if !k.isUpgraded() {
-		post.CoverageProof = nil
-	}
 	k.postCommand(schedule.NewEntryCommand(post.Entry, post.CoverageProof), done)
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -171,7 +172,6 @@ func (s *Syncer) Finish(now time.Time, request Request, complete bool) {
 		return
 	}
 	peer.undelivered = roundset.Set{request.Range}
-	backoff := min(minBackoff<<min(peer.failureCount, 10), limit)
+	peer.retryAt = now.Add(backoff.Policy{Min: minBackoff, Max: limit}.DrawDelay(peer.failureCount, s.random.Int64N))
 	peer.failureCount++
-	peer.retryAt = now.Add(backoff/2 + time.Duration(s.random.Int64N(int64(backoff/2))))
 }
