@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -66,6 +67,8 @@ type RefusalError struct {
 	Message string
 	// LastScheduledRound is set for a round beyond the schedule.
 	LastScheduledRound network.Round
+	// RetryAt is the time by which such a round should be scheduled.
+	RetryAt time.Time
 }
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%v: %s", e.Reason, e.Message) }

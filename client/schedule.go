@@ -39,10 +39,14 @@ func (c *Client) GetScheduleEntry(ctx context.Context, round network.Round) (*ne
 	if err != nil {
 		return nil, err
 	}
+	retryAt := c.genesis.EstimateSchedulingTime(round, progress.LastScheduledRound, progress.TriggeredRound)
 	return nil, &RefusalError{
-		Reason:             ErrUnscheduled,
-		Message:            fmt.Sprintf("round %d is beyond the schedule, whose last round is %d", round, progress.LastScheduledRound),
+		Reason: ErrUnscheduled,
+		Message: fmt.Sprintf("round %d is beyond the schedule, whose last round is %d; retry at %s, "+
+			"or ask the exchange to raise the registry's epochs_ahead",
+			round, progress.LastScheduledRound, retryAt.UTC().Format(time.RFC3339Nano)),
 		LastScheduledRound: progress.LastScheduledRound,
+		RetryAt:            retryAt,
 	}
 }
 

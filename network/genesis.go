@@ -149,6 +149,14 @@ func (g *Genesis) GetDueRound(instant time.Time) Round {
 	return Round(uint64(instant.UnixMilli()-g.Time.UnixMilli())/g.PeriodMillis) + 1
 }
 
+// EstimateSchedulingTime returns the time by which a schedule that ends at lastScheduled, while the round triggered is
+// current, should reach round. It assumes that the schedule keeps its length, and so gains one epoch per epoch duration.
+func (g *Genesis) EstimateSchedulingTime(round, lastScheduled, triggered Round) time.Time {
+	epochRounds := Round(g.EpochRounds)
+	epochCount := (round - min(round, lastScheduled) + epochRounds - 1) / epochRounds
+	return g.GetTriggerTime(min(max(triggered+epochCount*epochRounds, 1), round))
+}
+
 // FindRoundAt returns the first round whose trigger time is not before instant,
 // so a bid sealed to it stays secret at least until instant.
 func (g *Genesis) FindRoundAt(instant time.Time) (Round, error) {

@@ -21,6 +21,8 @@ export type Limit = "trader" | "gateway_load" | "disk_space";
 /** An explicit refusal. The call that threw it has stored nothing. */
 export class RefusalError extends Error {
   override readonly name = "RefusalError";
+  /** The time by which a round beyond the schedule should be scheduled. */
+  readonly retryAt?: Date;
 
   constructor(
     readonly reason: RefusalReason,

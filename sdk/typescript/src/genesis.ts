@@ -68,6 +68,7 @@ export class Genesis {
   readonly roster: Roster;
   readonly #timeMs: number;
   readonly #maxRound: number;
+  readonly #epochRounds: number;
 
   /** `file` is the text of a network file, or its parsed JSON. */
   constructor(file: string | object) {
@@ -84,11 +85,11 @@ export class Genesis {
       }
       this.periodMs = readInteger("period_ms", fields.period_ms, 10, 86_400_000);
       this.#maxRound = Math.floor((MAX_UNIX_MS - this.#timeMs) / this.periodMs) + 1;
-      const epochRounds = readInteger("epoch_rounds", fields.epoch_rounds, 1, this.#maxRound);
+      this.#epochRounds = readInteger("epoch_rounds", fields.epoch_rounds, 1, this.#maxRound);
       this.exchange = decodeHex("exchange", fields.exchange, IDENTITY_SIZE);
       if (hasSmallOrder(this.exchange)) throw new RangeError("exchange is a point of small order, for which anyone can sign");
       this.roster = readRoster(fields.roster);
-      const digest = new Digest("tuvalo/genesis/v1").addUint64(this.#timeMs).addUint64(this.periodMs).addUint64(epochRounds);
+      const digest = new Digest("tuvalo/genesis/v1").addUint64(this.#timeMs).addUint64(this.periodMs).addUint64(this.#epochRounds);
       this.networkId = digest.addFixed(this.exchange).addFixed(computeRosterHash(this.roster)).sum();
     } catch (cause) {
       throw new TypeError(`parse the contents of the network file: ${getMessage(cause)}`, { cause });
@@ -101,6 +102,12 @@ export class Genesis {
 
   getTriggerTimeMs(round: number): number {
     return this.#timeMs + (this.checkRound(round) - 1) * this.periodMs;
+  }
+
+  /** Returns the time by which the schedule should reach `round`, if it gains one epoch per epoch duration. */
+  estimateSchedulingTimeMs(round: number, lastScheduledRound: number, triggeredRound: number): number {
+    const epochCount = Math.ceil(Math.max(round - lastScheduledRound, 0) / this.#epochRounds);
+    return this.getTriggerTimeMs(Math.min(Math.max(triggeredRound + epochCount * this.#epochRounds, 1), round));
   }
 
   /** Returns the first round whose trigger time is not before `time`. */

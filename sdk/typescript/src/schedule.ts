@@ -69,8 +69,12 @@ export class Schedule {
   async getEntry(scope: Scope, round: number): Promise<ScheduleEntry> {
     const entry = await this.#fetchEntry(scope, round);
     if (entry) return entry;
-    const lastRound = Number((await this.fetchStatus(scope)).lastScheduledRound);
-    throw new RefusalError("unscheduled", `round ${round} is beyond the schedule, whose last round is ${lastRound}`, lastRound);
+    const status = await this.fetchStatus(scope);
+    const lastRound = Number(status.lastScheduledRound);
+    const retryAt = new Date(this.nodes.chain.genesis.estimateSchedulingTimeMs(round, lastRound, Number(status.triggeredRound)));
+    const advice = `retry at ${retryAt.toISOString()}, or ask the exchange to raise the registry's epochs_ahead`;
+    const message = `round ${round} is beyond the schedule, whose last round is ${lastRound}; ${advice}`;
+    throw Object.assign(new RefusalError("unscheduled", message, lastRound), { retryAt });
   }
 
   /** Waits until the schedule reaches `round`. */

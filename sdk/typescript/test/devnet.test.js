@@ -95,7 +95,7 @@ test("refusals are typed, and submission is idempotent", { timeout: 180_000 }, a
   await assert.rejects(connection.submit(await connection.seal(stranger, bid.round, "1"), options), (error) => (error.cause ?? error).reason === "not_enrolled");
   await assert.rejects(prepared.seal(new Uint8Array(sdk.MAX_PAYLOAD_SIZE + 1)), { reason: "oversized" });
   await assert.rejects(prepared.seal(1250), TypeError);
-  await assert.rejects(connection.seal(key, bid.round + 1e6, "1", options), (error) => error.reason === "unscheduled" && error.lastScheduledRound >= bid.round);
+  await assert.rejects(connection.seal(key, bid.round + 1e6, "1", options), (error) => error.reason === "unscheduled" && error.lastScheduledRound >= bid.round && error.retryAt > connection.getTriggerTime(bid.round + 9e5));
   assert.equal((await connection.lookupBid(key, "0".repeat(32), options)).receipt, undefined);
 });
 
