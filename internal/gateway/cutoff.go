@@ -59,6 +59,13 @@ func (c *cutoffClock) findRoundDueWithin(lead time.Duration) (last network.Round
 	return c.cutoff.FindLastRound(c.follower.GetChain().Genesis, lead, latest.GetRound(), registrysync.GetUptime())
 }
 
+// estimateTime returns the registry's current time, if any clock query has been answered.
+func (c *cutoffClock) estimateTime() (now time.Time, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.cutoff.EstimateTime(registrysync.GetUptime())
+}
+
 // fillStatus reports the estimate, because a follower learns of the close itself only after the commit.
 func (c *cutoffClock) fillStatus(status *tuvalov1.NodeStatus) {
 	last, _ := c.findLastRound()

@@ -92,6 +92,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
 		IsRetiring: g.isRetiring,
+		GetTiming:  g.getAdmissionTiming,
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
@@ -100,6 +101,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.proofs = g.newProofSource()
 	g.metrics = newMetrics(g)
 	g.reportLastBidRound()
+	g.reportIntake()
 
 	triggers := g.follower.Subscribe()
 	nodeRuntime.Go("closing", func(ctx context.Context) error { return g.runCloser(ctx, triggers) })

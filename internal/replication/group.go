@@ -138,6 +138,7 @@ type Group struct {
 	rosterVersion uint64
 	memberships   knownMemberships
 	memberReports []MemberReport
+	commitPath    CommitPath
 	subscribers   wakeup.Subscribers
 	// changed is closed and replaced on every change of status.
 	changed chan struct{}

@@ -241,6 +241,7 @@ func (r *replica) handleTick() {
 	r.reviewPeers()
 	r.reconcileMembership()
 	r.publishMemberReports()
+	r.publishCommitPath()
 	r.updateGroupSpace()
 	r.logWaiting()
 	if r.election.GetTimeWithoutLeader(time.Now()) > noLeaderTimeout {

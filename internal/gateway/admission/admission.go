@@ -2,13 +2,13 @@
 //
 // A request's bids wait in a queue that is fair between traders and sheds load (queue.go). A dispatcher takes
 // batches across all clients (dispatch.go). Each batch gets its signatures and points checked, one probe and one
-// log entry (batch.go). Traders' budgets are in limiter.go.
+// log entry (batch.go, propose.go). A window bounds the uncommitted bytes (window.go). Traders' budgets are in limiter.go.
 //
 // Invariants:
 //   - A bid is proposed only after a probe, sent after the bid arrived, has shown that its round was not due.
 //   - A refusal is true. One that depends on what this replica lacks (an enrolment, a schedule entry, an earlier
 //     copy of the bid) is given only after catching up, and "too late" only after the round's close has been
-//     applied. That includes "overloaded" (shed.go).
+//     applied. "Overloaded" waits for a catch-up only briefly, and says so if it had none (shed.go).
 //   - If a verdict cannot be established, the whole call fails and the caller retries.
 //   - A bid that has to wait for a catch-up or a close delays no other request.
 package admission
@@ -19,9 +19,8 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -55,6 +54,7 @@ type Config struct {
 	GetSpace func() Space
 	// IsRetiring reports whether the market admits no new bids. It may be nil.
 	IsRetiring func() bool
+	GetTiming  func() Timing
 	// DefaultBidsPerSecond limits a trader that was enrolled without a rate.
 	DefaultBidsPerSecond uint32
 	CoreCount            int
@@ -65,12 +65,15 @@ type Admitter struct {
 	Config
 	queue    *fairQueue
 	limiter  *limiter
-	catchUps singleflight.Group
+	window   *window
+	catchUps sharedCatchUps
+	// limitedAt is when a bid was last shed while the window was full.
+	limitedAt atomic.Pointer[time.Time]
 }
 
 // New returns an Admitter.
 func New(config Config) *Admitter {
-	return &Admitter{Config: config, queue: newFairQueue(), limiter: newLimiter()}
+	return &Admitter{Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming)}
 }
 
 // Outcome is the verdict on one bid.
@@ -118,7 +121,11 @@ func (r *request) addProposed(change int) bool {
 	return r.err == nil
 }
 
-func (r *request) hasFailed() bool { return !r.addProposed(0) }
+func (r *request) hasFailed() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.err != nil
+}
 
 // decide hands the outcome to its caller. Nothing may write to it afterwards.
 func (o *Outcome) decide(verdict bidlog.Verdict, explanation string) {
@@ -150,7 +157,8 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 			groups[key] = append(groups[key], outcome)
 		}
 	}
-	a.queue.addGroups(groups, time.Now())
+	arrivedAt := time.Now()
+	a.queue.addGroups(groups, arrivedAt)
 	select {
 	case <-call.done:
 	case <-ctx.Done():
@@ -159,7 +167,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	if call.err != nil {
 		return nil, call.err
 	}
-	if err := a.acknowledgeShedDuplicates(ctx, outcomes); err != nil {
+	if err := a.reviewShedBids(ctx, outcomes, arrivedAt); err != nil {
 		if call.proposedCount == 0 {
 			err = fmt.Errorf("%w: %w", ErrNothingStored, err)
 		}

@@ -48,6 +48,7 @@ func newAdmitter(t testing.TB, cluster *bidlogtest.Cluster) (*Admitter, *bidlogt
 	schedule := &fakeSchedule{cluster: cluster, probe: func(context.Context) (network.Round, error) { return 4, nil }}
 	admitter := New(Config{
 		Chain: cluster.Chain, Log: replica.Log, Schedule: schedule, GetSpace: func() Space { return Space{} },
+		GetTiming:            func() Timing { return Timing{UntilCutoff: time.Second} },
 		DefaultBidsPerSecond: 1000, CoreCount: 8,
 	})
 	var running sync.WaitGroup

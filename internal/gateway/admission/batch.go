@@ -3,7 +3,6 @@ package admission
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -49,6 +48,10 @@ func failUndecided(outcomes []*Outcome, err error) {
 // batch is the bids that share one probe.
 type batch struct {
 	*Admitter
+	// lifetime is the context of Run.
+	lifetime context.Context
+	// endPreparation reports that the batch no longer waits for its probe or for the window. It is idempotent.
+	endPreparation func()
 	// probed is closed once dueRound or probeErr is set.
 	probed   chan struct{}
 	dueRound network.Round
@@ -57,9 +60,9 @@ type batch struct {
 }
 
 // processBatch decides every one of outcomes or fails its request. It reports the CPU time of the checks to onChecked.
-func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChecked func(time.Duration)) {
+func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChecked func(time.Duration), onPrepared func()) {
+	b := &batch{Admitter: a, lifetime: ctx, endPreparation: sync.OnceFunc(onPrepared), probed: make(chan struct{})}
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
-	b := &batch{Admitter: a, probed: make(chan struct{})}
 	// The probe's round trip overlaps the checks.
 	go func() {
 		defer close(b.probed)
@@ -73,6 +76,7 @@ func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChec
 	})
 	onChecked(time.Duration(checkTime.Load()))
 	b.admitBids(ctx, keepUndecided(outcomes), false)
+	b.endPreparation()
 	b.tasks.Wait()
 	cancel()
 	<-b.probed
@@ -141,26 +145,11 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 		for _, outcome := range timely {
 			outcome.Explanation = "the gateways' disks are nearly full; no new bid is stored until space is added or bids expire"
 		}
+		b.settleBudgets(timely, nil)
 		b.refuseUnlessStored(ctx, timely, bidlog.VerdictLowOnSpace)
-		timely = nil
+		return
 	}
-	timely = slices.DeleteFunc(timely, func(outcome *Outcome) bool { return !outcome.request.addProposed(1) })
-	verdicts, err := b.proposeBids(ctx, timely)
-	if len(reserved) > 0 {
-		b.queue.isStalled.Store(b.probeErr != nil || err != nil)
-	}
-	var stored []*Outcome
-	for i, verdict := range verdicts {
-		if verdict == bidlog.VerdictStored {
-			stored = append(stored, timely[i])
-		}
-	}
-	// The budgets are settled first, so that a trader's next bid finds no stale reservation.
-	b.limiter.settleBudgets(reserved, stored, b.Log.GetProgress().ClosedThrough, time.Now())
-	for i, verdict := range verdicts {
-		timely[i].decideByLog(verdict)
-	}
-	failUndecided(timely, err)
+	b.storeBids(ctx, timely)
 }
 
 // startTask runs decide, which takes over outcomes, beside the rest of the batch.
@@ -253,38 +242,9 @@ func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely [
 	}
 	if <-b.probed; b.probeErr != nil {
 		b.queue.isStalled.Store(true) // This precedes the failure, so that the caller's retry sees it.
+		b.settleBudgets(outcomes, nil)
 		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", b.probeErr))
 		return nil
 	}
-	var late []*Outcome
-	var lastLateRound network.Round
-	timely, dueRound := make([]*Outcome, 0, len(outcomes)), b.dueRound
-	for _, outcome := range outcomes {
-		if round := outcome.Sealed.Round; round > dueRound {
-			timely = append(timely, outcome)
-		} else {
-			late, lastLateRound = append(late, outcome), max(lastLateRound, round)
-		}
-	}
-	b.startTask(late, func() error {
-		// An earlier copy of a late bid may be in flight until the close. After it, the state decides them all.
-		if err := b.Log.WaitClosed(ctx, lastLateRound); err != nil {
-			return err
-		}
-		return b.applyStatuses(late)
-	})
-	return timely
-}
-
-func (b *batch) proposeBids(ctx context.Context, outcomes []*Outcome) ([]bidlog.Verdict, error) {
-	if len(outcomes) == 0 {
-		return nil, nil
-	}
-	verdicts, err := b.Log.Submit(ctx, getSubmissions(outcomes))
-	if errors.Is(err, bidlog.ErrNotProposed) {
-		for _, outcome := range outcomes {
-			outcome.request.addProposed(-1)
-		}
-	}
-	return verdicts, err
+	return b.refuseLate(ctx, outcomes, max(b.dueRound, b.GetTiming().CutoffRound))
 }

@@ -3,10 +3,12 @@ package admission
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 const (
@@ -16,9 +18,13 @@ const (
 	// A batch is full at either of these sizes.
 	fullBatchBids   = 256
 	fullBatchWeight = 512 << 10
-	// maxInFlightWeight bounds the bids between the queue and their verdicts. If the log is the bottleneck, the
-	// excess then waits where it can be refused, and not in front of a round's close.
-	maxInFlightWeight = 8 << 20
+	// maxPreparingBytes bounds the bids between the queue and the window. While the window is full the bound is
+	// half of its size, which covers a probe's round trip. The excess then waits where traders take turns.
+	maxPreparingBytes = 8 << 20
+	// While the window is full, a batch takes at most 1/batchesPerWindow of it.
+	batchesPerWindow = 8
+	// shedInterval is how often the queue sheds while no batch can leave it.
+	shedInterval = 25 * time.Millisecond
 	// checkShare is the part of the cores' time that checks of signatures and points may take while there is
 	// no headroom. It is not zero, so that a backlog of rounds or a busy neighbour cannot stop all bidding.
 	checkShare = 0.2
@@ -53,32 +59,77 @@ func (b *checkBudget) acquireCore(ctx context.Context) (releaseCore func(used ti
 	}, b.microseconds.Wait(ctx)
 }
 
+// preparation counts the bytes that have left the queue, and wait for their checks, their probe or the window.
+type preparation struct {
+	byteCount atomic.Int64
+	// shrunk is signalled when byteCount falls.
+	shrunk chan struct{}
+}
+
 // Run dispatches batches until ctx ends.
 func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	budget, inFlight := newCheckBudget(a.CoreCount), semaphore.NewWeighted(maxInFlightWeight)
+	budget, preparing := newCheckBudget(a.CoreCount), &preparation{shrunk: make(chan struct{}, 1)}
 	for nextAt := time.Now(); ; nextAt = time.Now().Add(batchSpacing) {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {
+			return err
+		}
+		if err := a.waitForRoom(ctx, preparing); err != nil {
 			return err
 		}
 		releaseCore, err := budget.acquireCore(ctx)
 		if err != nil {
 			return err
 		}
-		outcomes, weight := a.queue.takeBatch(time.Now())
+		maxWeight, _ := a.getDispatchLimits()
+		outcomes := a.queue.takeBatch(time.Now(), maxWeight)
 		if len(outcomes) == 0 {
 			releaseCore(0)
 			continue
 		}
-		charged := int64(min(weight, maxInFlightWeight))
-		if err := inFlight.Acquire(ctx, charged); err != nil {
-			return err
-		}
+		// One trader's large request is never split here, and must leave room for the others.
+		charged := int64(min(countBytes(outcomes), a.window.getSize()/4))
+		preparing.byteCount.Add(charged)
 		batches.Go(func() {
-			defer inFlight.Release(charged)
-			a.processBatch(ctx, outcomes, releaseCore)
+			a.processBatch(ctx, outcomes, releaseCore, func() {
+				preparing.byteCount.Add(-charged)
+				wakeup.Signal(preparing.shrunk)
+			})
 		})
+	}
+}
+
+func (a *Admitter) getDispatchLimits() (batchWeight, preparingBytes int) {
+	if !a.window.isFull() {
+		return fullBatchWeight, maxPreparingBytes
+	}
+	size := a.window.getSize()
+	return min(size/batchesPerWindow, fullBatchWeight), min(size/2, maxPreparingBytes)
+}
+
+// waitForRoom returns once another batch may be prepared. Refusals do not wait for that.
+func (a *Admitter) waitForRoom(ctx context.Context, preparing *preparation) error {
+	shedAt := time.Now()
+	for {
+		if _, limit := a.getDispatchLimits(); preparing.byteCount.Load() < int64(limit) {
+			return nil
+		}
+		if !wakeup.Wait(ctx, preparing.shrunk, shedInterval) {
+			return ctx.Err()
+		}
+		if now := time.Now(); now.Sub(shedAt) >= shedInterval {
+			a.detectStall()
+			a.queue.shedOverdue(now)
+			shedAt = now
+		}
+	}
+}
+
+// detectStall makes the queue send clients to another gateway if the log has stopped. The next commit undoes that.
+func (a *Admitter) detectStall() {
+	if a.window.isStalled() {
+		a.queue.isStalled.Store(true)
 	}
 }
 

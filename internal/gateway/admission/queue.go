@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// minBidWeight is the least number of bytes that a bid counts for.
 	minBidWeight = 1 << 10
 )
+
+var errStalled = errors.New("the gateway reaches no registry majority or no leader of the bid log")
 
 // flowKey names the bids that take turns with all others. The trader's signature has not been checked yet, so
 // the client is part of the key: a forger elsewhere cannot fill a trader's flow.
@@ -68,12 +71,13 @@ func getWeight(outcome *Outcome) int { return max(len(outcome.Sealed.Bytes()), m
 // shedGroup refuses the group's bids. If the queue is long only because this gateway is cut off, it fails their
 // request instead, so that the client tries another gateway.
 func (q *fairQueue) shedGroup(g group) {
-	if q.isStalled.Load() {
-		g.outcomes[0].request.fail(errors.New("the gateway reaches no registry majority or no leader of the bid log"))
-		return
-	}
+	isStalled := q.isStalled.Load()
 	for _, outcome := range g.outcomes {
-		outcome.decide(bidlog.VerdictOverloaded, "the gateway is overloaded; this request has not stored the bid")
+		if isStalled {
+			outcome.request.fail(errStalled)
+		} else {
+			outcome.decide(bidlog.VerdictOverloaded, "") // reviewShedBids explains it.
+		}
 	}
 }
 
@@ -115,31 +119,51 @@ func (q *fairQueue) getBidCount() int {
 	return q.bidCount
 }
 
-// takeBatch returns the next bids in turn. On its way it refuses those that have waited for too long.
-func (q *fairQueue) takeBatch(now time.Time) (batch []*Outcome, weight int) {
+// removeHead requires the mutex.
+func (q *fairQueue) removeHead(source *flow) group {
+	head := source.groups[0]
+	source.groups[0], source.groups, source.weight = group{}, source.groups[1:], source.weight-head.weight
+	q.weight, q.bidCount = q.weight-head.weight, q.bidCount-len(head.outcomes)
+	if len(source.groups) == 0 {
+		delete(q.flows, source.key)
+	}
+	return head
+}
+
+// shedFlow refuses the bids of source that have waited for too long. It requires the mutex.
+func (q *fairQueue) shedFlow(source *flow, now time.Time) {
+	isOverloaded := now.Sub(q.nonEmptySince) > burstTolerance
+	for isOverloaded && len(source.groups) > 0 && now.Sub(source.groups[0].arrivedAt) > maxOverloadDelay {
+		q.shedGroup(q.removeHead(source))
+	}
+}
+
+// shedOverdue refuses all bids that have waited for too long.
+func (q *fairQueue) shedOverdue(now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	isOverloaded := now.Sub(q.nonEmptySince) > burstTolerance
-	for len(q.rotation) > 0 && len(batch) < fullBatchBids && weight < fullBatchWeight {
+	q.rotation = slices.DeleteFunc(q.rotation, func(source *flow) bool {
+		q.shedFlow(source, now)
+		return len(source.groups) == 0
+	})
+}
+
+// takeBatch returns the next bids in turn, until they reach maxWeight. On its way it refuses those that have waited for too long.
+func (q *fairQueue) takeBatch(now time.Time, maxWeight int) (batch []*Outcome) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for weight := 0; len(q.rotation) > 0 && len(batch) < fullBatchBids && weight < maxWeight; {
 		next := q.rotation[0]
 		q.rotation = q.rotation[1:]
-		for len(next.groups) > 0 {
-			head := next.groups[0]
-			if isOverloaded && now.Sub(head.arrivedAt) > maxOverloadDelay {
-				q.shedGroup(head)
-			} else if next.skipCount > 0 {
-				break
-			} else if !head.outcomes[0].request.hasFailed() {
+		q.shedFlow(next, now)
+		for len(next.groups) > 0 && next.skipCount <= 0 {
+			if head := q.removeHead(next); !head.outcomes[0].request.hasFailed() {
 				batch, weight, next.skipCount = append(batch, head.outcomes...), weight+head.weight, len(head.outcomes)
 			}
-			next.groups[0], next.groups, next.weight = group{}, next.groups[1:], next.weight-head.weight
-			q.weight, q.bidCount = q.weight-head.weight, q.bidCount-len(head.outcomes)
 		}
 		if next.skipCount--; len(next.groups) > 0 {
 			q.rotation = append(q.rotation, next)
-		} else {
-			delete(q.flows, next.key)
 		}
 	}
-	return batch, weight
+	return batch
 }

@@ -41,7 +41,7 @@ func simulateQueue(t *testing.T, tickCount int, getArrivals func(tick int) []int
 			all, waiting[outcomes[0].request] = append(all, outcomes...), now
 			queue.addGroups(map[flowKey][]*Outcome{{trader: network.Identity{byte(trader)}}: outcomes}, now)
 		}
-		batch, _ := queue.takeBatch(now)
+		batch := queue.takeBatch(now, fullBatchWeight)
 		for _, outcome := range batch {
 			taken[outcome.Sealed.Trader[0]]++
 			outcome.decide(stored, "")

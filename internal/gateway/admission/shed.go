@@ -2,13 +2,37 @@ package admission
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 )
 
-// acknowledgeShedDuplicates changes the verdict of each shed bid that an earlier request has stored.
+const (
+	// maxCatchUpWait bounds a refusal's wait for entries, which arrive on the very link that may be too slow.
+	maxCatchUpWait = 500 * time.Millisecond
+	// limitedDuration is how long Intake.IsLimited outlasts a refusal.
+	limitedDuration = 10 * time.Second
+)
+
+// Intake describes how the log limits admission.
+type Intake struct {
+	WindowBytes int
+	// IsLimited is set if bids were recently shed while the window was full.
+	IsLimited bool
+}
+
+// GetIntake returns the current limit.
+func (a *Admitter) GetIntake() Intake {
+	limitedAt := a.limitedAt.Load()
+	return Intake{WindowBytes: a.window.getSize(), IsLimited: limitedAt != nil && time.Since(*limitedAt) < limitedDuration}
+}
+
+// reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival.
 // It checks no signature: a bid with the hash of a stored one has passed every check.
-func (a *Admitter) acknowledgeShedDuplicates(ctx context.Context, outcomes []Outcome) error {
+func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arrivedAt time.Time) error {
 	var shed []*Outcome
 	for i := range outcomes {
 		if outcome := &outcomes[i]; outcome.Verdict == bidlog.VerdictOverloaded {
@@ -18,29 +42,50 @@ func (a *Admitter) acknowledgeShedDuplicates(ctx context.Context, outcomes []Out
 	if len(shed) == 0 {
 		return nil
 	}
-	if err := a.waitForSharedCatchUp(ctx); err != nil {
-		return err
+	explanation := "the gateway is overloaded"
+	if a.window.isFull() {
+		explanation = "the links or disks of the gateways are too slow for the load"
+		a.limitedAt.Store(new(time.Now()))
+	}
+	explanation += "; this request has not stored the bid"
+	if err := a.catchUps.waitCurrent(ctx, a.Log, arrivedAt); err != nil {
+		explanation += ", and this gateway lags too far to tell whether an earlier one has"
 	}
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
 	for i, status := range statuses {
 		if status.Verdict == bidlog.VerdictDuplicate {
-			shed[i].Verdict, shed[i].Explanation = status.Verdict, ""
+			shed[i].Verdict = status.Verdict
+		} else {
+			shed[i].Explanation = explanation
 		}
 	}
 	return err
 }
 
-// waitForSharedCatchUp is Log.WaitCurrent with at most one call to the leader in flight, however many requests are shed.
-func (a *Admitter) waitForSharedCatchUp(ctx context.Context) error {
-	waitCurrent := func() (any, error) {
+// sharedCatchUps keeps at most one call to the leader in flight, however many requests are shed.
+type sharedCatchUps struct {
+	calls singleflight.Group
+	// currentAt is when the last successful call began.
+	currentAt atomic.Pointer[time.Time]
+}
+
+// waitCurrent returns once log holds everything that was committed at instant, and fails after maxCatchUpWait.
+func (c *sharedCatchUps) waitCurrent(ctx context.Context, log *bidlog.Log, instant time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
+	defer cancel()
+	catchUp := func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), batchTimeout)
 		defer cancel()
-		return nil, a.Log.WaitCurrent(ctx)
+		startedAt := time.Now()
+		err := log.WaitCurrent(ctx)
+		if err == nil {
+			c.currentAt.Store(&startedAt)
+		}
+		return nil, err
 	}
-	// The first call may have started before this request arrived. The second has not.
-	for range 2 {
+	for currentAt := c.currentAt.Load(); currentAt == nil || currentAt.Before(instant); currentAt = c.currentAt.Load() {
 		select {
-		case result := <-a.catchUps.DoChan("", waitCurrent):
+		case result := <-c.calls.DoChan("", catchUp):
 			if result.Err != nil {
 				return result.Err
 			}

@@ -28,16 +28,25 @@ func (c *Cutoff) AddQuery(query *trigger.ClockQuery) {
 	}
 }
 
-// FindLastRound returns the highest round that should be closed at uptime, and
-// the time until the next cutoff. The caller also asks again after each trigger.
-func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, triggered network.Round, uptime time.Duration) (last network.Round, wait time.Duration) {
-	if margin == 0 || triggered == 0 || len(c.samples) == 0 {
-		return triggered, ClockQueryInterval
+// EstimateTime returns the registry's time at uptime.
+func (c *Cutoff) EstimateTime(uptime time.Duration) (now time.Time, found bool) {
+	if len(c.samples) == 0 {
+		return time.Time{}, false
 	}
 	best := slices.MinFunc(c.samples, func(a, b trigger.Sample) int { return cmp.Compare(a.GetRoundTrip(), b.GetRoundTrip()) })
 	// The clock was read before its answer arrived, so this is a lower bound. Adding half of the round trip
 	// would refuse bids before the published cutoff whenever the request is slower than the answer.
-	horizon := best.Wall.Add(uptime - best.Received + margin)
+	return best.Wall.Add(uptime - best.Received), true
+}
+
+// FindLastRound returns the highest round that should be closed at uptime, and
+// the time until the next cutoff. The caller also asks again after each trigger.
+func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, triggered network.Round, uptime time.Duration) (last network.Round, wait time.Duration) {
+	now, hasEstimate := c.EstimateTime(uptime)
+	if margin == 0 || triggered == 0 || !hasEstimate {
+		return triggered, ClockQueryInterval
+	}
+	horizon := now.Add(margin)
 	last = max(genesis.GetDueRound(horizon), triggered)
 	// Whatever the estimate, no round closes more than the margin and one period beyond the trigger.
 	if limit := min(triggered+1+network.Round(margin/genesis.GetPeriod()), genesis.GetMaxRound()); last >= limit {

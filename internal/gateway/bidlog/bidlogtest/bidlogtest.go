@@ -34,6 +34,8 @@ type Cluster struct {
 	Leader *Replica
 	// CommitLatency delays each proposal, for tests with a virtual clock.
 	CommitLatency time.Duration
+	// Transmit, if set, blocks each proposal and each read barrier like a link that carries its bytes.
+	Transmit func(byteCount int)
 
 	t        testing.TB
 	mutex    sync.Mutex
@@ -116,9 +118,16 @@ func (r *Replica) applyCommands() (result []byte, err error) {
 	return result, nil
 }
 
+func (c *Cluster) transmit(byteCount int) {
+	if c.Transmit != nil {
+		c.Transmit(byteCount)
+	}
+}
+
 // Propose commits command and applies it at the leader alone.
 func (r *Replica) Propose(_ context.Context, command []byte) ([]byte, error) {
 	time.Sleep(r.cluster.CommitLatency)
+	r.cluster.transmit(len(command))
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
 	r.cluster.commands = append(r.cluster.commands, command)
@@ -127,6 +136,7 @@ func (r *Replica) Propose(_ context.Context, command []byte) ([]byte, error) {
 
 // WaitReadIndex applies every committed command.
 func (r *Replica) WaitReadIndex(context.Context) error {
+	r.cluster.transmit(0)
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
 	_, err := r.applyCommands()

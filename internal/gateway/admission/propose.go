@@ -1,0 +1,123 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// maxWindowWait bounds the time in which a batch passes through the window. Its rest is shed.
+	maxWindowWait = 2 * time.Second
+	// A proposal takes at most 1/minProposalsPerWindow of the window, which is about what stays open at a cutoff.
+	minProposalsPerWindow = 2
+)
+
+func countBytes(outcomes []*Outcome) (byteCount int) {
+	for _, outcome := range outcomes {
+		byteCount += len(outcome.Sealed.Bytes())
+	}
+	return byteCount
+}
+
+// splitAtBytes returns the longest prefix of at most maxBytes, but at least one bid.
+func splitAtBytes(outcomes []*Outcome, maxBytes int) (prefix, rest []*Outcome) {
+	count := 0
+	for ; count < len(outcomes); count++ {
+		if maxBytes -= len(outcomes[count].Sealed.Bytes()); maxBytes < 0 && count > 0 {
+			break
+		}
+	}
+	return outcomes[:count:count], outcomes[count:]
+}
+
+// storeBids takes over outcomes, whose budgets are reserved. A batch that is too large for the
+// window is proposed in parts, one after the other, which keeps a trader's bids in order.
+func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
+	windowContext, cancel := context.WithTimeout(ctx, maxWindowWait)
+	defer cancel()
+	for len(outcomes) > 0 {
+		part, rest := splitAtBytes(outcomes, b.window.getSize()/minProposalsPerWindow)
+		acquired, err := b.window.acquireBytes(windowContext, countBytes(part))
+		if err != nil {
+			b.settleBudgets(outcomes, nil)
+			b.detectStall()
+			b.queue.shedGroup(group{outcomes: outcomes})
+			return
+		}
+		if len(rest) == 0 {
+			b.endPreparation()
+		}
+		// The close is ahead of these bids in the log, so they would only take up the link.
+		part = b.refuseLate(ctx, part, b.GetTiming().CutoffRound)
+		if err := b.proposeBids(part, acquired); err != nil {
+			b.settleBudgets(rest, nil)
+			failUndecided(rest, err)
+			return
+		}
+		outcomes = rest
+	}
+}
+
+// refuseLate takes over the bids for rounds up to lastLateRound, and returns the others.
+func (b *batch) refuseLate(ctx context.Context, outcomes []*Outcome, lastLateRound network.Round) (timely []*Outcome) {
+	var late []*Outcome
+	var awaitedRound network.Round
+	timely = make([]*Outcome, 0, len(outcomes))
+	for _, outcome := range outcomes {
+		if round := outcome.Sealed.Round; round > lastLateRound {
+			timely = append(timely, outcome)
+		} else {
+			late, awaitedRound = append(late, outcome), max(awaitedRound, round)
+		}
+	}
+	b.settleBudgets(late, nil)
+	b.startTask(late, func() error {
+		// An earlier copy of a late bid may be in flight until the close. After it, the state decides them all.
+		if err := b.Log.WaitClosed(ctx, awaitedRound); err != nil {
+			return err
+		}
+		return b.applyStatuses(late)
+	})
+	return timely
+}
+
+// proposeBids takes over outcomes and their charge.
+func (b *batch) proposeBids(outcomes []*Outcome, acquired charge) (err error) {
+	proposed := slices.DeleteFunc(slices.Clone(outcomes), func(outcome *Outcome) bool { return !outcome.request.addProposed(1) })
+	var verdicts []bidlog.Verdict
+	if len(proposed) > 0 {
+		// A timeout would open the window while the bytes are still queued.
+		verdicts, err = b.Log.Submit(b.lifetime, getSubmissions(proposed))
+		b.queue.isStalled.Store(err != nil)
+	}
+	b.window.releaseCharge(acquired, len(verdicts) > 0)
+	if errors.Is(err, bidlog.ErrNotProposed) {
+		for _, outcome := range proposed {
+			outcome.request.addProposed(-1)
+		}
+	}
+	var stored []*Outcome
+	for i, verdict := range verdicts {
+		if verdict == bidlog.VerdictStored {
+			stored = append(stored, proposed[i])
+		}
+	}
+	b.settleBudgets(outcomes, stored)
+	for i, verdict := range verdicts {
+		proposed[i].decideByLog(verdict)
+	}
+	failUndecided(proposed, err)
+	return err
+}
+
+// settleBudgets precedes every verdict, so that a trader's next bid finds no stale reservation.
+func (b *batch) settleBudgets(reserved, stored []*Outcome) {
+	if len(reserved) > 0 {
+		b.limiter.settleBudgets(reserved, stored, b.Log.GetProgress().ClosedThrough, time.Now())
+	}
+}

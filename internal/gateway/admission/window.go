@@ -1,0 +1,184 @@
+package admission
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A close commits behind every earlier bid, so whatever is queued in the log delays the round. The window
+// therefore bounds this gateway's uncommitted bytes by what the log commits within a target latency. The
+// excess waits in the fair queue, where it can be refused. See docs/design/slow-links.md.
+
+const (
+	// minWindowBytes is what an idle TCP connection carries in its first two round trips.
+	minWindowBytes = 32 << 10
+	maxWindowBytes = 16 << 20
+	// fairnessBytes is added to each estimate. That favours a small window, so gateways that share a link converge to equal parts.
+	fairnessBytes = 8 << 10
+	// growthPerByte lets the window triple in a round trip, which keeps it ahead of TCP's slow start.
+	growthPerByte = 2
+	// decayTime is the time constant with which an unused window shrinks, because TCP forgets its rate too.
+	decayTime = 15 * time.Second
+
+	// maxQueueDelay is the part of the target latency that distance does not explain. It
+	// exceeds two retransmissions between regions, or packet loss would pass for a full link.
+	maxQueueDelay = 250 * time.Millisecond
+	// minQueueDelay applies at a cutoff, unless the margin has room for more.
+	minQueueDelay = 40 * time.Millisecond
+	// maxRoundTrip bounds a measured round trip, which a queue in the network would otherwise raise without end.
+	maxRoundTrip = 160 * time.Millisecond
+
+	// stallTimeout without a commit means that the log has stopped, and is not merely slow.
+	stallTimeout = time.Second
+	// fullDuration is how long the window counts as full after it has held a proposal back.
+	fullDuration = time.Second
+)
+
+// Timing is what a gateway knows of the next cutoff and of the distances that a commit covers.
+type Timing struct {
+	// CutoffRound is the highest round that is past its cutoff.
+	CutoffRound         network.Round
+	UntilCutoff, Margin time.Duration
+	// LeaderRoundTrip is 0 at the leader.
+	LeaderRoundTrip, MajorityRoundTrip time.Duration
+}
+
+func (t Timing) getBaseLatency() time.Duration {
+	return min(t.LeaderRoundTrip, maxRoundTrip) + min(t.MajorityRoundTrip, maxRoundTrip)
+}
+
+func (t Timing) getTargetLatency() time.Duration { return t.getBaseLatency() + maxQueueDelay }
+
+// getOpenShare returns the part of the window that may be in use. It falls toward a cutoff, so that the
+// queue has drained when the close joins it.
+func (t Timing) getOpenShare() float64 {
+	// The rest of the margin is for hashing the bid set and offering it to the registry.
+	delayAtCutoff := max(t.Margin*3/5-t.MajorityRoundTrip, minQueueDelay)
+	allowedLatency := t.getBaseLatency() + min(delayAtCutoff+t.UntilCutoff, maxQueueDelay)
+	return float64(allowedLatency) / float64(t.getTargetLatency())
+}
+
+// window is safe for concurrent use.
+type window struct {
+	getTiming func() Timing
+	// turn is full while a proposal waits for room. A channel serves its senders in order.
+	turn     chan struct{}
+	released wakeup.Broadcast
+
+	mutex        sync.Mutex
+	size         float64
+	decayedAt    time.Time
+	chargedBytes int
+	// committedBytes only grows.
+	committedBytes int
+	// advancedAt is the time of the last release, or of the first charge since the window was empty.
+	advancedAt time.Time
+	heldBackAt time.Time
+}
+
+// charge is one proposal's part of the window.
+type charge struct {
+	byteCount int
+	// aheadBytes were uncommitted when the proposal left, its own included.
+	aheadBytes int
+	// committedBytes is the window's value at startedAt.
+	committedBytes int
+	startedAt      time.Time
+}
+
+func newWindow(getTiming func() Timing) *window {
+	return &window{getTiming: getTiming, turn: make(chan struct{}, 1), size: minWindowBytes, decayedAt: time.Now()}
+}
+
+// applyDecay requires the mutex.
+func (w *window) applyDecay(now time.Time) {
+	w.size = max(w.size*math.Exp(-float64(now.Sub(w.decayedAt))/float64(decayTime)), minWindowBytes)
+	w.decayedAt = now
+}
+
+func (w *window) getSize() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.applyDecay(time.Now())
+	return int(w.size)
+}
+
+func (w *window) isFull() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return time.Since(w.heldBackAt) < fullDuration
+}
+
+func (w *window) isStalled() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.chargedBytes > 0 && time.Since(w.advancedAt) > stallTimeout
+}
+
+// acquireBytes waits until byteCount more bytes may be proposed. The caller passes the charge to
+// releaseCharge once the log has decided them, or their leader is gone.
+func (w *window) acquireBytes(ctx context.Context, byteCount int) (charge, error) {
+	select {
+	case w.turn <- struct{}{}:
+		defer func() { <-w.turn }()
+	case <-ctx.Done():
+		return charge{}, ctx.Err()
+	}
+	for {
+		released, timing := w.released.GetChannel(), w.getTiming()
+		if added, hasRoom := w.tryCharge(byteCount, timing.getOpenShare()); hasRoom {
+			return added, nil
+		}
+		// The window also opens when the cutoff passes.
+		if !wakeup.Wait(ctx, released, min(timing.UntilCutoff+time.Millisecond, fullDuration/2)) {
+			return charge{}, ctx.Err()
+		}
+	}
+}
+
+func (w *window) tryCharge(byteCount int, openShare float64) (_ charge, hasRoom bool) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.applyDecay(now)
+	if w.chargedBytes == 0 {
+		w.advancedAt = now
+	} else if float64(w.chargedBytes+byteCount) > w.size*openShare {
+		w.heldBackAt = now
+		return charge{}, false
+	}
+	w.chargedBytes += byteCount
+	return charge{byteCount: byteCount, aheadBytes: w.chargedBytes, committedBytes: w.committedBytes, startedAt: now}, true
+}
+
+// releaseCharge adapts the size to the latency of a proposal that was committed.
+func (w *window) releaseCharge(released charge, isCommitted bool) {
+	defer w.released.Notify()
+	target := w.getTiming().getTargetLatency()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	now := time.Now()
+	w.chargedBytes, w.advancedAt = w.chargedBytes-released.byteCount, now
+	if !isCommitted {
+		return
+	}
+	w.committedBytes += released.byteCount
+	latency := max(now.Sub(released.startedAt), time.Microsecond)
+	// A log that commits byteCount within latency commits the result within the target.
+	estimateSize := func(byteCount int) float64 {
+		return float64(byteCount)*float64(target)/float64(latency) + fairnessBytes
+	}
+	// Proposals may overtake each other, so only bytes that were seen to commit justify growth.
+	proven := estimateSize(min(released.aheadBytes, w.committedBytes-released.committedBytes))
+	if excess := w.size - estimateSize(released.aheadBytes); latency > target && excess > 0 {
+		// Each proposal counts by its part of the bytes, so one round trip removes most of the excess.
+		w.size -= excess * float64(released.byteCount) / float64(released.aheadBytes)
+	} else if proven > w.size {
+		w.size = min(proven, w.size+float64(growthPerByte*released.byteCount), maxWindowBytes)
+	}
+}

@@ -1,0 +1,203 @@
+package admission
+
+import (
+	"context"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+)
+
+// The durations in this file are in synctest's fake time.
+
+const testRoundTrip = 80 * time.Millisecond
+
+// testLink commits bytes in order at a fixed rate.
+type testLink struct {
+	bytesPerSecond atomic.Int64
+	mutex          sync.Mutex
+	idleAt         time.Time
+}
+
+func newTestLink(bytesPerSecond int64) *testLink {
+	link := &testLink{}
+	link.bytesPerSecond.Store(bytesPerSecond)
+	return link
+}
+
+// commitBytes returns the latency after it has passed.
+func (l *testLink) commitBytes(byteCount int) time.Duration {
+	l.mutex.Lock()
+	delay := max(time.Until(l.idleAt), 0) + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond.Load())
+	l.idleAt = time.Now().Add(delay)
+	l.mutex.Unlock()
+	time.Sleep(delay + testRoundTrip)
+	return delay + testRoundTrip
+}
+
+// getRegionalTiming has a cutoff on every full second.
+func getRegionalTiming() Timing {
+	untilCutoff := time.Until(time.Now().Truncate(time.Second).Add(time.Second))
+	return Timing{UntilCutoff: untilCutoff, Margin: 200 * time.Millisecond, MajorityRoundTrip: testRoundTrip}
+}
+
+// saturateWindow proposes as fast as a new window allows until the test ends, and returns the count of committed bytes.
+func saturateWindow(t *testing.T, link *testLink) *atomic.Int64 {
+	const proposalBytes = 8 << 10
+	var proposals sync.WaitGroup
+	t.Cleanup(proposals.Wait)
+	w, committedBytes := newWindow(getRegionalTiming), &atomic.Int64{}
+	proposals.Go(func() {
+		for t.Context().Err() == nil {
+			if acquired, err := w.acquireBytes(t.Context(), proposalBytes); err == nil {
+				proposals.Go(func() {
+					link.commitBytes(proposalBytes)
+					committedBytes.Add(proposalBytes)
+					w.releaseCharge(acquired, true)
+				})
+			}
+		}
+	})
+	return committedBytes
+}
+
+func TestWindowFillsALinkAndDrainsItForEachClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundCount = 5
+		link := newTestLink(4e6)
+		committedBytes := saturateWindow(t, link)
+		for _, rate := range []int64{4e6, 4e5, 8e6} {
+			link.bytesPerSecond.Store(rate)
+			time.Sleep(6*time.Second + getRegionalTiming().UntilCutoff)
+			committedBytes.Store(0)
+			for range roundCount {
+				require.Less(t, link.commitBytes(0), 160*time.Millisecond, "a close at %d bytes/s", rate)
+				time.Sleep(getRegionalTiming().UntilCutoff)
+			}
+			require.Greater(t, committedBytes.Load(), rate*roundCount*9/10)
+		}
+	})
+}
+
+func TestLateGatewayGetsItsShareOfALink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newTestLink(1e6)
+		first := saturateWindow(t, link)
+		time.Sleep(5 * time.Second)
+		second := saturateWindow(t, link)
+		time.Sleep(30 * time.Second)
+		first.Store(0)
+		second.Store(0)
+		time.Sleep(10 * time.Second)
+		require.InEpsilon(t, first.Load(), second.Load(), 0.25)
+	})
+}
+
+// newRegionalAdmitter returns a gateway behind link, and bidCount bids of one trader.
+func newRegionalAdmitter(t *testing.T, link *testLink, bidCount int) (*Admitter, *bidlogtest.Cluster, []*bidlog.Submission) {
+	cluster := bidlogtest.NewCluster(t)
+	bids := cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 100_000)), bidCount)
+	admitter, replica, _ := newAdmitter(t, cluster)
+	replica.CatchUp()
+	cluster.Transmit = func(byteCount int) { link.commitBytes(byteCount) }
+	return admitter, cluster, bids
+}
+
+func TestSlowLinkCostsPromptRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond, seconds, bidsPerSecond = 100_000, 6, 500
+		admitter, _, bids := newRegionalAdmitter(t, newTestLink(bytesPerSecond), seconds*bidsPerSecond)
+		var requests sync.WaitGroup
+		var storedBytes atomic.Int64
+		for index, submission := range bids {
+			time.Sleep(time.Second / bidsPerSecond)
+			requests.Go(func() {
+				start := time.Now()
+				outcomes, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(submission))
+				if !assert.NoError(t, err) {
+					return
+				}
+				if outcomes[0].Verdict == stored {
+					storedBytes.Add(int64(len(submission.Sealed.Bytes())))
+				} else {
+					assert.Contains(t, outcomes[0].Explanation, "too slow for the load")
+				}
+				if isAfterBurst := index > 2*bidsPerSecond; isAfterBurst {
+					assert.Less(t, time.Since(start), time.Second)
+				}
+			})
+		}
+		requests.Wait()
+		require.InEpsilon(t, seconds*bytesPerSecond, storedBytes.Load(), 0.2)
+		require.True(t, admitter.GetIntake().IsLimited)
+		time.Sleep(limitedDuration)
+		require.False(t, admitter.GetIntake().IsLimited)
+	})
+}
+
+func TestLargeRequestEntersASlowLinkInPartsAndInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := newTestLink(100_000)
+		admitter, cluster, bids := newRegionalAdmitter(t, link, 1000)
+		cluster.Transmit = func(byteCount int) { assert.Less(t, link.commitBytes(byteCount), 400*time.Millisecond) }
+		outcomes, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+		require.NoError(t, err)
+		storedCount := 0
+		for outcomes[storedCount].Verdict == stored {
+			storedCount++
+		}
+		require.Greater(t, storedCount, 100)
+		for _, outcome := range outcomes[storedCount:] {
+			require.Equal(t, bidlog.VerdictOverloaded, outcome.Verdict)
+		}
+	})
+}
+
+func TestRefusalDoesNotWaitForALaggingReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, cluster, bids := newRegionalAdmitter(t, nil, 1)
+		cluster.Transmit = func(int) { <-t.Context().Done() }
+		admitter.queue.weight = 2 * sharedQueueWeight
+		start := time.Now()
+		outcomes := requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictOverloaded)
+		require.Contains(t, outcomes[0].Explanation, "lags too far")
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestBytesStayChargedWhileTheLogIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, cluster, bids := newRegionalAdmitter(t, nil, 300)
+		var queuedBytes atomic.Int64
+		cluster.Transmit = func(byteCount int) {
+			queuedBytes.Add(int64(byteCount))
+			<-t.Context().Done()
+		}
+		var err error
+		for ; len(bids) > 0; bids = bids[10:] {
+			ctx, cancel := context.WithTimeout(t.Context(), batchTimeout)
+			_, err = admitter.SubmitBids(ctx, netip.Prefix{}, getBytes(bids[:10]...))
+			cancel()
+		}
+		require.ErrorIs(t, err, ErrNothingStored, "the client must try another gateway")
+		require.Less(t, queuedBytes.Load(), int64(minWindowBytes*5/4))
+	})
+}
+
+func TestBidPastItsCutoffIsNotProposed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, _, bids := newRegionalAdmitter(t, newTestLink(1e6), 1)
+		admitter.GetTiming = func() Timing { return Timing{CutoffRound: 50} }
+		_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+		require.ErrorIs(t, err, ErrNothingStored)
+		require.ErrorContains(t, err, "wait for the close of round 50")
+	})
+}

@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// marginSampleCount closes take part in the needed margin.
+const marginSampleCount = 60
+
+func (g *gateway) getAdmissionTiming() admission.Timing {
+	cutoffRound, untilCutoff := g.cutoff.findLastRound()
+	path := g.group.GetCommitPath()
+	return admission.Timing{
+		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, Margin: g.log.GetProgress().Cutoff.Margin,
+		LeaderRoundTrip: path.LeaderRoundTrip, MajorityRoundTrip: path.MajorityRoundTrip,
+	}
+}
+
+// intakeReporter tells the operator whether the links keep up with the bids and with the cutoff margin.
+type intakeReporter struct {
+	*gateway
+	// neededMargin is a time.Duration.
+	neededMargin atomic.Int64
+}
+
+func (g *gateway) reportIntake() {
+	r := &intakeReporter{gateway: g}
+	g.runtime.Go("needed margin", r.measureCloses)
+	g.runtime.OnStatus(r.fillStatus)
+	addGauge := func(name, help string, read func() float64) {
+		promauto.With(g.runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_gateway_" + name, Help: help}, read)
+	}
+	addGauge("intake_window_bytes", "Bytes of bids that may wait for their commit.",
+		func() float64 { return float64(g.admitter.GetIntake().WindowBytes) })
+	addGauge("intake_limited", "1 if slow commits have made this gateway refuse bids in the last 10 s.", func() float64 {
+		if g.admitter.GetIntake().IsLimited {
+			return 1
+		}
+		return 0
+	})
+	addGauge("needed_margin_seconds", "The largest cutoff margin that this gateway needed to offer any of its last 60 bid sets in time.",
+		func() float64 { return time.Duration(r.neededMargin.Load()).Seconds() })
+}
+
+func (r *intakeReporter) fillStatus(status *tuvalov1.NodeStatus) {
+	intake := r.admitter.GetIntake()
+	status.IntakeWindowBytes, status.IntakeLimited = uint64(intake.WindowBytes), intake.IsLimited
+	// Rounding up keeps 0 for a gateway without a measurement.
+	status.NeededMarginMs = uint32((time.Duration(r.neededMargin.Load()) + time.Millisecond - 1).Milliseconds())
+	awaitedPeer := r.group.GetCommitPath().AwaitedPeer
+	for _, member := range r.follower.GetChain().GetGateways() {
+		if intake.IsLimited && member.Identity == awaitedPeer {
+			status.IntakeLimitingPeer = member.Name
+		}
+	}
+}
+
+// measureCloses times each round from its cutoff until its bid set can have reached the registry.
+func (r *intakeReporter) measureCloses(ctx context.Context) error {
+	var samples [marginSampleCount]time.Duration
+	genesis := r.runtime.Chain.Genesis
+	for sampleCount, round := 0, network.Round(0); ctx.Err() == nil; {
+		// Only a cutoff that is still ahead counts. The rounds of a backlog would measure its outage.
+		cutoffRound, _ := r.cutoff.findLastRound()
+		if _, hasEstimate := r.cutoff.estimateTime(); cutoffRound == 0 || !hasEstimate || !r.group.GetStatus().CaughtUp {
+			wakeup.Sleep(ctx, genesis.GetPeriod())
+			continue
+		}
+		round = max(round, cutoffRound) + 1
+		if _, err := r.trees.WaitBidSet(ctx, round); err != nil {
+			continue
+		}
+		now, _ := r.cutoff.estimateTime()
+		cutoffTime := genesis.GetTriggerTime(round).Add(-r.log.GetProgress().Cutoff.Margin)
+		// The registry nodes are about as far away as the other gateways.
+		offerTime := r.group.GetCommitPath().MajorityRoundTrip / 2
+		samples[sampleCount%len(samples)] = max(now.Sub(cutoffTime), 0) + offerTime
+		sampleCount++
+		r.neededMargin.Store(int64(slices.Max(samples[:])))
+	}
+	return nil
+}
