@@ -23,7 +23,7 @@ func (g *gateway) getAdmissionTiming() admission.Timing {
 	path := g.group.GetCommitPath()
 	return admission.Timing{
 		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, Margin: g.log.GetProgress().Cutoff.Margin,
-		LeaderRoundTrip: path.LeaderRoundTrip, MajorityRoundTrip: path.MajorityRoundTrip,
+		LeaderRoundTrip: path.LeaderRoundTrip, MajorityRoundTrip: path.MajorityRoundTrip, IsLagging: path.IsLagging,
 	}
 }
 
@@ -58,9 +58,12 @@ func (r *intakeReporter) fillStatus(status *tuvalov1.NodeStatus) {
 	status.IntakeWindowBytes, status.IntakeLimited = uint64(intake.WindowBytes), intake.IsLimited
 	// Rounding up keeps 0 for a gateway without a measurement.
 	status.NeededMarginMs = uint32((time.Duration(r.neededMargin.Load()) + time.Millisecond - 1).Milliseconds())
-	awaitedPeer := r.group.GetCommitPath().AwaitedPeer
+	path := r.group.GetCommitPath()
+	if path.IsLagging {
+		status.Problems = append(status.Problems, "the bid log is more than a second behind the leader's; check this gateway's link and disk")
+	}
 	for _, member := range r.follower.GetChain().GetGateways() {
-		if intake.IsLimited && member.Identity == awaitedPeer {
+		if intake.IsLimited && member.Identity == path.AwaitedPeer {
 			status.IntakeLimitingPeer = member.Name
 		}
 	}

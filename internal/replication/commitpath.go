@@ -16,6 +16,20 @@ type CommitPath struct {
 	// AwaitedPeer is the leader, or at the leader the voter whose acknowledgements complete a majority.
 	// It is zero while no leader is known.
 	AwaitedPeer network.Identity
+	// IsLagging is set at a follower that has not applied what its leader had committed maxLag ago.
+	IsLagging bool
+}
+
+// maxLag is above the pause that a few lost packets cause between regions.
+const maxLag = time.Second
+
+// lagDetector holds the leader's reported commit index at each of the last ticks, oldest first.
+type lagDetector [maxLag / tickInterval]uint64
+
+// checkLag runs on every tick. leaderCommitIndex is 0 while the replica follows no leader.
+func (d *lagDetector) checkLag(leaderCommitIndex, appliedIndex uint64) (isLagging bool) {
+	d[copy(d[:], d[1:])] = leaderCommitIndex
+	return appliedIndex < min(d[0], leaderCommitIndex)
 }
 
 // GetCommitPath returns the path as of the last tick.
@@ -36,15 +50,20 @@ func (r *replica) publishCommitPath() {
 	}
 	slices.Sort(roundTrips)
 	path.MajorityRoundTrip = roundTrips[min(len(voters)/2, len(roundTrips)-1)]
+	var leaderCommitIndex uint64
 	if leader := r.findPeer(r.leaderID); leader != nil {
+		leaderCommitIndex = leader.status.GetCommitIndex()
 		path.LeaderRoundTrip, path.AwaitedPeer = leader.getRoundTrip(), leader.identity
-	} else if r.isLeader() && len(voters) > 0 {
+	} else if r.isLeader() && len(voters) > 1 {
 		progress := r.getProgress()
-		byLogLength := slices.SortedFunc(slices.Values(voters), func(a, b *peerpb.ReplicationMember) int {
+		followers := slices.DeleteFunc(slices.Clone(voters), func(voter *peerpb.ReplicationMember) bool { return voter.GetRaftId() == r.id })
+		slices.SortFunc(followers, func(a, b *peerpb.ReplicationMember) int {
 			return cmp.Compare(progress[b.GetRaftId()].Match, progress[a.GetRaftId()].Match)
 		})
-		path.AwaitedPeer = getIdentity(byLogLength[len(voters)/2])
+		neededFollowerCount := len(voters) / 2
+		path.AwaitedPeer = getIdentity(followers[neededFollowerCount-1])
 	}
+	path.IsLagging = r.lag.checkLag(leaderCommitIndex, r.applied.GetIndex())
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
 	r.group.commitPath = path

@@ -68,6 +68,7 @@ type replica struct {
 	pacer     pacer
 	placement placement
 	compactor relay.Compactor
+	lag       lagDetector
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
 

@@ -67,6 +67,8 @@ type Admitter struct {
 	limiter  *limiter
 	window   *window
 	catchUps sharedCatchUps
+	// probeDuration is the time.Duration that the latest successful probe took.
+	probeDuration atomic.Int64
 	// limitedAt is when a bid was last shed while the window was full.
 	limitedAt atomic.Pointer[time.Time]
 }
@@ -143,6 +145,10 @@ func (o *Outcome) decide(verdict bidlog.Verdict, explanation string) {
 func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][]byte) ([]Outcome, error) {
 	if len(bids) == 0 {
 		return nil, nil
+	}
+	if a.GetTiming().IsLagging {
+		// One late bid would hold up the verdicts of its whole request until this replica has applied the close.
+		return nil, fmt.Errorf("%w: this gateway lags behind the bid log's leader", ErrNothingStored)
 	}
 	call, outcomes := &request{done: make(chan struct{}), undecidedCount: len(bids)}, make([]Outcome, len(bids))
 	groups := map[flowKey][]*Outcome{}

@@ -66,7 +66,10 @@ func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChec
 	// The probe's round trip overlaps the checks.
 	go func() {
 		defer close(b.probed)
-		b.dueRound, b.probeErr = a.Schedule.Probe(ctx)
+		start := time.Now()
+		if b.dueRound, b.probeErr = a.Schedule.Probe(ctx); b.probeErr == nil {
+			a.probeDuration.Store(int64(time.Since(start)))
+		}
 	}()
 	var checkTime atomic.Int64
 	ForEachChunk(outcomes, func(chunk []*Outcome) {

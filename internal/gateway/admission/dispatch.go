@@ -18,9 +18,10 @@ const (
 	// A batch is full at either of these sizes.
 	fullBatchBids   = 256
 	fullBatchWeight = 512 << 10
-	// maxPreparingBytes bounds the bids between the queue and the window. While the window is full the bound is
-	// half of its size, which covers a probe's round trip. The excess then waits where traders take turns.
+	// maxPreparingBytes bounds the bids between the queue and the window. While the window is full, the bound is
+	// what the log commits during a probe and preparationSlack. The excess waits where traders take turns.
 	maxPreparingBytes = 8 << 20
+	preparationSlack  = 40 * time.Millisecond
 	// While the window is full, a batch takes at most 1/batchesPerWindow of it.
 	batchesPerWindow = 8
 	// shedInterval is how often the queue sheds while no batch can leave it.
@@ -105,7 +106,9 @@ func (a *Admitter) getDispatchLimits() (batchWeight, preparingBytes int) {
 		return fullBatchWeight, maxPreparingBytes
 	}
 	size := a.window.getSize()
-	return min(size/batchesPerWindow, fullBatchWeight), min(size/2, maxPreparingBytes)
+	bytesPerSecond := float64(size) / a.GetTiming().getTargetLatency().Seconds()
+	preparationTime := time.Duration(a.probeDuration.Load()) + preparationSlack
+	return min(size/batchesPerWindow, fullBatchWeight), min(int(bytesPerSecond*preparationTime.Seconds()), maxPreparingBytes)
 }
 
 // waitForRoom returns once another batch may be prepared. Refusals do not wait for that.

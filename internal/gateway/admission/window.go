@@ -46,6 +46,8 @@ type Timing struct {
 	UntilCutoff, Margin time.Duration
 	// LeaderRoundTrip is 0 at the leader.
 	LeaderRoundTrip, MajorityRoundTrip time.Duration
+	// IsLagging is set while the group commits without this gateway.
+	IsLagging bool
 }
 
 func (t Timing) getBaseLatency() time.Duration {

@@ -33,14 +33,20 @@ func newTestLink(bytesPerSecond int64) *testLink {
 	return link
 }
 
-// commitBytes returns the latency after it has passed.
-func (l *testLink) commitBytes(byteCount int) time.Duration {
+// queueBytes returns the time until the bytes are committed.
+func (l *testLink) queueBytes(byteCount int) time.Duration {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	delay := max(time.Until(l.idleAt), 0) + time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond.Load())
 	l.idleAt = time.Now().Add(delay)
-	l.mutex.Unlock()
-	time.Sleep(delay + testRoundTrip)
 	return delay + testRoundTrip
+}
+
+// commitBytes returns the latency after it has passed.
+func (l *testLink) commitBytes(byteCount int) time.Duration {
+	latency := l.queueBytes(byteCount)
+	time.Sleep(latency)
+	return latency
 }
 
 // getRegionalTiming has a cutoff on every full second.
@@ -58,8 +64,9 @@ func saturateWindow(t *testing.T, link *testLink) *atomic.Int64 {
 	proposals.Go(func() {
 		for t.Context().Err() == nil {
 			if acquired, err := w.acquireBytes(t.Context(), proposalBytes); err == nil {
+				latency := link.queueBytes(proposalBytes)
 				proposals.Go(func() {
-					link.commitBytes(proposalBytes)
+					time.Sleep(latency)
 					committedBytes.Add(proposalBytes)
 					w.releaseCharge(acquired, true)
 				})
@@ -200,4 +207,11 @@ func TestBidPastItsCutoffIsNotProposed(t *testing.T) {
 		require.ErrorIs(t, err, ErrNothingStored)
 		require.ErrorContains(t, err, "wait for the close of round 50")
 	})
+}
+
+func TestLaggingGatewaySendsClientsElsewhere(t *testing.T) {
+	admitter, _, bids := newRegionalAdmitter(t, nil, 1)
+	admitter.GetTiming = func() Timing { return Timing{IsLagging: true} }
+	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+	require.ErrorIs(t, err, ErrNothingStored)
 }
