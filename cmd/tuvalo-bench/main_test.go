@@ -10,8 +10,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 )
 
-func runFaultScenario(t *testing.T, binary string) ([]byte, error) {
-	return exec.CommandContext(t.Context(), binary, "run", "../../scenarios/smoke-faults.toml", "--json", "--dir", t.TempDir()).CombinedOutput()
+func runScenario(t *testing.T, binary, name string) ([]byte, error) {
+	return exec.CommandContext(t.Context(), binary, "run", "../../scenarios/"+name+".toml", "--json", "--dir", t.TempDir()).CombinedOutput()
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
@@ -19,17 +19,21 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	output, err := runFaultScenario(t, binary)
-	if err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	}
-	var report struct {
-		Acknowledged int `json:"acknowledged_count"`
-		Opened       int `json:"opened_count"`
-	}
-	lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
-	if err := json.Unmarshal(lines[len(lines)-1], &report); err != nil || report.Acknowledged == 0 || report.Opened < report.Acknowledged {
-		t.Fatalf("report is %s, error %v", lines[len(lines)-1], err)
+	for _, name := range []string{"smoke-faults", "smoke-slow-link"} {
+		t.Run(name, func(t *testing.T) {
+			output, err := runScenario(t, binary, name)
+			if err != nil {
+				t.Fatalf("%v\n%s", err, output)
+			}
+			var report struct {
+				Acknowledged int `json:"acknowledged_count"`
+				Opened       int `json:"opened_count"`
+			}
+			lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
+			if err := json.Unmarshal(lines[len(lines)-1], &report); err != nil || report.Acknowledged == 0 || report.Opened < report.Acknowledged {
+				t.Fatalf("report is %s, error %v", lines[len(lines)-1], err)
+			}
+		})
 	}
 }
 
@@ -37,7 +41,7 @@ func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, ".
 
 func TestMutationsAreFound(t *testing.T) {
 	mutationtest.Run(t, "../..", []string{"build"}, func(t *testing.T, binary, check string) {
-		if output, err := runFaultScenario(t, binary); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {
+		if output, err := runScenario(t, binary, "smoke-faults"); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {
 			t.Errorf("the run did not fail with %s:\n%s", check, output)
 		}
 	})

@@ -28,8 +28,11 @@ func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error
 			isOverdue := closed+1 < triggered || (closed < triggered && time.Since(receivedAt) >= followerCloseDelay)
 			if status := g.group.GetStatus(); status.IsLeader {
 				g.proposeClose(ctx, last)
-				// A transfer that starts now has a whole period to end before the next cutoff.
-				g.group.RebalanceLeadership(ctx)
+				// A transfer that starts now has a whole period to end before the next cutoff. While the links
+				// limit the intake, the gateways' rates show their windows and not where the traders are.
+				if !g.admitter.GetIntake().IsLimited {
+					g.group.RebalanceLeadership(ctx)
+				}
 			} else if status.CaughtUp && isOverdue {
 				g.proposeClose(ctx, triggered)
 			}

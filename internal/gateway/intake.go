@@ -20,9 +20,12 @@ const marginSampleCount = 60
 
 func (g *gateway) getAdmissionTiming() admission.Timing {
 	cutoffRound, untilCutoff := g.cutoff.findLastRound()
-	path := g.group.GetCommitPath()
+	path, progress := g.group.GetCommitPath(), g.log.GetProgress()
+	if progress.ClosedThrough < cutoffRound {
+		untilCutoff = 0
+	}
 	return admission.Timing{
-		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, Margin: g.log.GetProgress().Cutoff.Margin,
+		CutoffRound: cutoffRound, UntilCutoff: untilCutoff, Margin: progress.Cutoff.Margin,
 		LeaderRoundTrip: path.LeaderRoundTrip, MajorityRoundTrip: path.MajorityRoundTrip, IsLagging: path.IsLagging,
 	}
 }

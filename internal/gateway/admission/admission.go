@@ -75,7 +75,10 @@ type Admitter struct {
 
 // New returns an Admitter.
 func New(config Config) *Admitter {
-	return &Admitter{Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming)}
+	return &Admitter{
+		Config: config, queue: newFairQueue(), limiter: newLimiter(), window: newWindow(config.GetTiming),
+		catchUps: sharedCatchUps{requested: make(chan struct{}, 1)},
+	}
 }
 
 // Outcome is the verdict on one bid.
@@ -212,7 +215,7 @@ func (o *Outcome) decideByLog(verdict bidlog.Verdict) {
 	case bidlog.VerdictExpired:
 		explanation = fmt.Sprintf("round %d is closed and its bids are past their retention", sealed.Round)
 	case bidlog.VerdictTooLate:
-		explanation = fmt.Sprintf("round %d closed without this bid", sealed.Round)
+		explanation = explainTooLate(sealed.Round)
 	case bidlog.VerdictNotEnrolled:
 		explanation = fmt.Sprintf("trader %s is not enrolled", sealed.Trader)
 	case bidlog.VerdictRoundFull:
@@ -220,4 +223,8 @@ func (o *Outcome) decideByLog(verdict bidlog.Verdict) {
 			sealed.Round, sealed.Trader)
 	}
 	o.decide(verdict, explanation)
+}
+
+func explainTooLate(round network.Round) string {
+	return fmt.Sprintf("round %d closed without this bid", round)
 }

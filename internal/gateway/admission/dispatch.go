@@ -71,6 +71,7 @@ type preparation struct {
 func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
+	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
 	budget, preparing := newCheckBudget(a.CoreCount), &preparation{shrunk: make(chan struct{}, 1)}
 	for nextAt := time.Now(); ; nextAt = time.Now().Add(batchSpacing) {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {

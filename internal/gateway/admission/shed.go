@@ -5,9 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 const (
@@ -30,7 +29,7 @@ func (a *Admitter) GetIntake() Intake {
 	return Intake{WindowBytes: a.window.getSize(), IsLimited: limitedAt != nil && time.Since(*limitedAt) < limitedDuration}
 }
 
-// reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival.
+// reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival, or whose round has closed.
 // It checks no signature: a bid with the hash of a stored one has passed every check.
 func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arrivedAt time.Time) error {
 	var shed []*Outcome
@@ -48,14 +47,19 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 		a.limitedAt.Store(new(time.Now()))
 	}
 	explanation += "; this request has not stored the bid"
-	if err := a.catchUps.waitCurrent(ctx, a.Log, arrivedAt); err != nil {
+	if !a.catchUps.waitCurrent(ctx, arrivedAt) {
 		explanation += ", and this gateway lags too far to tell whether an earlier one has"
 	}
+	progress := a.Log.GetProgress()
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
 	for i, status := range statuses {
-		if status.Verdict == bidlog.VerdictDuplicate {
+		switch round := shed[i].Sealed.Round; {
+		case status.Verdict == bidlog.VerdictDuplicate:
 			shed[i].Verdict = status.Verdict
-		} else {
+		case progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired:
+			// A final verdict ends the retries of a client that has another copy unanswered.
+			shed[i].Verdict, shed[i].Explanation = bidlog.VerdictTooLate, explainTooLate(round)
+		default:
 			shed[i].Explanation = explanation
 		}
 	}
@@ -64,34 +68,41 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 
 // sharedCatchUps keeps at most one call to the leader in flight, however many requests are shed.
 type sharedCatchUps struct {
-	calls singleflight.Group
+	requested chan struct{}
+	completed wakeup.Broadcast
 	// currentAt is when the last successful call began.
 	currentAt atomic.Pointer[time.Time]
 }
 
-// waitCurrent returns once log holds everything that was committed at instant, and fails after maxCatchUpWait.
-func (c *sharedCatchUps) waitCurrent(ctx context.Context, log *bidlog.Log, instant time.Time) error {
+// serveRequests runs until ctx ends.
+func (c *sharedCatchUps) serveRequests(ctx context.Context, log *bidlog.Log) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.requested:
+		}
+		callContext, cancel := context.WithTimeout(ctx, batchTimeout)
+		if startedAt := time.Now(); log.WaitCurrent(callContext) == nil {
+			c.currentAt.Store(&startedAt)
+			c.completed.Notify()
+		}
+		cancel()
+	}
+}
+
+// waitCurrent reports whether, within maxCatchUpWait, the log holds everything that was committed at instant.
+func (c *sharedCatchUps) waitCurrent(ctx context.Context, instant time.Time) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
 	defer cancel()
-	catchUp := func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), batchTimeout)
-		defer cancel()
-		startedAt := time.Now()
-		err := log.WaitCurrent(ctx)
-		if err == nil {
-			c.currentAt.Store(&startedAt)
+	for {
+		completed := c.completed.GetChannel()
+		if currentAt := c.currentAt.Load(); currentAt != nil && !currentAt.Before(instant) {
+			return true
 		}
-		return nil, err
-	}
-	for currentAt := c.currentAt.Load(); currentAt == nil || currentAt.Before(instant); currentAt = c.currentAt.Load() {
-		select {
-		case result := <-c.calls.DoChan("", catchUp):
-			if result.Err != nil {
-				return result.Err
-			}
-		case <-ctx.Done():
-			return ctx.Err()
+		wakeup.Signal(c.requested)
+		if !wakeup.Wait(ctx, completed, maxCatchUpWait) {
+			return false
 		}
 	}
-	return nil
 }

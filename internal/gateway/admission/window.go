@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"sync"
@@ -33,6 +34,13 @@ const (
 	// maxRoundTrip bounds a measured round trip, which a queue in the network would otherwise raise without end.
 	maxRoundTrip = 160 * time.Millisecond
 
+	// Nothing is proposed while a proposal has taken overdueFactor times the usual latency, and minOverdueAge. When
+	// a link suddenly slows tenfold, each millisecond until the window reacts costs ten of backlog.
+	overdueFactor = 4
+	minOverdueAge = 50 * time.Millisecond
+	// usualLatencyTime is the time constant of the usual latency.
+	usualLatencyTime = time.Second
+
 	// stallTimeout without a commit means that the log has stopped, and is not merely slow.
 	stallTimeout = time.Second
 	// fullDuration is how long the window counts as full after it has held a proposal back.
@@ -42,7 +50,8 @@ const (
 // Timing is what a gateway knows of the next cutoff and of the distances that a commit covers.
 type Timing struct {
 	// CutoffRound is the highest round that is past its cutoff.
-	CutoffRound         network.Round
+	CutoffRound network.Round
+	// UntilCutoff stays 0 from a cutoff until its close is applied, so that no burst overtakes the close.
 	UntilCutoff, Margin time.Duration
 	// LeaderRoundTrip is 0 at the leader.
 	LeaderRoundTrip, MajorityRoundTrip time.Duration
@@ -76,6 +85,9 @@ type window struct {
 	size         float64
 	decayedAt    time.Time
 	chargedBytes int
+	// startTimes has the time.Time of each charge, oldest first.
+	startTimes   list.List
+	usualLatency time.Duration
 	// committedBytes only grows.
 	committedBytes int
 	// advancedAt is the time of the last release, or of the first charge since the window was empty.
@@ -88,9 +100,9 @@ type charge struct {
 	byteCount int
 	// aheadBytes were uncommitted when the proposal left, its own included.
 	aheadBytes int
-	// committedBytes is the window's value at startedAt.
+	// committedBytes is the window's value at the start.
 	committedBytes int
-	startedAt      time.Time
+	start          *list.Element
 }
 
 func newWindow(getTiming func() Timing) *window {
@@ -133,29 +145,36 @@ func (w *window) acquireBytes(ctx context.Context, byteCount int) (charge, error
 	}
 	for {
 		released, timing := w.released.GetChannel(), w.getTiming()
-		if added, hasRoom := w.tryCharge(byteCount, timing.getOpenShare()); hasRoom {
+		if added, hasRoom := w.tryCharge(byteCount, timing); hasRoom {
 			return added, nil
 		}
-		// The window also opens when the cutoff passes.
-		if !wakeup.Wait(ctx, released, min(timing.UntilCutoff+time.Millisecond, fullDuration/2)) {
+		// The window also opens when a close is applied.
+		if !wakeup.Wait(ctx, released, batchSpacing) {
 			return charge{}, ctx.Err()
 		}
 	}
 }
 
-func (w *window) tryCharge(byteCount int, openShare float64) (_ charge, hasRoom bool) {
+func (w *window) tryCharge(byteCount int, timing Timing) (_ charge, hasRoom bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
 	w.applyDecay(now)
-	if w.chargedBytes == 0 {
+	if w.startTimes.Len() == 0 {
 		w.advancedAt = now
-	} else if float64(w.chargedBytes+byteCount) > w.size*openShare {
+	} else if float64(w.chargedBytes+byteCount) > w.size*timing.getOpenShare() || w.isOldestOverdue(now, timing) {
 		w.heldBackAt = now
 		return charge{}, false
 	}
 	w.chargedBytes += byteCount
-	return charge{byteCount: byteCount, aheadBytes: w.chargedBytes, committedBytes: w.committedBytes, startedAt: now}, true
+	return charge{byteCount: byteCount, aheadBytes: w.chargedBytes, committedBytes: w.committedBytes, start: w.startTimes.PushBack(now)}, true
+}
+
+// isOldestOverdue requires the mutex and a charge.
+func (w *window) isOldestOverdue(now time.Time, timing Timing) bool {
+	expectedLatency := max(w.usualLatency, timing.getBaseLatency())
+	maxAge := min(max(overdueFactor*expectedLatency, minOverdueAge), 2*timing.getTargetLatency())
+	return now.Sub(w.startTimes.Front().Value.(time.Time)) > maxAge
 }
 
 // releaseCharge adapts the size to the latency of a proposal that was committed.
@@ -165,12 +184,14 @@ func (w *window) releaseCharge(released charge, isCommitted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
+	latency := max(now.Sub(w.startTimes.Remove(released.start).(time.Time)), time.Microsecond)
+	busyTime := min(now.Sub(w.advancedAt), usualLatencyTime)
 	w.chargedBytes, w.advancedAt = w.chargedBytes-released.byteCount, now
 	if !isCommitted {
 		return
 	}
 	w.committedBytes += released.byteCount
-	latency := max(now.Sub(released.startedAt), time.Microsecond)
+	w.usualLatency += time.Duration(float64(latency-w.usualLatency) * float64(busyTime) / float64(usualLatencyTime))
 	// A log that commits byteCount within latency commits the result within the target.
 	estimateSize := func(byteCount int) float64 {
 		return float64(byteCount)*float64(target)/float64(latency) + fairnessBytes

@@ -49,10 +49,17 @@ func (l *testLink) commitBytes(byteCount int) time.Duration {
 	return latency
 }
 
-// getRegionalTiming has a cutoff on every full second.
+// getTimeToCutoff puts a cutoff on every full second.
+func getTimeToCutoff() time.Duration {
+	return time.Until(time.Now().Truncate(time.Second).Add(time.Second))
+}
+
 func getRegionalTiming() Timing {
-	untilCutoff := time.Until(time.Now().Truncate(time.Second).Add(time.Second))
-	return Timing{UntilCutoff: untilCutoff, Margin: 200 * time.Millisecond, MajorityRoundTrip: testRoundTrip}
+	timing := Timing{UntilCutoff: getTimeToCutoff(), Margin: 200 * time.Millisecond, MajorityRoundTrip: testRoundTrip}
+	if isClosing := timing.UntilCutoff > time.Second-testRoundTrip; isClosing {
+		timing.UntilCutoff = 0
+	}
+	return timing
 }
 
 // saturateWindow proposes as fast as a new window allows until the test ends, and returns the count of committed bytes.
@@ -83,11 +90,11 @@ func TestWindowFillsALinkAndDrainsItForEachClose(t *testing.T) {
 		committedBytes := saturateWindow(t, link)
 		for _, rate := range []int64{4e6, 4e5, 8e6} {
 			link.bytesPerSecond.Store(rate)
-			time.Sleep(6*time.Second + getRegionalTiming().UntilCutoff)
+			time.Sleep(6*time.Second + getTimeToCutoff())
 			committedBytes.Store(0)
 			for range roundCount {
 				require.Less(t, link.commitBytes(0), 160*time.Millisecond, "a close at %d bytes/s", rate)
-				time.Sleep(getRegionalTiming().UntilCutoff)
+				time.Sleep(getTimeToCutoff())
 			}
 			require.Greater(t, committedBytes.Load(), rate*roundCount*9/10)
 		}
@@ -214,4 +221,24 @@ func TestLaggingGatewaySendsClientsElsewhere(t *testing.T) {
 	admitter.GetTiming = func() Timing { return Timing{IsLagging: true} }
 	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
 	require.ErrorIs(t, err, ErrNothingStored)
+}
+
+func TestOverdueProposalClosesALargeWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow(nil)
+		w.size = maxWindowBytes
+		for _, expected := range []bool{true, true, false} {
+			_, hasRoom := w.tryCharge(1, Timing{})
+			require.Equal(t, expected, hasRoom)
+			time.Sleep(minOverdueAge)
+		}
+	})
+}
+
+func TestShedBidOfAClosedRoundIsTooLate(t *testing.T) {
+	admitter, cluster, bids := newRegionalAdmitter(t, nil, 1)
+	cluster.Transmit = nil
+	cluster.CloseRounds(50, 0)
+	admitter.queue.weight = 2 * sharedQueueWeight
+	requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictTooLate)
 }
