@@ -18,11 +18,12 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 
 const sharedScenario = `duration = "2s"
 clients = { traders = 20, subscribers = 0, own_connections = true }
-load = [{ bids_per_second = 100, spread = "2s" }]
+network.markets = ["close"]
+load = [{ bids_per_second = 100, spread = "2s" }, { market = "close", bids_per_second = 30, spread = "2s" }]
 `
 
 func TestGeneratorsShareOneScenarioAndOneReport(t *testing.T) {
-	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{})
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{Markets: []string{"close"}})
 	path := filepath.Join(t.TempDir(), "shared.toml")
 	require.NoError(t, os.WriteFile(path, []byte(sharedScenario), 0o600))
 	file, err := scenario.LoadFile(path)
@@ -48,5 +49,7 @@ func TestGeneratorsShareOneScenarioAndOneReport(t *testing.T) {
 	require.Empty(t, report.Violations)
 	require.Positive(t, min(bidCounts[0], bidCounts[1], report.AcknowledgedCount))
 	require.Equal(t, bidCounts[0]+bidCounts[1], report.AcknowledgedCount+report.TooLateCount+report.RefusedCount+report.UnknownCount)
+	require.Positive(t, min(report.Markets["default"].OpenedCount, report.Markets["close"].OpenedCount))
+	require.Equal(t, report.OpenedCount, report.Markets["default"].OpenedCount+report.Markets["close"].OpenedCount)
 	require.GreaterOrEqual(t, report.OpenedCount, report.AcknowledgedCount)
 }

@@ -50,7 +50,11 @@ func (p *printer) printReport(report *scenario.Report) {
 	counts := map[string]int{}
 	for _, violation := range report.Violations {
 		if counts[violation.Check]++; counts[violation.Check] <= maxViolationsPerCheck || (p.asJSON && counts[violation.Check] <= maxJSONViolationsPerCheck) {
-			p.printLine(violation, "VIOLATION %s: %s", violation.Check, violation.Detail)
+			name := violation.Check
+			if violation.Market != "" {
+				name += " in market " + violation.Market
+			}
+			p.printLine(violation, "VIOLATION %s: %s", name, violation.Detail)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(report.Windows)) {
@@ -92,11 +96,16 @@ func (p *printer) printWindow(title string, window scenario.WindowReport) {
 		p.printLine(nil, "  %-12s  p50 %9.1f ms   p99 %9.1f ms   max %9.1f ms", row.name, row.P50, row.P99, row.Max)
 	}
 	p.printLine(nil, "  %d of %d rounds anchored; from the cutoff, %.0f ms earlier: open p99 %.1f ms, plaintext p99 %.1f ms, release p99 %.1f ms",
-		window.AnchoredCount, window.RoundCount, window.CutoffMarginMs,
+		window.AnchoredCount, window.AuctionCount, window.CutoffMarginMs,
 		window.OpenFromCutoffMs.P99, window.PlaintextFromCutoffMs.P99, window.ReleaseFromCutoffMs.P99)
 	p.printLine(nil, "  %.2f%% of the bids acknowledged, %.2f%% too late, %.2f%% refused, %.2f%% unknown",
 		100*window.AcknowledgedShare, 100*window.TooLateShare, 100*window.RefusedShare, 100*window.UnknownShare)
 	p.printLine(nil, "  elections: %.0f of the gateways, %.0f of the registry", window.ElectionCount, window.RegistryElectionCount)
+	for _, name := range slices.Sorted(maps.Keys(window.Markets)) {
+		market := window.Markets[name]
+		p.printLine(nil, "  market %s: %d bids acknowledged (%.2f%%), p99 %.1f ms; open p99 %.1f ms; %d rounds anchored; %.0f elections", name,
+			market.AcknowledgedCount, 100*market.AcknowledgedShare, market.AcknowledgedMs.P99, market.OpenMs.P99, market.AnchoredCount, market.ElectionCount)
+	}
 	for _, role := range network.Roles {
 		if used, found := window.Resources[role]; found {
 			p.printLine(nil, "  %-12s  %.1f ms of CPU and at most %.2f fsyncs per round, at most %.0f MiB", role, used.CPUMsPerRound, used.FsyncsPerRound, used.MemoryMiB)

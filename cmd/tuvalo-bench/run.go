@@ -37,13 +37,14 @@ func newRunCommand() *cobra.Command {
 	set.BoolVar(&flags.promisesOnly, "promises-only", false, "report missed expectations without failing")
 	set.StringVar(&flags.options.Directory, "dir", "", "keep the devnet and its logs in this directory (default: a temporary one, kept only after a violation)")
 	flags.addFlags(command)
+	set.StringVar(&flags.options.Market, "market", "", "load, open and check only this one of the scenario's markets")
 	set.IntVar(&flags.options.GeneratorCount, "generators", 0, `leave the bids to this many "generate" processes; needs --network`)
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:7500", "the address to which the generators connect")
 	set.StringVar(&flags.openersFile, "openers", "", "JSON file that lists the openers for --network")
 	set.DurationVar(&flags.options.ClockTolerance, "clock-tolerance", 0, "largest difference between this machine's clock and the registry's")
 	set.DurationVar(&flags.options.BidRetention, "bid-retention", 0, "the gateways' bid_retention for --network, if it is shorter than the run")
 	set.StringVar(&flags.options.OutageFile, "outages", "", "TOML file with the outages of --network, read after the run")
-	set.StringVar(&flags.historyFile, "history", "", "write everything that clients sent and received to this JSON file")
+	set.StringVar(&flags.historyFile, "history", "", "write everything that clients sent and received to this file, as one line of JSON per market")
 	command.MarkFlagsMutuallyExclusive("dir", "network")
 	return command
 }
@@ -116,5 +117,8 @@ func (f *runFlags) writeHistory(report *scenario.Report) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(json.NewEncoder(file).Encode(report.History), file.Close())
+	for _, history := range report.Histories {
+		err = errors.Join(err, json.NewEncoder(file).Encode(history))
+	}
+	return errors.Join(err, file.Close())
 }

@@ -72,7 +72,7 @@ func (c *checker) verifyAnchor(anchor *proof.Anchor) bool {
 		return false
 	}
 	nodes, signers := assignment.Registries, map[uint16]bool{}
-	message := hashFields("tuvalo/anchor/v1", c.NetworkID, anchor.Round, anchor.BidCount, anchor.Root, anchor.OrderHash)
+	message := hashFields("tuvalo/anchor/v1", c.computeMarketID(), anchor.Round, anchor.BidCount, anchor.Root, anchor.OrderHash)
 	for _, vote := range anchor.Signatures {
 		if int(vote.Index) < len(nodes) && ed25519.Verify(nodes[vote.Index][:], message, vote.Signature[:]) {
 			signers[vote.Index] = true

@@ -19,6 +19,8 @@ type Violation struct {
 	// Check names the rule, such as "early_release".
 	Check  string `json:"check"`
 	Detail string `json:"detail"`
+	// Market is empty for the default market.
+	Market string `json:"market,omitempty"`
 }
 
 // firstObservation is the first time that any client saw a round's release.
@@ -37,11 +39,29 @@ type checker struct {
 	violations []Violation
 }
 
-// Check returns every violation in history.
-func Check(history *History) []Violation {
-	c := &checker{History: history, firstObservations: map[network.Round]firstObservation{}, openedBids: map[network.Round][]OpenedBid{}}
+// Check returns every violation in the histories of one run's markets.
+func Check(histories ...*History) (violations []Violation) {
+	// All markets share each round's key, so what a client of one has seen counts in every other.
+	observations := map[network.Round]firstObservation{}
+	var checkers []*checker
+	for _, history := range histories {
+		c := &checker{History: history, firstObservations: observations, openedBids: map[network.Round][]OpenedBid{}}
+		c.collectFirstObservations()
+		checkers = append(checkers, c)
+	}
+	var checks sync.WaitGroup
+	for _, c := range checkers {
+		checks.Go(c.checkMarket)
+	}
+	checks.Wait()
+	for _, c := range checkers {
+		violations = append(violations, c.violations...)
+	}
+	return violations
+}
+
+func (c *checker) checkMarket() {
 	c.checkAssignments()
-	c.collectFirstObservations()
 	c.checkReleases()
 	c.checkQueries()
 	c.checkStreams()
@@ -57,13 +77,12 @@ func Check(history *History) []Violation {
 	for _, crash := range c.Crashes {
 		c.report("crash", "%s", crash)
 	}
-	return c.violations
 }
 
 func (c *checker) report(check, format string, values ...any) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.violations = append(c.violations, Violation{check, fmt.Sprintf(format, values...)})
+	c.violations = append(c.violations, Violation{check, fmt.Sprintf(format, values...), c.Market})
 }
 
 func (c *checker) findAssignment(round network.Round) *Assignment {

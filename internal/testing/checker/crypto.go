@@ -29,6 +29,14 @@ func hashFields(domain string, fields ...any) []byte {
 	return hash.Sum(nil)
 }
 
+// computeMarketID returns what takes the network ID's place in every statement of a gateway.
+func (h *History) computeMarketID() network.Hash {
+	if h.Market == "" {
+		return h.NetworkID
+	}
+	return network.Hash(hashFields("tuvalo/market/v1", h.NetworkID, uint64(len(h.Market)), []byte(h.Market), h.MarketVersion))
+}
+
 func verifyBLS(publicKey network.G1, message []byte, tag string, signature network.G2) error {
 	var key bls12381.G1Affine
 	var point bls12381.G2Affine

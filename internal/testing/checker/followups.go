@@ -63,7 +63,7 @@ func (c *checker) checkFollowUps() {
 }
 
 func (c *checker) verifyGatewaySignature(followUp *FollowUp, signature proof.GatewaySignature, domain string, fields ...any) error {
-	message := hashFields(domain, slices.Concat([]any{c.NetworkID}, fields, []any{followUp.Gateway, signature.RosterVersion})...)
+	message := hashFields(domain, slices.Concat([]any{c.computeMarketID()}, fields, []any{followUp.Gateway, signature.RosterVersion})...)
 	if signature.Gateway != followUp.Gateway || !ed25519.Verify(followUp.Gateway[:], message, signature.Signature[:]) {
 		return errors.New("the signature is not the gateway's, or is for other values")
 	}

@@ -25,10 +25,13 @@ func (i Instant) Add(duration time.Duration) Instant { return i + Instant(durati
 // Sub returns the time from earlier to i.
 func (i Instant) Sub(earlier Instant) time.Duration { return time.Duration(i - earlier) }
 
-// History is the record of one run.
+// History is the record of one market in one run.
 type History struct {
 	Genesis   network.Genesis
 	NetworkID network.Hash
+	// Market is empty for the default market. MarketVersion is the roster version that created it.
+	Market        string
+	MarketVersion uint64
 	// FirstRound to LastRound must be released, opened and proved by the end of the run.
 	FirstRound, LastRound network.Round
 	// ClockTolerance is the largest difference between the recorder's clock and the registry's.

@@ -58,7 +58,7 @@ func (g *generator) dialTraderConnections(ctx context.Context) error {
 }
 
 func (c *traderConnection) getGateway(index int64) network.Member {
-	gateways := c.shared.GetChain().GetLatestRoster().Gateways
+	gateways := c.shared.GetChain().GetGateways()
 	return gateways[index%int64(len(gateways))]
 }
 

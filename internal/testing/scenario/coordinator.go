@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +19,7 @@ import (
 //	to the generator    generatorJob
 //	from the generator  loadSize, once it has planned its share and connected
 //	to the generator    the start round
-//	from the generator  its records, in slices of up to recordChunkSize, after its last bid
+//	from the generator  its records, market by market, in slices of up to recordChunkSize, after its last bid
 //
 // No secret is sent: both derive the traders' keys from the exchange's key.
 
@@ -28,7 +27,7 @@ const recordChunkSize = 4096
 
 // generatorJob is one process's share of a scenario's load.
 type generatorJob struct {
-	Scenario  *Scenario
+	Markets   []marketLoad
 	NetworkID network.Hash
 	// RunID makes the traders of each run new ones.
 	RunID                  string
@@ -37,7 +36,8 @@ type generatorJob struct {
 
 // loadSize describes a plan.
 type loadSize struct {
-	BidCount        int
+	// BidCounts has one element per market of the job.
+	BidCounts       []int
 	LastRoundOffset int32
 }
 
@@ -46,8 +46,8 @@ type loadSource interface {
 	prepareLoad(ctx context.Context, job generatorJob) (loadSize, error)
 	// runLoad sends the bids. It may return before the last one is sent.
 	runLoad(ctx context.Context, startRound network.Round) error
-	// collectRecords returns one record for each planned bid.
-	collectRecords() ([]checker.Bid, error)
+	// collectRecords returns one record for each planned bid, by market.
+	collectRecords() ([][]checker.Bid, error)
 }
 
 type gobConnection struct {
@@ -68,6 +68,8 @@ type coordinator struct {
 	listener    net.Listener
 	connections []gobConnection
 	sizes       []loadSize
+	// bidCounts sums the BidCounts of sizes.
+	bidCounts []int
 }
 
 func (c *coordinator) prepareLoad(ctx context.Context, job generatorJob) (total loadSize, err error) {
@@ -83,13 +85,20 @@ func (c *coordinator) prepareLoad(ctx context.Context, job generatorJob) (total 
 		}
 		c.connections = append(c.connections, connection)
 	}
+	c.bidCounts = make([]int, len(job.Markets))
 	c.sizes = make([]loadSize, len(c.connections))
 	for index, connection := range c.connections {
 		size := &c.sizes[index]
 		if err := connection.Decode(size); err != nil {
 			return total, fmt.Errorf("wait until generator %d is ready: %w", index+1, err)
 		}
-		total = loadSize{total.BidCount + size.BidCount, max(total.LastRoundOffset, size.LastRoundOffset)}
+		if len(size.BidCounts) != len(job.Markets) {
+			return total, fmt.Errorf("generator %d planned %d markets, expected %d", index+1, len(size.BidCounts), len(job.Markets))
+		}
+		for market := range c.bidCounts {
+			c.bidCounts[market] += size.BidCounts[market]
+		}
+		total = loadSize{c.bidCounts, max(total.LastRoundOffset, size.LastRoundOffset)}
 	}
 	return total, nil
 }
@@ -104,25 +113,29 @@ func (c *coordinator) runLoad(_ context.Context, startRound network.Round) error
 }
 
 // collectRecords is called after the last round has opened, so that the transfer delays none.
-func (c *coordinator) collectRecords() ([]checker.Bid, error) {
-	bidCount := 0
-	for _, size := range c.sizes {
-		bidCount += size.BidCount
+func (c *coordinator) collectRecords() ([][]checker.Bid, error) {
+	records := make([][]checker.Bid, len(c.bidCounts))
+	for market, bidCount := range c.bidCounts {
+		// The spare capacity takes the run's own late bids without a copy of all records.
+		records[market] = make([]checker.Bid, 0, bidCount+bidCount/100)
 	}
-	// The spare capacity takes the run's own late bids without a copy of all records.
-	records := slices.Grow([]checker.Bid(nil), bidCount+bidCount/100)
 	var transfers errgroup.Group
 	for index, connection := range c.connections {
-		first := len(records)
-		records = records[:first+c.sizes[index].BidCount]
-		remaining := records[first:]
+		var destinations [][]checker.Bid
+		for market, bidCount := range c.sizes[index].BidCounts {
+			first := len(records[market])
+			records[market] = records[market][:first+bidCount]
+			destinations = append(destinations, records[market][first:])
+		}
 		transfers.Go(func() error {
-			for len(remaining) > 0 {
-				var chunk []checker.Bid
-				if err := connection.Decode(&chunk); err != nil {
-					return fmt.Errorf("receive the last %d records of generator %d: %w", len(remaining), index+1, err)
+			for _, remaining := range destinations {
+				for len(remaining) > 0 {
+					var chunk []checker.Bid
+					if err := connection.Decode(&chunk); err != nil {
+						return fmt.Errorf("receive the records of generator %d: %w", index+1, err)
+					}
+					remaining = remaining[copy(remaining, chunk):]
 				}
-				remaining = remaining[copy(remaining, chunk):]
 			}
 			return nil
 		})

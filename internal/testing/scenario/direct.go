@@ -72,13 +72,13 @@ func (r *recorder) subscribe(ctx context.Context, member network.Member, kind su
 }
 
 // queryRandomNodes asks for the newest round, older ones and the next one, until ctx ends.
-func (r *recorder) queryRandomNodes(ctx context.Context, seed uint64) {
+func (r *recorder) queryRandomNodes(ctx context.Context, seed uint64, interval time.Duration) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	var queries sync.WaitGroup
 	defer queries.Wait()
-	for sleepUntil(ctx, checker.Now().Add(queryInterval)) {
-		roster := r.client.GetChain().GetLatestRoster()
-		members := [][]network.Member{roster.Keypers, roster.Gateways}[random.IntN(2)]
+	for sleepUntil(ctx, checker.Now().Add(interval)) {
+		chain := r.client.GetChain()
+		members := [][]network.Member{chain.GetLatestRoster().Keypers, chain.GetGateways()}[random.IntN(2)]
 		member := members[random.IntN(len(members))]
 		newest := max(network.Round(r.seenRound.Load()), r.history.FirstRound)
 		older := r.history.FirstRound + network.Round(random.Uint64N(uint64(newest-r.history.FirstRound)+1))
@@ -118,7 +118,7 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 	encapsulation := sealer.Encapsulate(r.lateTrader)
 	var submissions sync.WaitGroup
 	defer submissions.Wait()
-	for _, gateway := range r.client.GetChain().GetLatestRoster().Gateways {
+	for _, gateway := range r.client.GetChain().GetGateways() {
 		submissions.Go(func() {
 			record := checker.Bid{Trader: network.GetIdentity(r.lateTrader), Round: round}
 			sealed, err := sealRandomPayload(encapsulation, 32, &record)
@@ -168,7 +168,7 @@ func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, firs
 
 // recordEarlyProof keeps a proof as it is right after the release, for comparison at the end.
 func (r *recorder) recordEarlyProof(ctx context.Context, round network.Round) {
-	gateways := r.client.GetChain().GetLatestRoster().Gateways
+	gateways := r.client.GetChain().GetGateways()
 	if proofs, err := r.fetchProofs(ctx, gateways[int(round)%len(gateways)], round, round); err == nil {
 		r.record(func(history *checker.History) { history.Proofs = append(history.Proofs, proofs...) })
 	}

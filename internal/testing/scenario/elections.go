@@ -13,19 +13,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// raftTerms holds the highest term of each Raft group, or 0 if no member reported one.
-type raftTerms struct{ registry, gateways uint64 }
-
-// fetchTerms uses the public status, because a running network's metrics are not reachable.
-func (r *recorder) fetchTerms(ctx context.Context) (terms raftTerms) {
-	roster := r.client.GetChain().GetLatestRoster()
-	var queries sync.WaitGroup
-	queries.Go(func() { terms.registry = r.fetchHighestTerm(ctx, roster.Registries) })
-	queries.Go(func() { terms.gateways = r.fetchHighestTerm(ctx, roster.Gateways) })
-	queries.Wait()
-	return terms
-}
-
+// fetchHighestTerm returns 0 if no member reports a term. It uses the public status, because a running
+// network's metrics are not reachable.
 func (r *recorder) fetchHighestTerm(ctx context.Context, members []network.Member) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()

@@ -2,11 +2,10 @@ package scenario
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
 
@@ -43,7 +42,6 @@ var (
 	openerActions   = []string{actionKill, actionStop, actionPause}
 	stoppingActions = []string{actionKill, actionStop, actionPowerLoss}
 	actions         = append([]string{actionPause, actionPartition, actionSlowLink, actionSlowDisk, actionFullDisk, actionClockStep, actionReplay, actionBackup, actionBadDealer}, stoppingActions...)
-	targetPattern   = regexp.MustCompile(`^(registry|keyper|gateway|opener):(all|leader|follower|(\d{1,4})(?:-(\d{1,4}))?)$`)
 )
 
 // Fault is one entry of the timeline.
@@ -68,9 +66,10 @@ type Fault struct {
 	TriggersPerSecond int    `toml:"triggers_per_second"`
 
 	clockOffset time.Duration
+	targets     []target
 }
 
-func (f *Fault) validate(duration time.Duration) (err error) {
+func (f *Fault) validate(duration time.Duration, size *Network) (err error) {
 	switch {
 	case !slices.Contains(actions, f.Action):
 		return fmt.Errorf("action is %q, expected one of %q", f.Action, actions)
@@ -95,14 +94,16 @@ func (f *Fault) validate(duration time.Duration) (err error) {
 	case (f.TriggersPerSecond > 0) != (f.Action == actionReplay):
 		return fmt.Errorf("triggers_per_second goes with the action %q", actionReplay)
 	}
-	for _, target := range f.Targets {
-		if !targetPattern.MatchString(target) {
-			return fmt.Errorf("target %q is not a role followed by :all, :leader, :follower, :N or :N-M", target)
+	for _, text := range f.Targets {
+		target, err := parseTarget(text, size)
+		if err != nil {
+			return err
 		}
 		isProcessFault := slices.Contains(openerActions, f.Action) && f.Disk == "" && f.Name == ""
-		if strings.HasPrefix(target, "opener:") && (!isProcessFault || target == "opener:leader" || target == "opener:follower") {
-			return fmt.Errorf("target %q: an opener is selected by index, and takes only the actions %q without disk or name", target, openerActions)
+		if target.role == devnet.RoleOpener && (!isProcessFault || target.raftState != "") {
+			return fmt.Errorf("target %q: an opener is selected by index, and takes only the actions %q without disk or name", text, openerActions)
 		}
+		f.targets = append(f.targets, target)
 	}
 	if f.Offset != "" {
 		if f.clockOffset, err = time.ParseDuration(f.Offset); err != nil {

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -43,6 +44,10 @@ type Network struct {
 	EpochDuration     node.Duration `toml:"epoch_duration"`
 	// CutoffMargin, if set, also applies to a running network, until the run ends.
 	CutoffMargin *node.Duration `toml:"cutoff_margin"`
+	// Markets lists the named markets of the run. A running network must have them.
+	Markets []string `toml:"markets"`
+	// CutoffMargins overrides CutoffMargin for single markets.
+	CutoffMargins map[string]node.Duration `toml:"cutoff_margins"`
 }
 
 // Clients describes the traders and subscribers.
@@ -73,6 +78,7 @@ type Interval struct {
 // Load is one stream of bids with Poisson arrivals.
 type Load struct {
 	Interval
+	Market        string    `toml:"market"`
 	BidsPerSecond float64   `toml:"bids_per_second"`
 	Payloads      []Payload `toml:"payloads"`
 	// Each bid is for the next round whose trigger is a multiple of RoundInterval
@@ -130,24 +136,23 @@ func (s *Scenario) validate() error {
 	case !(s.Clients.FollowUpsPerSecond >= 0):
 		return fmt.Errorf("clients.follow_ups_per_second is %g, expected 0 or more", s.Clients.FollowUpsPerSecond)
 	}
-	if margin := s.Network.CutoffMargin; margin != nil {
-		if err := network.CheckCutoffMargin(margin.Duration); err != nil {
-			return err
-		}
+	if err := s.Network.validate(); err != nil {
+		return err
 	}
 	var bidCount float64
 	for index := range s.Loads {
 		load := &s.Loads[index]
-		if err := load.validate(s.Duration); err != nil {
+		load.Market = cmp.Or(load.Market, network.DefaultMarketName)
+		if err := cmp.Or(load.validate(s.Duration), s.Network.checkMarket(load.Market)); err != nil {
 			return fmt.Errorf("load %d: %w", index+1, err)
 		}
-		bidCount += load.BidsPerSecond * (load.To.Seconds() - load.From.Seconds())
+		bidCount += load.estimateBidCount()
 	}
 	if bidCount > maxBidCount {
 		return fmt.Errorf("the loads send %.0f bids, limit %d", bidCount, maxBidCount)
 	}
 	for index := range s.Faults {
-		if err := s.Faults[index].validate(s.Duration.Duration); err != nil {
+		if err := s.Faults[index].validate(s.Duration.Duration, &s.Network); err != nil {
 			return fmt.Errorf("fault %d: %w", index+1, err)
 		}
 	}
@@ -164,6 +169,37 @@ func (s *Scenario) validate() error {
 		if expectation.Value == "" || (expectation.AtMost == nil) == (expectation.AtLeast == nil) {
 			return fmt.Errorf("expect %d needs a value and exactly one of at_most and at_least", index+1)
 		}
+	}
+	return nil
+}
+
+// listMarkets returns the display names of all markets, the default one first.
+func (n *Network) listMarkets() []string {
+	return append([]string{network.DefaultMarketName}, n.Markets...)
+}
+
+func (n *Network) checkMarket(name string) error {
+	if !slices.Contains(n.listMarkets(), name) {
+		return fmt.Errorf("market %q is not one of %q; list it in network.markets", name, n.listMarkets())
+	}
+	return nil
+}
+
+func (n *Network) validate() error {
+	for index, name := range n.Markets {
+		if err := network.CheckMarketName(name); err != nil {
+			return fmt.Errorf("network.markets: %w", err)
+		} else if slices.Contains(n.Markets[:index], name) {
+			return fmt.Errorf("network.markets lists %q twice", name)
+		}
+	}
+	for name, margin := range n.CutoffMargins {
+		if err := cmp.Or(n.checkMarket(name), network.CheckCutoffMargin(margin.Duration)); err != nil {
+			return fmt.Errorf("network.cutoff_margins: %w", err)
+		}
+	}
+	if n.CutoffMargin != nil {
+		return network.CheckCutoffMargin(n.CutoffMargin.Duration)
 	}
 	return nil
 }

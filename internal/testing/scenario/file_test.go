@@ -34,6 +34,11 @@ func TestLoadFileNamesTheCause(t *testing.T) {
 		`target "keyper" is not a role`:     "[[fault]]\naction = 'kill'\ntargets = ['keyper']",
 		"sync_delay goes with":              "[[fault]]\naction = 'slow_disk'\ntargets = ['keyper:all']",
 		"bytes_per_second or both go with":  "[[fault]]\naction = 'slow_link'\ntargets = ['gateway:all']",
+		`load 1: market "a" is not one of`:  "[[load]]\nbids_per_second = 1\nmarket = 'a'",
+		`target "a/gateway:0": market "a"`:  "[[fault]]\naction = 'kill'\ntargets = ['a/gateway:0']",
+		"only a gateway belongs":            "[[fault]]\naction = 'kill'\ntargets = ['*/keyper:0']",
+		`lists "a" twice`:                   "network.markets = ['a', 'a']",
+		`cutoff_margins: market "a"`:        "network.cutoff_margins.a = '1s'",
 		"window 1: from 0s to 1m0s":         "[[window]]\nto = '1m'",
 		"expect 1 needs a value":            "[[expect]]\nvalue = 'refused_count'",
 		`line 2: unknown key "bids_per_se"`: "bids_per_se = 1",
@@ -53,7 +58,7 @@ func TestPeakPlanIsUnevenAndAimsAtFutureRounds(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan := createPlan(scenario, time.Second, 0, 1)
+	plan := splitLoads(scenario, []string{"default"})[0].createPlan(time.Second, 0, 1)
 	roundCounts, traderCounts := make([]int, 100), make([]int, scenario.Clients.Traders)
 	for _, planned := range plan {
 		if time.Duration(planned.roundOffset)*time.Second <= planned.sendOffset {
@@ -85,7 +90,7 @@ func TestMissingResultMeetsNoExpectation(t *testing.T) {
 }
 
 func FuzzLoadFile(f *testing.F) {
-	for _, name := range []string{"smoke", "disk-loss", "clock-skew", "partitions"} {
+	for _, name := range []string{"smoke", "disk-loss", "clock-skew", "partitions", "smoke-markets"} {
 		seed, err := os.ReadFile("../../../scenarios/" + name + ".toml")
 		if err != nil {
 			f.Fatal(err)
@@ -116,7 +121,7 @@ func TestSharesPartitionThePlan(t *testing.T) {
 		var union []plannedBid
 		shareOfTrader := map[int32]int{}
 		for shareIndex := range 3 {
-			share := createPlan(scenario, time.Second, shareIndex, 3)
+			share := splitLoads(scenario, []string{"default"})[0].createPlan(time.Second, shareIndex, 3)
 			require.NotEmpty(t, share)
 			for _, planned := range share {
 				if earlier, found := shareOfTrader[planned.trader]; found && scenario.Clients.OwnConnections {
@@ -127,6 +132,22 @@ func TestSharesPartitionThePlan(t *testing.T) {
 			union = append(union, share...)
 		}
 		slices.SortFunc(union, func(first, second plannedBid) int { return cmp.Compare(first.sendOffset, second.sendOffset) })
-		require.Equal(t, createPlan(scenario, time.Second, 0, 1), union)
+		require.Equal(t, splitLoads(scenario, []string{"default"})[0].createPlan(time.Second, 0, 1), union)
+	}
+}
+
+func TestSharesAreEvenAndServeFewMarkets(t *testing.T) {
+	scenario := &Scenario{Clients: Clients{Traders: 10}, Network: Network{Markets: []string{"large", "small"}}}
+	scenario.Duration.Duration = 10 * time.Second
+	scenario.Loads = []Load{{Market: "large", BidsPerSecond: 3000}, {Market: "small", BidsPerSecond: 1000}}
+	require.NoError(t, scenario.validate())
+	for shareIndex, expectedMarket := range []string{"large", "large", "large", "small"} {
+		for _, load := range splitLoads(scenario, scenario.Network.listMarkets()) {
+			if share := load.createPlan(time.Second, shareIndex, 4); load.Market == expectedMarket {
+				require.InDelta(t, 10_000, len(share), 400)
+			} else {
+				require.Empty(t, share)
+			}
+		}
 	}
 }

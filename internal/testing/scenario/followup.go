@@ -65,7 +65,7 @@ func (s *followUpSampler) sampleBid(ctx context.Context, trader ed25519.PrivateK
 }
 
 func (r *recorder) pickGateway() network.Member {
-	gateways := r.client.GetChain().GetLatestRoster().Gateways
+	gateways := r.client.GetChain().GetGateways()
 	return gateways[rand.N(len(gateways))]
 }
 
@@ -142,7 +142,7 @@ func (r *recorder) submitConflict(ctx context.Context, service tuvalov1connect.B
 
 func (r *recorder) lookUpBid(ctx context.Context, service tuvalov1connect.BidServiceClient, trader ed25519.PrivateKey, followUp *checker.FollowUp) error {
 	record := &followUp.Bid
-	signature := network.Sign(trader, bid.ComputeLookupDigest(r.history.NetworkID, record.Trader, record.ID))
+	signature := network.Sign(trader, bid.ComputeLookupDigest(r.client.GetChain().MarketID, record.Trader, record.ID))
 	response, err := service.LookupBid(ctx, connect.NewRequest(&tuvalov1.LookupBidRequest{Trader: record.Trader[:], BidId: record.ID[:], Signature: signature[:]}))
 	if err != nil {
 		return err

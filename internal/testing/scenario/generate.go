@@ -9,7 +9,10 @@ import (
 	"net"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -48,11 +51,15 @@ func Generate(ctx context.Context, address string, genesis *network.Genesis, exc
 	if networkID := genesis.ComputeID(); job.NetworkID != networkID {
 		return 0, fmt.Errorf("the run at %s uses network %s, but the network file defines %s", address, job.NetworkID, networkID)
 	}
-	load := &generator{exchangeKey: exchangeKey}
-	if load.client, err = client.New(genesis, client.Options{}); err != nil {
-		return 0, err
+	load := &localLoad{exchangeKey: exchangeKey}
+	for _, market := range job.Markets {
+		connection, err := client.Connect(setupContext, genesis, client.Options{Market: market.Market})
+		if err != nil {
+			return 0, err
+		}
+		defer connection.Close()
+		load.generators = append(load.generators, &generator{client: connection})
 	}
-	defer load.client.Close()
 	size, err := load.prepareLoad(setupContext, job)
 	if err != nil {
 		return 0, err
@@ -67,10 +74,54 @@ func Generate(ctx context.Context, address string, genesis *network.Genesis, exc
 	if err := load.runLoad(ctx, startRound); err != nil {
 		return 0, err
 	}
-	for chunk := range slices.Chunk(load.records, recordChunkSize) {
-		if err := connection.Encode(chunk); err != nil {
-			return 0, fmt.Errorf("send the records to %s: %w", address, err)
+	bidCount := 0
+	for _, generator := range load.generators {
+		bidCount += len(generator.records)
+		for chunk := range slices.Chunk(generator.records, recordChunkSize) {
+			if err := connection.Encode(chunk); err != nil {
+				return 0, fmt.Errorf("send the records to %s: %w", address, err)
+			}
 		}
 	}
-	return size.BidCount, nil
+	return bidCount, nil
+}
+
+// localLoad is the loadSource that sends bids from this process.
+type localLoad struct {
+	exchangeKey ed25519.PrivateKey
+	// generators has one element, with its client, per market of the job.
+	generators []*generator
+}
+
+func (l *localLoad) prepareLoad(ctx context.Context, job generatorJob) (size loadSize, err error) {
+	traders := deriveTraderKeys(l.exchangeKey, job.RunID, job.Markets[0].Clients.Traders)
+	for index, g := range l.generators {
+		g.options, g.traders = job.Markets[index].Clients, traders
+		g.plan = job.Markets[index].createPlan(g.client.GetChain().Genesis.GetPeriod(), job.ShareIndex, job.ShareCount)
+		size.BidCounts = append(size.BidCounts, len(g.plan))
+		for _, planned := range g.plan {
+			size.LastRoundOffset = max(size.LastRoundOffset, planned.roundOffset)
+		}
+		if g.options.OwnConnections {
+			if err := g.dialTraderConnections(ctx); err != nil {
+				return size, err
+			}
+		}
+	}
+	return size, nil
+}
+
+func (l *localLoad) runLoad(ctx context.Context, startRound network.Round) error {
+	var group errgroup.Group
+	for _, generator := range l.generators {
+		group.Go(func() error { return generator.runLoad(ctx, startRound) })
+	}
+	return group.Wait()
+}
+
+func (l *localLoad) collectRecords() (records [][]checker.Bid, err error) {
+	for _, generator := range l.generators {
+		records = append(records, generator.records)
+	}
+	return records, nil
 }

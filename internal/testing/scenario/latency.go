@@ -31,10 +31,6 @@ type Latency struct {
 	Max Figure `json:"max"`
 }
 
-func (l Latency) addMillis(millis Figure) Latency {
-	return Latency{P50: l.P50 + millis, P99: l.P99 + millis, Max: l.Max + millis}
-}
-
 func summarize(samples []Figure) Latency {
 	if len(samples) == 0 {
 		return Latency{}
@@ -53,6 +49,7 @@ func measureMillis(start, end checker.Instant) Figure {
 
 // RoundResult is what clients measured for one round, from its trigger time.
 type RoundResult struct {
+	Market      string        `json:"market,omitempty"`
 	Round       network.Round `json:"round"`
 	Epoch       network.Epoch `json:"epoch"`
 	BidCount    int           `json:"bid_count"`
@@ -66,7 +63,7 @@ func listRounds(history *checker.History) []RoundResult {
 	var rounds []RoundResult
 	for round := history.FirstRound; round <= history.LastRound; round++ {
 		missing := measureMillis(0, 0)
-		rounds = append(rounds, RoundResult{Round: round, ReleaseMs: missing, PlaintextMs: missing, OpenMs: missing})
+		rounds = append(rounds, RoundResult{Market: history.Market, Round: round, ReleaseMs: missing, PlaintextMs: missing, OpenMs: missing})
 	}
 	isInRun := func(round network.Round) bool { return history.FirstRound <= round && round <= history.LastRound }
 	for _, stream := range history.Streams {
@@ -103,9 +100,11 @@ type Summary struct {
 	TooLateShare      Figure `json:"too_late_share"`
 	RefusedShare      Figure `json:"refused_share"`
 	UnknownShare      Figure `json:"unknown_share"`
-	// AnchoredShare is the fraction of the rounds that opened with an anchor.
-	AnchoredCount  int    `json:"anchored_count"`
-	AnchoredShare  Figure `json:"anchored_share"`
+	// An auction is one round of one market. AnchoredShare is the fraction of them that opened with an anchor.
+	AuctionCount  int    `json:"auction_count"`
+	AnchoredCount int    `json:"anchored_count"`
+	AnchoredShare Figure `json:"anchored_share"`
+	// CutoffMarginMs is the largest of all markets.
 	CutoffMarginMs Figure `json:"cutoff_margin_ms"`
 	// FollowUpCount counts the checked answers to later questions about bids.
 	FollowUpCount int `json:"follow_up_count"`
@@ -131,76 +130,106 @@ type Summary struct {
 	SendLagMs Latency `json:"send_lag_ms"`
 }
 
-func summarizeInterval(history *checker.History, rounds []RoundResult, start, end checker.Instant) Summary {
-	var summary Summary
-	var opens, plaintexts, releases, acks, sendLags, subscribers []Figure
-	answers := map[checker.Outcome][]Figure{}
+// intervalSamples collects the counts and latencies of one interval, from one market or from several.
+type intervalSamples struct {
+	summary                     Summary
+	opens, plaintexts, releases roundSamples
+	sendLags, subscribers       []Figure
+	// These hold the time until each bid had that outcome.
+	acknowledged, tooLate, refused []Figure
+}
+
+// roundSamples holds one latency of each round from two starting points.
+type roundSamples struct{ fromTrigger, fromCutoff []Figure }
+
+func (s *roundSamples) addSample(fromTrigger, margin Figure) {
+	s.fromTrigger, s.fromCutoff = append(s.fromTrigger, fromTrigger), append(s.fromCutoff, fromTrigger+margin)
+}
+
+func (s *roundSamples) computeLatencies() (fromTrigger, fromCutoff Latency) {
+	return summarize(s.fromTrigger), summarize(s.fromCutoff)
+}
+
+// addHistory adds the rounds that were due, and the bids that were scheduled, after start and until end.
+func (s *intervalSamples) addHistory(history *checker.History, start, end checker.Instant) {
 	contains := func(instant checker.Instant) bool { return start < instant && instant <= end }
+	s.addRounds(history, contains)
+	for _, stream := range history.Streams {
+		for _, delivery := range stream.Deliveries {
+			if due := history.GetTriggerTime(delivery.Release.Round); !stream.Timely && !stream.Final && contains(due) {
+				s.subscribers = append(s.subscribers, measureMillis(due, delivery.ReceivedAt))
+			}
+		}
+	}
+	for index := range history.Bids {
+		if bid := &history.Bids[index]; contains(bid.ScheduledAt) {
+			s.addBid(bid, history.GetTriggerTime(bid.Round))
+		}
+	}
+	for index := range history.FollowUps {
+		if contains(history.FollowUps[index].Bid.ScheduledAt) {
+			s.summary.FollowUpCount++
+		}
+	}
+}
+
+func (s *intervalSamples) addRounds(history *checker.History, contains func(checker.Instant) bool) {
+	summary, rounds, margin := &s.summary, listRounds(history), Figure(history.CutoffMargin.Milliseconds())
+	roundCount, keyChangeCount := 0, 0
 	for index, round := range rounds {
 		due := history.GetTriggerTime(round.Round)
 		if !contains(due) {
 			continue
 		}
-		summary.RoundCount++
+		roundCount++
 		summary.OpenedCount += round.BidCount
 		if round.Anchored {
 			summary.AnchoredCount++
 		}
 		if index > 0 && round.Epoch > rounds[index-1].Epoch {
-			summary.KeyChangeCount++
+			keyChangeCount++
 		}
 		if earliest := history.GetEarliestRelease(round.Round); earliest > due {
 			summary.BacklogMs = max(summary.BacklogMs, round.ReleaseMs-measureMillis(due, earliest))
 		}
-		opens, releases = append(opens, round.OpenMs), append(releases, round.ReleaseMs)
-		plaintexts = append(plaintexts, round.PlaintextMs)
+		s.opens.addSample(round.OpenMs, margin)
+		s.plaintexts.addSample(round.PlaintextMs, margin)
+		s.releases.addSample(round.ReleaseMs, margin)
 	}
-	for _, stream := range history.Streams {
-		for _, delivery := range stream.Deliveries {
-			if due := history.GetTriggerTime(delivery.Release.Round); !stream.Timely && !stream.Final && contains(due) {
-				subscribers = append(subscribers, measureMillis(due, delivery.ReceivedAt))
-			}
-		}
+	summary.AuctionCount += roundCount
+	summary.RoundCount, summary.KeyChangeCount = roundCount, max(summary.KeyChangeCount, keyChangeCount)
+	summary.CutoffMarginMs = max(summary.CutoffMarginMs, margin)
+}
+
+func (s *intervalSamples) addBid(bid *checker.Bid, due checker.Instant) {
+	s.sendLags = append(s.sendLags, measureMillis(bid.ScheduledAt, bid.SentAt))
+	switch latency := measureMillis(bid.ScheduledAt, max(bid.AnsweredAt, bid.ScheduledAt)); bid.Outcome {
+	case checker.OutcomeAcknowledged:
+		s.acknowledged = append(s.acknowledged, latency)
+		s.summary.LateAdmissionMs = max(s.summary.LateAdmissionMs, measureMillis(due, bid.SentAt))
+	case checker.OutcomeTooLate:
+		s.tooLate = append(s.tooLate, latency)
+	case checker.OutcomeUnknown:
+		s.summary.UnknownCount++
+	default:
+		s.refused = append(s.refused, latency)
 	}
-	for index := range history.Bids {
-		bid := &history.Bids[index]
-		if !contains(bid.ScheduledAt) {
-			continue
-		}
-		sendLags = append(sendLags, measureMillis(bid.ScheduledAt, bid.SentAt))
-		answers[bid.Outcome] = append(answers[bid.Outcome], measureMillis(bid.ScheduledAt, max(bid.AnsweredAt, bid.ScheduledAt)))
-		switch bid.Outcome {
-		case checker.OutcomeAcknowledged:
-			summary.AcknowledgedCount++
-			summary.LateAdmissionMs = max(summary.LateAdmissionMs, measureMillis(history.GetTriggerTime(bid.Round), bid.SentAt))
-			acks = append(acks, measureMillis(bid.ScheduledAt, bid.AnsweredAt))
-		case checker.OutcomeTooLate:
-			summary.TooLateCount++
-			acks = append(acks, measureMillis(bid.ScheduledAt, bid.AnsweredAt))
-		case checker.OutcomeUnknown:
-			summary.UnknownCount++
-			acks = append(acks, measureMillis(0, 0))
-		default:
-			summary.RefusedCount++
-			acks = append(acks, measureMillis(0, 0))
-		}
-	}
-	for index := range history.FollowUps {
-		if contains(history.FollowUps[index].Bid.ScheduledAt) {
-			summary.FollowUpCount++
-		}
-	}
-	summary.OpenMs, summary.ReleaseMs, summary.AckMs = summarize(opens), summarize(releases), summarize(acks)
-	summary.SubscriberMs, summary.SendLagMs = summarize(subscribers), summarize(sendLags)
-	summary.AcknowledgedMs, summary.TooLateMs = summarize(answers[checker.OutcomeAcknowledged]), summarize(answers[checker.OutcomeTooLate])
-	summary.RefusedMs = summarize(slices.Concat(answers[checker.OutcomeOverloaded], answers[checker.OutcomeUnscheduled], answers[checker.OutcomeRefused]))
-	computeShare := func(count int) Figure { return Figure(count) / Figure(max(len(acks), 1)) }
+}
+
+func (s *intervalSamples) computeSummary() Summary {
+	summary := s.summary
+	summary.OpenMs, summary.OpenFromCutoffMs = s.opens.computeLatencies()
+	summary.PlaintextMs, summary.PlaintextFromCutoffMs = s.plaintexts.computeLatencies()
+	summary.ReleaseMs, summary.ReleaseFromCutoffMs = s.releases.computeLatencies()
+	summary.SubscriberMs, summary.SendLagMs = summarize(s.subscribers), summarize(s.sendLags)
+	summary.AnchoredShare = Figure(summary.AnchoredCount) / Figure(max(summary.AuctionCount, 1))
+
+	summary.AcknowledgedCount, summary.TooLateCount, summary.RefusedCount = len(s.acknowledged), len(s.tooLate), len(s.refused)
+	summary.AcknowledgedMs, summary.TooLateMs, summary.RefusedMs = summarize(s.acknowledged), summarize(s.tooLate), summarize(s.refused)
+	missing := slices.Repeat([]Figure{measureMillis(0, 0)}, summary.RefusedCount+summary.UnknownCount)
+	summary.AckMs = summarize(slices.Concat(s.acknowledged, s.tooLate, missing))
+	computeShare := func(count int) Figure { return Figure(count) / Figure(max(len(s.sendLags), 1)) }
 	summary.AcknowledgedShare, summary.TooLateShare = computeShare(summary.AcknowledgedCount), computeShare(summary.TooLateCount)
 	summary.RefusedShare, summary.UnknownShare = computeShare(summary.RefusedCount), computeShare(summary.UnknownCount)
-	margin := Figure(history.CutoffMargin.Milliseconds())
-	summary.CutoffMarginMs, summary.AnchoredShare = margin, Figure(summary.AnchoredCount)/Figure(max(summary.RoundCount, 1))
-	summary.OpenFromCutoffMs, summary.ReleaseFromCutoffMs = summary.OpenMs.addMillis(margin), summary.ReleaseMs.addMillis(margin)
-	summary.PlaintextMs = summarize(plaintexts)
-	summary.PlaintextFromCutoffMs = summary.PlaintextMs.addMillis(margin)
 	return summary
 }

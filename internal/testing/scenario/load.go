@@ -36,13 +36,12 @@ type sealBatch struct {
 	ready   chan struct{}
 }
 
-// generator is the loadSource that seals and submits bids in this process.
+// generator seals and submits the bids of one market.
 type generator struct {
-	client      *client.Client
-	exchangeKey ed25519.PrivateKey
-	options     Clients
-	traders     []ed25519.PrivateKey
-	plan        []plannedBid
+	client  *client.Client
+	options Clients
+	traders []ed25519.PrivateKey
+	plan    []plannedBid
 	// connections is nil if the traders share client.
 	connections map[int32]*traderConnection
 	// onOutcome, if it is set, is called after each submission.
@@ -56,22 +55,6 @@ type encapsulationKey struct {
 	trader int32
 	round  network.Round
 }
-
-func (g *generator) prepareLoad(ctx context.Context, job generatorJob) (loadSize, error) {
-	g.options = job.Scenario.Clients
-	g.traders = deriveTraderKeys(g.exchangeKey, job.RunID, g.options.Traders)
-	g.plan = createPlan(job.Scenario, g.client.GetChain().Genesis.GetPeriod(), job.ShareIndex, job.ShareCount)
-	size := loadSize{BidCount: len(g.plan)}
-	for _, planned := range g.plan {
-		size.LastRoundOffset = max(size.LastRoundOffset, planned.roundOffset)
-	}
-	if g.options.OwnConnections {
-		return size, g.dialTraderConnections(ctx)
-	}
-	return size, nil
-}
-
-func (g *generator) collectRecords() ([]checker.Bid, error) { return g.records, nil }
 
 func (g *generator) runLoad(ctx context.Context, startRound network.Round) error {
 	start := (&checker.History{Genesis: *g.client.GetChain().Genesis}).GetTriggerTime(startRound)

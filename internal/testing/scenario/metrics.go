@@ -20,7 +20,7 @@ const (
 
 // nodeMetrics is one scrape of one node. The series of a metric are summed.
 type nodeMetrics struct {
-	role     network.Role
+	adminEndpoint
 	counters map[string]float64
 	gauges   map[string]float64
 }
@@ -29,6 +29,8 @@ type nodeMetrics struct {
 type adminEndpoint struct {
 	role network.Role
 	url  string
+	// market is the display name of a gateway's market.
+	market string
 }
 
 func scrapeNode(ctx context.Context, endpoint adminEndpoint) (*nodeMetrics, error) {
@@ -49,7 +51,7 @@ func scrapeNode(ctx context.Context, endpoint adminEndpoint) (*nodeMetrics, erro
 	if err != nil {
 		return nil, fmt.Errorf("parse %s/metrics: %w", endpoint.url, err)
 	}
-	metrics := &nodeMetrics{role: endpoint.role, counters: map[string]float64{}, gauges: map[string]float64{}}
+	metrics := &nodeMetrics{adminEndpoint: endpoint, counters: map[string]float64{}, gauges: map[string]float64{}}
 	for name, family := range families {
 		for _, series := range family.GetMetric() {
 			if series.Counter != nil {
@@ -83,11 +85,11 @@ type MetricSummary struct {
 	MaxPerRound  Figure `json:"max_per_round"`
 }
 
-// summarizeMetrics counts a restarted node from its restart.
-func summarizeMetrics(before, after []*nodeMetrics, roundCount int) map[network.Role]map[string]MetricSummary {
+// summarizeMetrics counts a restarted node from its restart. A market restricts it to that market's gateways.
+func summarizeMetrics(before, after []*nodeMetrics, market string, roundCount int) map[network.Role]map[string]MetricSummary {
 	values := map[network.Role]map[string][]Figure{}
 	for index, last := range after {
-		if last == nil {
+		if last == nil || (market != "" && (last.role != network.RoleGateway || last.market != market)) {
 			continue
 		}
 		if values[last.role] == nil {

@@ -11,25 +11,25 @@ import (
 )
 
 func TestOutagesAreSortedAndValidated(t *testing.T) {
-	load := func(text string) (outages, gatewayOutages []checker.Outage, err error) {
+	load := func(text string) (outageLog, error) {
 		path := filepath.Join(t.TempDir(), "outages.toml")
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return loadOutages(path)
+		return loadOutages(path, &Network{Markets: []string{"close"}})
 	}
-	outages, gatewayOutages, err := load("[[outage]]\r\nstart = 1970-01-01T00:00:03Z\r\nend = 1970-01-01T00:00:04Z\r\ngateways_only = true\r\n" +
+	outages, err := load("[[outage]]\r\nstart = 1970-01-01T00:00:03Z\r\nend = 1970-01-01T00:00:04Z\r\ngateways_only = true\r\nmarket = 'close'\r\n" +
 		"[[outage]]\r\nstart = 1970-01-01T00:00:05Z\r\nend = 1970-01-01T00:00:06.5Z\r\nbelow_threshold = true\r\n" +
 		"[[outage]]\r\nstart = 1970-01-01T01:00:01+01:00\r\nend = 1970-01-01T00:00:02Z\r\n")
 	expected := []checker.Outage{{Start: 1e9, End: 2e9}, {Start: 5e9, End: 6.5e9, BelowThreshold: true}}
-	if err != nil || !slices.Equal(outages, expected) {
+	if err != nil || !slices.Equal(outages.network, expected) {
 		t.Errorf("outages are %v with error %v, expected %v", outages, err, expected)
 	}
-	if expected := []checker.Outage{{Start: 3e9, End: 4e9}}; !slices.Equal(gatewayOutages, expected) {
-		t.Errorf("gateway outages are %v, expected %v", gatewayOutages, expected)
+	if expected := []checker.Outage{{Start: 3e9, End: 4e9}}; !slices.Equal(outages.gateways["close"], expected) {
+		t.Errorf("gateway outages are %v, expected %v", outages.gateways, expected)
 	}
 	for _, text := range []string{"start = 1970-01-01T00:00:05Z", "end = 1970-01-01T00:00:05Z"} {
-		if _, _, err := load("[[outage]]\n" + text); err == nil || !strings.Contains(err.Error(), "outage 1 needs a start and a later end") {
+		if _, err := load("[[outage]]\n" + text); err == nil || !strings.Contains(err.Error(), "outage 1 needs a start and a later end") {
 			t.Errorf("%q: error is %v", text, err)
 		}
 	}

@@ -18,22 +18,37 @@ import (
 
 const retryDelay = 100 * time.Millisecond
 
-// recorder plays every client except the load generator and writes the history.
+// recorder plays every client of one market except the load generator and writes the history.
 // The measured latencies come through the SDK. The other clients use the API
 // directly, because the SDK would hide a wrong answer by failing over.
 type recorder struct {
-	genesis  *network.Genesis
+	genesis *network.Genesis
+	// market is the display name.
+	market   string
 	client   *client.Client
 	exchange *client.Exchange
 	http     *http.Client
 	// lateTrader submits bids for rounds whose key it has seen.
 	lateTrader ed25519.PrivateKey
+	// originalMargin is set if the run has changed the cutoff margin.
+	originalMargin *time.Duration
 	// seenRound is the highest round whose release the SDK has returned.
 	seenRound atomic.Uint64
 
 	// mutex guards the slices of history. Its other fields are set before the run.
 	mutex   sync.Mutex
 	history checker.History
+	// failures holds the errors of clients that did not reach the end of the run.
+	failures []error
+}
+
+// recordFailure ignores a nil err.
+func (r *recorder) recordFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err != nil {
+		r.failures = append(r.failures, err)
+	}
 }
 
 func (r *recorder) record(update func(history *checker.History)) {

@@ -90,7 +90,7 @@ func (t *timeline) measureRecovery(ctx context.Context, nodes []*devnet.Node, fi
 			keypers = append(keypers, network.KeyperIndex(index))
 			measure(&recovery.LiveMs, func() bool {
 				return poll(ctx, recoveryPollInterval, func() bool {
-					metrics, err := scrapeNode(ctx, adminEndpoint{target.Role, target.AdminURL})
+					metrics, err := scrapeNode(ctx, adminEndpoint{role: target.Role, url: target.AdminURL})
 					return err == nil && metrics.counters[sentSharesMetric] > 0
 				})
 			})

@@ -24,7 +24,8 @@ type Report struct {
 
 	Violations []checker.Violation `json:"-"`
 	Rounds     []RoundResult       `json:"-"`
-	History    *checker.History    `json:"-"`
+	// Histories has one element per market.
+	Histories []*checker.History `json:"-"`
 }
 
 // WindowReport holds the figures of one window or of the whole run.
@@ -37,6 +38,8 @@ type WindowReport struct {
 	Resources map[network.Role]Resources `json:"resources,omitempty"`
 	// Metrics can be named in expectations but are too many to print.
 	Metrics map[network.Role]map[string]MetricSummary `json:"metrics,omitempty"`
+	// Markets holds the same figures for each market, if the scenario has named ones.
+	Markets map[string]WindowReport `json:"markets,omitempty"`
 }
 
 // Resources is what the processes of one role used.
@@ -47,8 +50,11 @@ type Resources struct {
 	MemoryMiB Figure `json:"max_memory_mib"`
 }
 
-func createWindowReport(summary Summary, before, after []*nodeMetrics) WindowReport {
-	report := WindowReport{Summary: summary, Metrics: summarizeMetrics(before, after, summary.RoundCount), Resources: map[network.Role]Resources{}}
+func createWindowReport(summary Summary, before, after nodeSample, market string) WindowReport {
+	report := WindowReport{
+		Summary: summary, RegistryElectionCount: countElections(before.registryTerm, after.registryTerm),
+		Metrics: summarizeMetrics(before.metrics, after.metrics, market, summary.RoundCount), Resources: map[network.Role]Resources{},
+	}
 	for role, metrics := range report.Metrics {
 		report.Resources[role] = Resources{
 			CPUMsPerRound:  metrics["process_cpu_seconds_total"].MeanPerRound * 1000,
@@ -101,11 +107,17 @@ func (r *Report) evaluate(expectations []Expectation) error {
 		}
 	}
 	r.Metrics = nil
-	for name, window := range r.Windows {
-		window.Metrics = nil
-		r.Windows[name] = window
-	}
+	dropMetrics(r.Markets)
+	dropMetrics(r.Windows)
 	return err
+}
+
+func dropMetrics(reports map[string]WindowReport) {
+	for name, report := range reports {
+		dropMetrics(report.Markets)
+		report.Metrics = nil
+		reports[name] = report
+	}
 }
 
 // findFigure follows a dotted path. A missing result is NaN, which meets no bound.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -40,6 +41,8 @@ type Options struct {
 	ExchangeKey    ed25519.PrivateKey
 	Openers        []client.Opener
 	ClockTolerance time.Duration
+	// Market, if set, restricts the run to one of the scenario's markets.
+	Market string
 	// BidRetention is that of a running network's gateways, if it is shorter than the run.
 	BidRetention time.Duration
 	// OutageFile lists the outages of a running network. It is read after the run.
@@ -53,23 +56,32 @@ type Options struct {
 type runner struct {
 	scenario *Scenario
 	options  Options
-	recorder *recorder
-	load     loadSource
-	// generator is load, unless other processes send the bids.
-	generator *generator
+	// recorders has one element per market. The first also observes the keypers and the registry.
+	recorders []*recorder
+	load      loadSource
+	// local is load, unless other processes send the bids.
+	local     localLoad
 	timeline  *timeline
 	endpoints []adminEndpoint
 	start     checker.Instant
-	// scrapes and terms hold the metrics and Raft terms at each boundary of a window.
-	scrapes map[time.Duration][]*nodeMetrics
-	terms   map[time.Duration]raftTerms
+	// samples holds the state of the nodes at each boundary of a window.
+	samples map[time.Duration]nodeSample
 }
 
 // Run runs scenario. A broken promise is in the report; an error means that the run itself failed.
 func Run(ctx context.Context, scenario *Scenario, options Options) (report *Report, err error) {
-	r := &runner{scenario: scenario, options: options, recorder: &recorder{http: newHTTPClient()}}
-	defer r.recorder.http.CloseIdleConnections()
-	r.timeline = &timeline{scenario: scenario, recorder: r.recorder, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{}}
+	markets := scenario.Network.listMarkets()
+	if options.Market != "" {
+		markets = []string{options.Market}
+	}
+	if err := cmp.Or(scenario.Network.checkMarket(markets[0]), options.checkScenario(scenario)); err != nil {
+		return nil, err
+	}
+	r := &runner{scenario: scenario, options: options}
+	r.timeline = &timeline{
+		scenario: scenario, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{},
+		outages: outageLog{gateways: map[string][]checker.Outage{}},
+	}
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
 	if options.Genesis == nil {
@@ -80,62 +92,63 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		if err := r.startDevnet(setupContext); err != nil {
 			return nil, err
 		}
-	} else if len(scenario.Faults) > 0 {
-		return nil, errors.New("a scenario with faults needs its own devnet, not a running network")
 	}
-	if r.recorder.client, err = client.New(r.options.Genesis, client.Options{Openers: r.options.Openers}); err != nil {
-		return nil, err
-	}
-	defer r.recorder.client.Close()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	r.generator = &generator{client: r.recorder.client, exchangeKey: r.options.ExchangeKey}
-	r.load = r.generator
-	if options.GeneratorCount > 0 {
-		if scenario.Clients.FollowUpsPerSecond > 0 {
-			return nil, errors.New("follow_ups_per_second needs the sealed bids, so it does not work with generator processes")
-		}
-		r.load = &coordinator{lifetime: ctx, listener: options.GeneratorListener}
-	}
-	if r.recorder.exchange, err = r.recorder.client.NewExchange(r.options.ExchangeKey); err != nil {
-		return nil, err
-	}
-	margin, err := r.recorder.client.GetCutoffMargin(setupContext)
-	if err != nil {
-		return nil, err
-	}
-	if requested := scenario.Network.CutoffMargin; requested != nil && requested.Duration != margin {
-		if err := r.setCutoffMargin(ctx, requested.Duration); err != nil {
+	defer func() {
+		err = errors.Join(err, r.forEachMarket(func(_ int, recorder *recorder) error { return recorder.disconnectMarket(ctx) }))
+	}()
+	for _, market := range markets {
+		recorder, err := connectMarket(setupContext, &r.options, market)
+		if err != nil {
 			return nil, err
 		}
-		defer func(original time.Duration) { err = errors.Join(err, r.setCutoffMargin(ctx, original)) }(margin)
-		margin = requested.Duration
+		r.recorders, r.local.generators = append(r.recorders, recorder), append(r.local.generators, &generator{client: recorder.client})
 	}
-	if err := r.prepareClients(setupContext, margin); err != nil {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	r.timeline.recorder, r.local.exchangeKey, r.load = r.recorders[0], r.options.ExchangeKey, &r.local
+	if options.GeneratorCount > 0 {
+		r.load = &coordinator{lifetime: ctx, listener: options.GeneratorListener}
+	}
+	if err := r.prepareClients(setupContext, splitLoads(scenario, markets)); err != nil {
 		return nil, err
 	}
-	incomplete, err := r.runLoad(ctx)
-	if err != nil {
+	if err := r.runLoad(ctx); err != nil {
 		return nil, err
 	}
-	incomplete = append(incomplete, r.settle(ctx)...)
-	if ctx.Err() != nil {
+	if r.settle(ctx); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return r.createReport(ctx, incomplete)
+	return r.createReport(ctx)
 }
 
-// setCutoffMargin outlasts ctx, so that an interrupted run restores the margin too.
-func (r *runner) setCutoffMargin(ctx context.Context, margin time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
-	defer cancel()
-	return r.recorder.exchange.SetCutoffMargin(ctx, margin)
+func (o *Options) checkScenario(scenario *Scenario) error {
+	switch {
+	case o.Genesis != nil && len(scenario.Faults) > 0:
+		return errors.New("a scenario with faults needs its own devnet, not a running network")
+	case o.GeneratorCount > 0 && scenario.Clients.FollowUpsPerSecond > 0:
+		return errors.New("follow_ups_per_second needs the sealed bids, so it does not work with generator processes")
+	}
+	return nil
+}
+
+// forEachMarket runs task concurrently for each recorder.
+func (r *runner) forEachMarket(task func(index int, recorder *recorder) error) error {
+	var group errgroup.Group
+	for index, recorder := range r.recorders {
+		group.Go(func() error {
+			if err := task(index, recorder); err != nil {
+				return fmt.Errorf("market %s: %w", recorder.market, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 func (r *runner) openDevnet() (err error) {
 	size := r.scenario.Network
 	r.timeline.cluster, err = devnet.Open(devnet.Options{
-		Directory: r.options.Directory, OnExit: r.timeline.recordExit, OpenerCount: size.Openers,
+		Directory: r.options.Directory, OnExit: r.timeline.recordExit, OpenerCount: size.Openers, Markets: size.Markets,
 		KeyperCount: size.Keypers, Threshold: size.Threshold, RegistryCount: size.Registries, GatewayCount: size.Gateways,
 		NonVotingGatewayCount: size.NonVotingGateways, Period: size.Period.Duration, EpochDuration: size.EpochDuration.Duration,
 	})
@@ -147,7 +160,7 @@ func (r *runner) startDevnet(ctx context.Context) error {
 	r.options.Genesis, r.options.ExchangeKey = cluster.Genesis, cluster.ExchangeKey
 	r.options.Openers = cluster.ListOpeners()
 	for _, member := range append(cluster.GetNodes(), cluster.GetNodes(devnet.RoleOpener)...) {
-		r.endpoints = append(r.endpoints, adminEndpoint{member.Role, member.AdminURL})
+		r.endpoints = append(r.endpoints, adminEndpoint{member.Role, member.AdminURL, getMarketName(member)})
 	}
 	if err := r.timeline.publishFaults(); err != nil {
 		return err
@@ -156,24 +169,21 @@ func (r *runner) startDevnet(ctx context.Context) error {
 }
 
 // prepareClients enrols new traders, plans the load and fixes the start time.
-func (r *runner) prepareClients(ctx context.Context, margin time.Duration) (err error) {
-	genesis, recorder := r.options.Genesis, r.recorder
-	// The traders know the cutoff.
-	planned := *r.scenario
-	planned.Clients.LeadTime.Duration += margin
-	job := generatorJob{Scenario: &planned, NetworkID: genesis.ComputeID(), RunID: rand.Text(), ShareCount: max(r.options.GeneratorCount, 1)}
+func (r *runner) prepareClients(ctx context.Context, loads []marketLoad) (err error) {
+	genesis := r.options.Genesis
+	job := generatorJob{Markets: loads, NetworkID: genesis.ComputeID(), RunID: rand.Text(), ShareCount: max(r.options.GeneratorCount, 1)}
+	// Every market has the same traders, so that a bid in the wrong market is not taken for a stranger's.
 	keys := deriveTraderKeys(r.options.ExchangeKey, job.RunID, r.scenario.Clients.Traders+1)
-	traders := make([]client.Trader, len(keys))
-	for index := range keys {
-		// The load is the scenario's to choose, so no rate limit may shape it.
-		traders[index] = client.Trader{Identity: network.GetIdentity(keys[index]), BidsPerSecond: 1_000_000}
-	}
-	for batch := range slices.Chunk(traders, enrolmentBatchSize) {
-		if err := recorder.exchange.EnrollTraders(ctx, batch...); err != nil {
-			return fmt.Errorf("enrol traders: %w", err)
+	if err := r.forEachMarket(func(index int, recorder *recorder) error {
+		if err := recorder.applyCutoffMargin(ctx, &r.scenario.Network); err != nil {
+			return err
 		}
+		// The traders know the cutoff.
+		loads[index].Clients.LeadTime.Duration += recorder.history.CutoffMargin
+		return recorder.enrollTraders(ctx, keys)
+	}); err != nil {
+		return err
 	}
-	recorder.genesis, recorder.lateTrader = genesis, keys[len(keys)-1]
 	period := genesis.GetPeriod()
 	size, err := r.load.prepareLoad(ctx, job)
 	if err != nil {
@@ -183,89 +193,109 @@ func (r *runner) prepareClients(ctx context.Context, margin time.Duration) (err 
 	// A new network needs a moment until its schedule reaches one epoch ahead.
 	var progress client.Progress
 	if !poll(ctx, retryDelay, func() bool {
-		progress, err = recorder.client.GetProgress(ctx)
+		progress, err = r.recorders[0].client.GetProgress(ctx)
 		return err == nil && progress.LastScheduledRound >= max(progress.TriggeredRound, progress.FirstScheduledRound)+network.Round(genesis.EpochRounds)
 	}) {
 		return fmt.Errorf("wait for a schedule that reaches one epoch ahead: %w", errors.Join(ctx.Err(), err))
 	}
 	startRound := max(progress.FirstScheduledRound, genesis.GetDueRound(time.Now().Add(r.scenario.Clients.SealAhead.Duration+time.Second))+1)
 	lastOffset := max(size.LastRoundOffset, int32((r.scenario.Duration.Duration+period-1)/period))
-	recorder.history = checker.History{
-		Genesis: *genesis, NetworkID: genesis.ComputeID(), ClockTolerance: r.options.ClockTolerance, BidRetention: r.options.BidRetention,
-		FirstRound: startRound + 1, LastRound: startRound + network.Round(lastOffset), CutoffMargin: margin,
+	for _, recorder := range r.recorders {
+		recorder.history.FirstRound, recorder.history.LastRound = startRound+1, startRound+network.Round(lastOffset)
 	}
-	r.start = recorder.history.GetTriggerTime(startRound)
+	r.start = r.recorders[0].history.GetTriggerTime(startRound)
 	r.timeline.start = r.start
 	return nil
 }
 
-// runLoad runs all clients and faults until the last round has opened. It
-// returns the errors of clients that did not get that far.
-func (r *runner) runLoad(ctx context.Context) (incomplete []error, err error) {
-	recorder, history := r.recorder, &r.recorder.history
+// runLoad runs all clients and faults until the last round has opened in every market.
+func (r *runner) runLoad(ctx context.Context) error {
+	history := &r.recorders[0].history
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer cancel()
+	r.startSubscribers(ctx, &background)
 
-	roster := recorder.client.GetChain().GetLatestRoster()
+	group, groupContext := errgroup.WithContext(ctx)
+	streamContext, cancelStreams := context.WithDeadline(groupContext, r.options.Genesis.GetTriggerTime(history.LastRound).Add(settleTimeout))
+	defer cancelStreams()
+	step := network.Round(max(1, sideCheckInterval/r.options.Genesis.GetPeriod()))
+	for index, recorder := range r.recorders {
+		// The keypers get as many queries with any number of markets.
+		interval := queryInterval * time.Duration(len(r.recorders))
+		background.Go(func() { recorder.queryRandomNodes(ctx, r.scenario.Seed+uint64(index), interval) })
+		sampler := newFollowUpSampler(recorder, r.scenario.Clients.FollowUpsPerSecond, &background)
+		r.local.generators[index].onOutcome = func(trader ed25519.PrivateKey, sealed *bid.Sealed, record checker.Bid) {
+			sampler.sampleBid(ctx, trader, sealed, record)
+		}
+		if r.scenario.Clients.FollowUpsPerSecond > 0 {
+			background.Go(func() { recorder.recordFailure(recorder.reopenRandomRounds(ctx)) })
+		}
+		group.Go(func() error {
+			recorder.recordFailure(recorder.watchReleases(streamContext, func(round network.Round) {
+				if round%step == 0 {
+					background.Go(func() { recorder.submitLateBids(ctx, round) })
+					background.Go(func() { recorder.recordEarlyProof(ctx, round) })
+				}
+			}))
+			return nil
+		})
+		group.Go(func() error { recorder.recordFailure(recorder.openRounds(streamContext)); return nil })
+	}
+	group.Go(func() error { return r.load.runLoad(groupContext, history.FirstRound-1) })
+	group.Go(func() error { r.sampleWindows(groupContext); return nil })
+	group.Go(func() error { return r.timeline.run(groupContext) })
+	return group.Wait()
+}
+
+// startSubscribers spreads the subscribers over the markets, and within each over its gateways.
+func (r *runner) startSubscribers(ctx context.Context, tasks *sync.WaitGroup) {
 	for index := range r.scenario.Clients.Subscribers + r.scenario.Clients.StalledSubscribers {
 		kind := subscriberLive
 		if index >= r.scenario.Clients.Subscribers {
 			kind = subscriberStalled
 		}
-		background.Go(func() { recorder.subscribe(ctx, roster.Gateways[index%len(roster.Gateways)], kind) })
+		recorder := r.recorders[index%len(r.recorders)]
+		gateways := recorder.client.GetChain().GetGateways()
+		tasks.Go(func() { recorder.subscribe(ctx, gateways[index/len(r.recorders)%len(gateways)], kind) })
 	}
+	keypers := r.recorders[0].client.GetChain().GetLatestRoster().Keypers
 	for index := range keyperSubscriptions {
-		background.Go(func() {
-			recorder.subscribe(ctx, roster.Keypers[index*len(roster.Keypers)/keyperSubscriptions], subscriberLive)
-		})
+		tasks.Go(func() { r.recorders[0].subscribe(ctx, keypers[index*len(keypers)/keyperSubscriptions], subscriberLive) })
 	}
-	background.Go(func() { recorder.queryRandomNodes(ctx, r.scenario.Seed) })
-	sampler := newFollowUpSampler(recorder, r.scenario.Clients.FollowUpsPerSecond, &background)
-	r.generator.onOutcome = func(trader ed25519.PrivateKey, sealed *bid.Sealed, record checker.Bid) {
-		sampler.sampleBid(ctx, trader, sealed, record)
-	}
-	incomplete = make([]error, 3)
-	if r.scenario.Clients.FollowUpsPerSecond > 0 {
-		background.Go(func() { incomplete[2] = recorder.reopenRandomRounds(ctx) })
-	}
-
-	group, groupContext := errgroup.WithContext(ctx)
-	streamContext, cancelStreams := context.WithDeadline(groupContext, time.Unix(0, int64(history.GetTriggerTime(history.LastRound).Add(settleTimeout))))
-	defer cancelStreams()
-	group.Go(func() error {
-		step := network.Round(max(1, sideCheckInterval/r.options.Genesis.GetPeriod()))
-		incomplete[0] = recorder.watchReleases(streamContext, func(round network.Round) {
-			if round%step == 0 {
-				background.Go(func() { recorder.submitLateBids(ctx, round) })
-				background.Go(func() { recorder.recordEarlyProof(ctx, round) })
-			}
-		})
-		return nil
-	})
-	group.Go(func() error { incomplete[1] = recorder.openRounds(streamContext); return nil })
-	group.Go(func() error { return r.load.runLoad(groupContext, history.FirstRound-1) })
-	group.Go(func() error { r.scrapeWindows(groupContext); return nil })
-	group.Go(func() error { return r.timeline.run(groupContext) })
-	err = group.Wait()
-	return incomplete, err
 }
 
-// scrapeWindows scrapes half a period late, so that it does not compete with a release.
-func (r *runner) scrapeWindows(ctx context.Context) {
+// nodeSample is the state of all nodes at one time.
+type nodeSample struct {
+	metrics      []*nodeMetrics
+	registryTerm uint64
+	// gatewayTerms has one element per market.
+	gatewayTerms []uint64
+}
+
+// sampleWindows samples half a period late, so that it does not compete with a release.
+func (r *runner) sampleWindows(ctx context.Context) {
 	offsets := []time.Duration{0, r.scenario.Duration.Duration}
 	for _, window := range r.scenario.Windows {
 		offsets = append(offsets, window.From.Duration, window.To.Duration)
 	}
 	slices.Sort(offsets)
-	r.scrapes = map[time.Duration][]*nodeMetrics{}
-	r.terms = map[time.Duration]raftTerms{}
+	r.samples = map[time.Duration]nodeSample{}
 	for _, offset := range slices.Compact(offsets) {
 		sleepUntil(ctx, r.start.Add(offset+r.options.Genesis.GetPeriod()/2))
+		sample, first := nodeSample{gatewayTerms: make([]uint64, len(r.recorders))}, r.recorders[0]
 		var queries sync.WaitGroup
-		queries.Go(func() { r.scrapes[offset] = scrapeNodes(ctx, r.endpoints) })
-		queries.Go(func() { r.terms[offset] = r.recorder.fetchTerms(ctx) })
+		queries.Go(func() { sample.metrics = scrapeNodes(ctx, r.endpoints) })
+		queries.Go(func() {
+			sample.registryTerm = first.fetchHighestTerm(ctx, first.client.GetChain().GetLatestRoster().Registries)
+		})
+		for index, recorder := range r.recorders {
+			queries.Go(func() {
+				sample.gatewayTerms[index] = recorder.fetchHighestTerm(ctx, recorder.client.GetChain().GetGateways())
+			})
+		}
 		queries.Wait()
+		r.samples[offset] = sample
 	}
 }

@@ -1,11 +1,9 @@
 package scenario
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -40,12 +38,10 @@ type timeline struct {
 
 	mutex sync.Mutex
 	// active maps each fault in force to its targets.
-	active map[*Fault][]*devnet.Node
-	outage *checker.Outage
-	// gatewayOutageStart is 0 while the gateways have a majority.
-	gatewayOutageStart checker.Instant
-	recoveries         map[string]Recovery
-	crashes            []string
+	active     map[*Fault][]*devnet.Node
+	outages    outageLog
+	recoveries map[string]Recovery
+	crashes    []string
 }
 
 // run returns once every fault has been applied and undone.
@@ -69,13 +65,9 @@ func (t *timeline) runFault(ctx context.Context, fault *Fault) error {
 	}
 	searchContext, cancel := context.WithDeadline(ctx, time.Unix(0, int64(end)))
 	defer cancel()
-	var nodes []*devnet.Node
-	for _, target := range fault.Targets {
-		found, err := t.findTargets(searchContext, target)
-		if err != nil {
-			return fmt.Errorf("target %s: %w", target, err)
-		}
-		nodes = append(nodes, found...)
+	nodes, err := t.findTargets(searchContext, fault.targets)
+	if err != nil {
+		return err
 	}
 	if err := t.waitForCondition(searchContext, fault.When); err != nil {
 		return fmt.Errorf("wait for %s: %w", fault.When, err)
@@ -112,25 +104,6 @@ func (t *timeline) reportEvent(fault *Fault, nodes []*devnet.Node, undo bool) {
 		event.Nodes = append(event.Nodes, target.Name)
 	}
 	t.onEvent(event)
-}
-
-func (t *timeline) findTargets(ctx context.Context, target string) ([]*devnet.Node, error) {
-	match := targetPattern.FindStringSubmatch(target)
-	nodes, selector := t.cluster.GetNodes(network.Role(match[1])), match[2]
-	if selector == "all" {
-		return nodes, nil
-	}
-	if match[3] == "" {
-		found, err := t.waitForStatus(ctx, nodes, func(status *nodeStatus) bool { return status.GetRaftState() == selector })
-		return []*devnet.Node{found}, err
-	}
-	// targetPattern admits only short digit strings.
-	first, _ := strconv.Atoi(match[3])
-	last, _ := strconv.Atoi(match[4])
-	if last = max(first, last); last >= len(nodes) {
-		return nil, fmt.Errorf("index %d is not below the node count %d", last, len(nodes))
-	}
-	return nodes[first : last+1], nil
 }
 
 func (t *timeline) waitForCondition(ctx context.Context, condition string) error {
@@ -183,35 +156,30 @@ func (t *timeline) isAffected(target *devnet.Node, actions ...string) bool {
 // after a fault is applied and before it is undone, so an outage is never
 // recorded as longer than it was. The caller holds the mutex.
 func (t *timeline) updateOutage() {
-	running, usable := map[network.Role]int{}, map[network.Role]int{}
-	for _, member := range t.cluster.GetNodes() {
-		if member.NonVoting || t.isAffected(member, actionKill, actionStop, actionPowerLoss, actionPause) {
-			continue
+	countNodes := func(nodes []*devnet.Node) (voterCount, runningCount, usableCount int) {
+		for _, member := range nodes {
+			if member.NonVoting {
+				continue
+			}
+			if voterCount++; t.isAffected(member, actionKill, actionStop, actionPowerLoss, actionPause) {
+				continue
+			}
+			if runningCount++; !t.isAffected(member, actionPartition, actionFullDisk) {
+				usableCount++
+			}
 		}
-		running[member.Role]++
-		if !t.isAffected(member, actionPartition, actionFullDisk) {
-			usable[member.Role]++
-		}
+		return voterCount, runningCount, usableCount
 	}
-	roster := &t.cluster.Genesis.Roster
-	isOutage := usable[network.RoleKeyper] < roster.Threshold || usable[network.RoleRegistry] < roster.GetRegistryMajority()
-	belowThreshold, now := running[network.RoleKeyper] < roster.Threshold, checker.Now()
-	withoutRegistry := running[network.RoleRegistry] < roster.GetRegistryMajority()
-	voterCount := len(slices.DeleteFunc(slices.Clone(roster.Gateways), func(member network.Member) bool { return member.NonVoting }))
-	if hasMajority := usable[network.RoleGateway] > voterCount/2; !hasMajority {
-		t.gatewayOutageStart = cmp.Or(t.gatewayOutageStart, now)
-	} else if t.gatewayOutageStart != 0 {
-		t.recorder.record(func(history *checker.History) {
-			history.GatewayOutages = append(history.GatewayOutages, checker.Outage{Start: t.gatewayOutageStart, End: now})
-		})
-		t.gatewayOutageStart = 0
-	}
-	if t.outage != nil && (!isOutage || t.outage.BelowThreshold != belowThreshold || t.outage.WithoutRegistry != withoutRegistry) {
-		t.outage.End = now
-		t.recorder.record(func(history *checker.History) { history.Outages = append(history.Outages, *t.outage) })
-		t.outage = nil
-	}
-	if t.outage == nil && isOutage {
-		t.outage = &checker.Outage{Start: now, BelowThreshold: belowThreshold, WithoutRegistry: withoutRegistry}
+	roster, now := &t.cluster.Genesis.Roster, checker.Now()
+	_, runningKeypers, usableKeypers := countNodes(t.cluster.GetNodes(network.RoleKeyper))
+	_, runningRegistries, usableRegistries := countNodes(t.cluster.GetNodes(network.RoleRegistry))
+	isOutage := usableKeypers < roster.Threshold || usableRegistries < roster.GetRegistryMajority()
+	t.outages.network = updateOutages(t.outages.network, isOutage, checker.Outage{
+		Start: now, BelowThreshold: runningKeypers < roster.Threshold, WithoutRegistry: runningRegistries < roster.GetRegistryMajority(),
+	})
+	for _, market := range roster.ListMarkets() {
+		name := market.GetDisplayName()
+		voterCount, _, usableCount := countNodes(t.cluster.GetGateways(market.Name))
+		t.outages.gateways[name] = updateOutages(t.outages.gateways[name], usableCount <= voterCount/2, checker.Outage{Start: now})
 	}
 }
