@@ -19,7 +19,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	for _, name := range []string{"smoke-faults", "smoke-slow-link"} {
+	for _, name := range []string{"smoke-faults", "smoke-slow-link", "smoke-markets"} {
 		t.Run(name, func(t *testing.T) {
 			output, err := runScenario(t, binary, name)
 			if err != nil {
