@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,6 +74,17 @@ type RefusalError struct {
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%v: %s", e.Reason, e.Message) }
 func (e *RefusalError) Unwrap() error { return e.Reason }
+
+// GetReasonName returns the reason as the API names it, in lower case, such as "too_late".
+func (e *RefusalError) GetReasonName() string {
+	name := tuvalov1.RefusalReason_REFUSAL_REASON_UNSPECIFIED
+	for candidate, reason := range refusalReasons {
+		if errors.Is(e.Reason, reason) {
+			name = candidate
+		}
+	}
+	return strings.ToLower(strings.TrimPrefix(name.String(), "REFUSAL_REASON_"))
+}
 
 func newRefusalError(refusal *tuvalov1.Refusal) *RefusalError {
 	reason, known := refusalReasons[refusal.GetReason()]

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,8 +42,6 @@ type ExportOptions struct {
 	// AllSigners adds the attestations that were archived after the proof was
 	// complete. Unlike the proof, that list can grow between two exports.
 	AllSigners bool
-	// FormatVersion 1 omits the anchors, for a verifier that predates them. 0 selects proof.FileFormatVersion.
-	FormatVersion int
 	// Report, if set, is called with the number of rounds written so far.
 	Report func(exportedCount uint64)
 }
@@ -55,8 +52,7 @@ func (c *Client) ExportProofs(ctx context.Context, output io.Writer, rounds proo
 	if err := c.genesis.CheckRound(rounds.Last); err != nil {
 		return err
 	}
-	version := cmp.Or(options.FormatVersion, proof.FileFormatVersion)
-	writer, err := proof.NewVersionedWriter(output, c.GetChain().ID, rounds.First, rounds.Last, version)
+	writer, err := proof.NewWriter(output, c.GetChain().ID, rounds.First, rounds.Last)
 	if err != nil {
 		return err
 	}

@@ -194,7 +194,8 @@ func (c *Chain) Extend(change RosterChange) (*Chain, error) {
 	if err := VerifyVotes(current.Keypers, change.Approvals, message, keyperCount); err != nil {
 		return nil, fmt.Errorf("roster version %d: keyper approvals: %w", next.Version, err)
 	}
-	if exchange && !c.GetExchange().Verify(message, change.ExchangeApproval) {
+	// An approval that is not required would otherwise be an unchecked field of saved evidence.
+	if (exchange || change.ExchangeApproval != Signature{}) && !c.GetExchange().Verify(message, change.ExchangeApproval) {
 		return nil, fmt.Errorf("roster version %d lacks a valid approval of the exchange", next.Version)
 	}
 	extended := *c

@@ -77,7 +77,7 @@ func DecodeJSON(data []byte, value any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("parse UTF-8 JSON: unexpected data after offset %d", decoder.InputOffset())
 	}
-	return nil
+	return checkFieldNames(data)
 }
 
 // Validate checks the parameters and the initial roster.

@@ -19,6 +19,9 @@ const (
 	auditBatchBytes = 1 << 20
 )
 
+// strictBase64 has one encoding per bid.
+var strictBase64 = base64.StdEncoding.Strict()
+
 // AuditedBid is a bid whose signature was verified and whose plaintext was recomputed from the round key.
 type AuditedBid struct {
 	Sealed *bid.Sealed
@@ -38,6 +41,9 @@ type Audit struct {
 	chain *network.Chain
 	tree  *BidTree
 }
+
+// GetChain returns the rosters of the export, with which the round's receipts verify.
+func (a *Audit) GetChain() *network.Chain { return a.chain }
 
 // CheckReceipt verifies receipt and reports whether the round holds its bid. If it does not, the
 // receipt and the export together show that the gateways dropped an acknowledged bid.
@@ -168,7 +174,7 @@ func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batc
 func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
 	bids := make([]*bid.Sealed, len(lines))
 	for offset, line := range lines {
-		data, err := base64.StdEncoding.AppendDecode(nil, line)
+		data, err := strictBase64.AppendDecode(nil, line)
 		if err == nil {
 			bids[offset], err = bid.Parse(data)
 		}

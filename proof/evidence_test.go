@@ -25,20 +25,27 @@ func (a *auction) verifyText(t testing.TB, text string) (findings []Finding, err
 	return findings, err
 }
 
-// saveCheck returns the output of "bid check" for the first bid, from a gateway that claims that the round has bids.
-func (a *auction) saveCheck(bids []*bid.Sealed, anchor *Anchor, included bool) string {
-	tree, receipt := NewBidTree(listHashes(bids)), a.signReceipt(a.bids[0])
-	inclusion := Inclusion{
-		Root: tree.ComputeRoot(auditedRound), Leaves: tree.Prove(receipt.BidHash),
+// proveFirstBid returns the answer about the first bid of a gateway that claims that the round has bids.
+func (a *auction) proveFirstBid(bids []*bid.Sealed, anchor *Anchor) *Inclusion {
+	tree := NewBidTree(listHashes(bids))
+	inclusion := &Inclusion{
+		Root: tree.ComputeRoot(auditedRound), Leaves: tree.Prove(a.bids[0].ComputeHash()),
 		Anchor: anchor, Schedule: NewScheduleRecords(a.Chain, a.GetEntry(auditedRound)),
 	}
-	inclusion.Root.Sign(a.Gateways[0].Key, a.Chain.ID, receipt.RosterVersion)
-	return encodeJSON(map[string]any{"included": included, "anchored": anchor != nil, "receipt": receipt, "inclusion": inclusion})
+	inclusion.Root.Sign(a.Gateways[0].Key, a.Chain.ID, a.Chain.GetLatestRoster().Version)
+	return inclusion
 }
 
-func (a *auction) saveProofFile(t testing.TB, round network.Round, version int) string {
+// saveCheck returns the output of "bid check" with the result of proveFirstBid.
+func (a *auction) saveCheck(bids []*bid.Sealed, anchor *Anchor, included bool) string {
+	return encodeJSON(map[string]any{
+		"included": included, "anchored": anchor != nil, "receipt": a.signReceipt(a.bids[0]), "inclusion": a.proveFirstBid(bids, anchor),
+	})
+}
+
+func (a *auction) saveProofFile(t testing.TB, round network.Round) string {
 	var output bytes.Buffer
-	proof, writer := newProof(a.Network, round), requireValue(NewVersionedWriter(&output, a.Chain.ID, round, round, version))
+	proof, writer := newProof(a.Network, round), requireValue(NewWriter(&output, a.Chain.ID, round, round))
 	proof.Anchor = a.anchor
 	require.NoError(t, writer.Add(a.Chain, a.GetEntry(round), proof))
 	require.NoError(t, writer.Close())
@@ -50,7 +57,7 @@ func TestAnchoredEvidenceVerifiesFromTheGenesisAfterARosterChange(t *testing.T) 
 	a.ChangeRoster(3, a.Keypers, append(a.Registries[1:], a.NewNode(network.RoleRegistry, 9)),
 		append([]networktest.Node{a.NewNode(network.RoleGateway, 9)}, a.Gateways[1:]...))
 	for kind, text := range map[FindingKind]string{
-		FindingProof:     a.saveProofFile(t, auditedRound, FileFormatVersion),
+		FindingProof:     a.saveProofFile(t, auditedRound),
 		FindingExport:    a.exportBids(t, a.bids, a.anchor),
 		FindingInclusion: a.saveCheck(a.bids, a.anchor, true),
 	} {
@@ -59,7 +66,6 @@ func TestAnchoredEvidenceVerifiesFromTheGenesisAfterARosterChange(t *testing.T) 
 		require.Len(t, findings, 1)
 		require.Equal(t, []any{kind, true, a.anchor.Root}, []any{findings[0].Kind, findings[0].Anchored, findings[0].BidRoot})
 	}
-	require.NotContains(t, a.saveProofFile(t, auditedRound, 1), "anchor")
 	_, err := a.verifyText(t, encodeJSON(a.signReceipt(a.bids[0])))
 	require.ErrorIs(t, err, network.ErrUnknownRoster)
 }
@@ -71,7 +77,7 @@ func TestFalseEvidenceIsRefused(t *testing.T) {
 		"expected at least 4":       a.saveCheck(a.bids[1:], a.signAnchor(a.bids[1:], 2, 3, 4), false),
 		`field "included" is false`: a.saveCheck(a.bids, a.anchor, false),
 		`field "anchored" is true`:  strings.Replace(a.saveCheck(a.bids, nil, true), `"anchored":false`, `"anchored":true`, 1),
-		"the anchor is for round 7": a.saveProofFile(t, auditedRound+1, FileFormatVersion),
+		"the anchor is for round 7": a.saveProofFile(t, auditedRound+1),
 		"invalid signature":         strings.Replace(encodeJSON(a.signReceipt(a.bids[0])), `"round":7`, `"round":8`, 1),
 		"two spellings":             `{"bid_id":"","bidId":""}`,
 		"expected a proof file":     `{"verdicts":[{"refusal":{}}]}`,
@@ -124,10 +130,11 @@ func TestEveryReceiptFormIsRead(t *testing.T) {
 	for _, text := range append(listReceiptForms(receipt), a.saveCheck(a.bids, a.anchor, true)) {
 		parsed, err := ParseReceipt([]byte(text))
 		require.NoError(t, err, text)
-		require.Equal(t, receipt, parsed)
 		findings, err := a.verifyText(t, text)
 		require.NoError(t, err, text)
-		require.Equal(t, receipt, findings[0].Receipt)
+		require.Equal(t, parsed, findings[0].Receipt)
+		parsed.TriggerTime = ""
+		require.Equal(t, receipt, parsed)
 	}
 }
 

@@ -39,11 +39,7 @@ func writeFile(t testing.TB, epochRounds uint64, last network.Round) (*networkte
 func writeProofs(t testing.TB, n *networktest.Network, proofs []*Proof) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	version := 1
-	if proofs[len(proofs)-1].Anchor != nil {
-		version = FileFormatVersion
-	}
-	writer, err := NewVersionedWriter(&output, n.Chain.ID, proofs[0].Release.Round, proofs[len(proofs)-1].Release.Round, version)
+	writer, err := NewWriter(&output, n.Chain.ID, proofs[0].Release.Round, proofs[len(proofs)-1].Release.Round)
 	for i := 0; i < len(proofs) && err == nil; i++ {
 		err = writer.Add(n.Chain, n.GetEntry(proofs[i].Release.Round), proofs[i])
 	}
@@ -52,6 +48,10 @@ func writeProofs(t testing.TB, n *networktest.Network, proofs []*Proof) []byte {
 	}
 	if err != nil {
 		t.Fatal(err)
+	}
+	if proofs[len(proofs)-1].Anchor == nil {
+		// Version 1 differs only in its number, and must stay readable.
+		return bytes.Replace(output.Bytes(), []byte(`"format_version":2`), []byte(`"format_version":1`), 1)
 	}
 	return output.Bytes()
 }

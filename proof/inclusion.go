@@ -76,6 +76,9 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 		if chain, entry, err = n.Schedule.Verify(chain); err != nil {
 			return err
 		}
+		if !entry.Assignment.Contains(n.Root.Round) {
+			return fmt.Errorf("the schedule records do not cover round %d", n.Root.Round)
+		}
 	}
 	if err := n.Root.Verify(chain); err != nil || (n.Anchor == nil && n.LostAnchor == nil) {
 		return err
@@ -90,6 +93,25 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 	}
 	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
 	return n.Anchor.VerifyBidSet(chain, entry, set)
+}
+
+// checkUnscheduledAnchor checks the anchor of a GetInclusion response. That has no epoch record to say which roster's
+// registry nodes count, so the anchor shows nothing. It must still be for the root, and signed by those of some roster.
+func (n *Inclusion) checkUnscheduledAnchor(chain *network.Chain) error {
+	if err := n.Root.Verify(chain); err != nil {
+		return err
+	} else if !n.Anchor.HasRoot(n.Root) {
+		return fmt.Errorf("round %d: the anchor states other bids than the bid root", n.Root.Round)
+	}
+	var err error
+	for version := range chain.GetLatestRoster().Version + 1 {
+		roster := requireValue(chain.GetRoster(version))
+		err = network.VerifyVotes(roster.Registries, n.Anchor.Signatures, n.Anchor.ComputeAnchorDigest(chain.MarketID), GetAnchorThreshold(roster))
+		if err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("anchor of round %d: %w", n.Root.Round, err)
 }
 
 // Verify reports whether bidHash is in round. An error means that the inclusion shows neither.

@@ -25,17 +25,13 @@ var (
 	capitalPattern = regexp.MustCompile(`[A-Z]`)
 	// Every byte string has more than 20 characters in either encoding.
 	integerPattern = regexp.MustCompile(`^(0|[1-9][0-9]{0,19})$`)
-	textFields     = []string{"name", "peer_address", "url", "trigger_time"}
+	textFields     = []string{"name", "peer_address", "url", "trigger_time", "payload", "status", "error", "reason"}
 )
 
-// parseObject returns the JSON object in data, in the Go form.
+// parseObject returns the object in the valid JSON data, in the Go form.
 func parseObject(data []byte) (map[string]any, error) {
-	var raw json.RawMessage
-	if err := network.DecodeJSON(data, &raw); err != nil {
-		return nil, err
-	}
 	var object map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(raw))
+	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.UseNumber()
 	if decoder.Decode(&object) != nil {
 		return nil, errors.New("expected a JSON object")
@@ -95,42 +91,20 @@ func decodeObject(object map[string]any, target any) error {
 	return network.DecodeJSON(data, target)
 }
 
-// ParseReceipt reads a receipt as the CLI, either SDK or the HTTP API gives it: alone, or within the
-// result of a submission, a lookup or "bid check". It does not verify the receipt.
+// ParseReceipt reads a receipt as the CLI, either SDK or the HTTP API gives it: alone, or within the result of a
+// submission, a lookup or "bid check". It verifies nothing. Unlike Receipt.Verify, VerifyEvidence also checks what surrounds the receipt.
 func ParseReceipt(data []byte) (*Receipt, error) {
-	object, err := parseObject(data)
-	if err != nil {
-		return nil, err
-	}
-	receipts, err := decodeReceipts(object)
+	var receipts []*Receipt
+	err := ReadSavedBids(bytes.NewReader(data), func(saved *SavedBid) error {
+		if receipt := saved.GetReceipt(); receipt != nil {
+			receipts = append(receipts, receipt)
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	} else if len(receipts) != 1 {
 		return nil, fmt.Errorf("found %d receipts, expected 1", len(receipts))
 	}
 	return receipts[0], nil
-}
-
-// decodeReceipts returns the receipts of a SubmitBids response, or the one receipt that object is or holds.
-func decodeReceipts(object map[string]any) (receipts []*Receipt, err error) {
-	holders, isResponse := object["verdicts"].([]any)
-	switch {
-	case isResponse:
-	case object["bid_id"] != nil && object["signature"] != nil:
-		holders = []any{map[string]any{"receipt": object}}
-	default:
-		holders = []any{object}
-	}
-	for _, holder := range holders {
-		holderFields, _ := holder.(map[string]any)
-		if fields, found := holderFields["receipt"].(map[string]any); found {
-			delete(fields, "trigger_time") // The CLI adds it for the reader.
-			var receipt Receipt
-			if err := decodeObject(fields, &receipt); err != nil {
-				return nil, err
-			}
-			receipts = append(receipts, &receipt)
-		}
-	}
-	return receipts, nil
 }

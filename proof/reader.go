@@ -1,8 +1,6 @@
 package proof
 
 import (
-	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -15,8 +13,7 @@ const maxRecordSize = 8 << 20
 
 // fileReader parses a proof file, and verifies every record except the proofs.
 type fileReader struct {
-	input   io.LimitedReader
-	decoder *json.Decoder
+	*jsonStream
 
 	chain *network.Chain
 	epoch *network.VerifiedEpoch
@@ -30,42 +27,10 @@ type fileReader struct {
 
 // newFileReader takes only the genesis and the expected market from chain, because a file holds its own rosters.
 func newFileReader(chain *network.Chain, input io.Reader) *fileReader {
-	const byteOrderMark = "\ufeff"
-	buffered := bufio.NewReader(input)
-	if prefix, _ := buffered.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
-		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
-	}
-	r := &fileReader{input: io.LimitedReader{R: buffered, N: maxRecordSize}, chain: chain.Rewind()}
-	r.decoder = json.NewDecoder(&r.input)
-	r.decoder.DisallowUnknownFields()
-	return r
+	return &fileReader{jsonStream: newJSONStream(input, maxRecordSize), chain: chain.Rewind()}
 }
 
-// wrapSyntaxError adds the offset and the cause to an error of the JSON decoder.
-func (r *fileReader) wrapSyntaxError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case r.input.N <= 0:
-		err = fmt.Errorf("value exceeds %d bytes", maxRecordSize)
-	case errors.Is(err, io.EOF):
-		err = io.ErrUnexpectedEOF
-	}
-	return fmt.Errorf("parse UTF-8 JSON at offset %d: %w", r.decoder.InputOffset(), err)
-}
-
-func (r *fileReader) readValue(value any) error {
-	r.input.N = maxRecordSize
-	return r.wrapSyntaxError(r.decoder.Decode(value))
-}
-
-func (r *fileReader) readDelimiter(expected json.Delim) error {
-	token, err := r.decoder.Token()
-	if err == nil && token != expected {
-		err = fmt.Errorf("expected %q", expected)
-	}
-	return r.wrapSyntaxError(err)
-}
+var errNetworkFile = errors.New("found a network file, which is not evidence")
 
 // newUnknownFieldError names the files that are easily passed instead of a proof file.
 func newUnknownFieldError(name string) error {
@@ -73,7 +38,7 @@ func newUnknownFieldError(name string) error {
 	case "round_export":
 		return errors.New(`found a round export, which "tuvalo verify" and "tuvalo round audit" read`)
 	case "genesis_time":
-		return errors.New("found a network file, which is not evidence")
+		return errNetworkFile
 	}
 	return fmt.Errorf("unknown or repeated field %.64q", name)
 }
@@ -108,7 +73,7 @@ func (r *fileReader) readFile() error {
 	if err := r.readDelimiter('}'); err != nil {
 		return err
 	}
-	if _, err := r.decoder.Token(); !errors.Is(err, io.EOF) {
+	if !r.isAtEnd() {
 		return r.wrapSyntaxError(errors.New("unexpected data after the document"))
 	}
 	for name := range fields {
@@ -127,7 +92,10 @@ func (r *fileReader) readFormatVersion() error {
 	if err := r.readValue(&r.version); err != nil {
 		return err
 	}
-	return checkFileFormatVersion(r.version)
+	if r.version < 1 || r.version > FileFormatVersion {
+		return fmt.Errorf("format_version is %d, expected 1 to %d", r.version, FileFormatVersion)
+	}
+	return nil
 }
 
 func (r *fileReader) readNetworkID() error {

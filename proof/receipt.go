@@ -3,6 +3,7 @@ package proof
 import (
 	"crypto/ed25519"
 	"fmt"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
@@ -61,6 +62,19 @@ type Receipt struct {
 	BidHash network.Hash     `json:"bid_hash"`
 	GatewaySignature
 	Path ReceiptPath `json:"path,omitempty"`
+	// TriggerTime is that of Round in RFC 3339, which the CLI adds for the reader. Verify checks it if it is set.
+	TriggerTime string `json:"trigger_time,omitempty"`
+}
+
+func checkTriggerTime(genesis *network.Genesis, round network.Round, text string) error {
+	if text == "" {
+		return nil
+	}
+	expected := genesis.GetTriggerTime(round)
+	if claimed, err := time.Parse(time.RFC3339, text); err != nil || !claimed.Equal(expected) {
+		return fmt.Errorf("trigger_time is %.64q, but round %d is due at %s", text, round, expected.UTC().Format(time.RFC3339Nano))
+	}
+	return nil
 }
 
 // NewReceipt returns the unsigned receipt for sealed.
@@ -89,6 +103,9 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 	if err == nil {
 		err = r.verifyStatementWith(chain, statement, isSigned)
 	}
+	if err == nil {
+		err = checkTriggerTime(chain.Genesis, r.Round, r.TriggerTime)
+	}
 	if err != nil {
 		return fmt.Errorf("receipt for bid %s: %w", r.BidID, err)
 	}
@@ -98,7 +115,7 @@ func (r *Receipt) verifyWith(chain *network.Chain, isSigned signatureCheck) erro
 // VerifyBid is Verify, and also checks that the receipt is for exactly sealed.
 func (r *Receipt) VerifyBid(chain *network.Chain, sealed *bid.Sealed) error {
 	expected := NewReceipt(sealed)
-	expected.GatewaySignature, expected.Path = r.GatewaySignature, r.Path
+	expected.GatewaySignature, expected.Path, expected.TriggerTime = r.GatewaySignature, r.Path, r.TriggerTime
 	if *r != expected {
 		return fmt.Errorf("receipt for bid %s of round %d with hash %s does not describe bid %s of round %d with hash %s",
 			r.BidID, r.Round, r.BidHash, sealed.ID, sealed.Round, expected.BidHash)

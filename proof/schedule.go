@@ -1,6 +1,11 @@
 package proof
 
-import "github.com/tuvalo-exchange/tuvalo/network"
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
 
 // ScheduleRecords are the signed records between the genesis and a round. With
 // them, saved evidence can be verified from the network file alone.
@@ -17,10 +22,8 @@ func NewScheduleRecords(chain *network.Chain, entry *network.ScheduleEntry) *Sch
 
 // Verify returns chain with the roster changes that it lacked, and the schedule entry.
 func (s *ScheduleRecords) Verify(chain *network.Chain) (_ *network.Chain, _ *network.ScheduleEntry, err error) {
-	for _, change := range s.RosterChanges[min(chain.GetLatestRoster().Version, uint64(len(s.RosterChanges))):] {
-		if chain, err = chain.Extend(change); err != nil {
-			return nil, nil, err
-		}
+	if chain, err = s.extendChain(chain); err != nil {
+		return nil, nil, err
 	}
 	epoch, err := chain.VerifyEpoch(s.Epoch)
 	if err != nil {
@@ -28,4 +31,26 @@ func (s *ScheduleRecords) Verify(chain *network.Chain) (_ *network.Chain, _ *net
 	}
 	entry, err := chain.VerifyAssignment(s.Assignment, epoch)
 	return chain, entry, err
+}
+
+func (s *ScheduleRecords) extendChain(chain *network.Chain) (*network.Chain, error) {
+	known := chain.GetChangesAfter(0)
+	sharedCount := min(len(known), len(s.RosterChanges))
+	// The records' copy of a known change may have other approvals, but these must be valid too.
+	if shared := s.RosterChanges[:sharedCount]; sharedCount > 0 && !reflect.DeepEqual(shared, known[:sharedCount]) {
+		if _, err := applyChanges(chain.Rewind(), shared); err != nil {
+			return nil, err
+		}
+		if shared[sharedCount-1].Roster.ComputeHash() != known[sharedCount-1].Roster.ComputeHash() {
+			return nil, fmt.Errorf("roster version %d of the schedule records differs from the known one", sharedCount)
+		}
+	}
+	return applyChanges(chain, s.RosterChanges[sharedCount:])
+}
+
+func applyChanges(chain *network.Chain, changes []network.RosterChange) (_ *network.Chain, err error) {
+	for index := 0; index < len(changes) && err == nil; index++ {
+		chain, err = chain.Extend(changes[index])
+	}
+	return chain, err
 }

@@ -52,6 +52,15 @@ func VerifyFile(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 // It calls visit on the calling goroutine for each verified round, in order. An
 // error from visit ends the call. The file is complete only if the result has no error.
 func VerifyMarketFile(ctx context.Context, chain *network.Chain, input io.Reader, visit func(*Opening, Progress) error) (Range, error) {
+	return verifyProofFile(ctx, chain, input, func(_ *network.Chain, opening *Opening, progress Progress) error {
+		return visit(opening, progress)
+	})
+}
+
+// verifyProofFile also gives visit the rosters that the file has shown so far.
+func verifyProofFile(
+	ctx context.Context, chain *network.Chain, input io.Reader, visit func(*network.Chain, *Opening, Progress) error,
+) (Range, error) {
 	reader := newFileReader(chain, input)
 	var verifiedCount uint64
 	var visitErr error
@@ -60,7 +69,7 @@ func VerifyMarketFile(ctx context.Context, chain *network.Chain, input io.Reader
 	}, func(verified *batch) error {
 		for index := 0; index < len(verified.openings) && visitErr == nil; index++ {
 			verifiedCount++
-			visitErr = visit(verified.openings[index], Progress{VerifiedCount: verifiedCount, TotalCount: verified.totalCount})
+			visitErr = visit(verified.chain, verified.openings[index], Progress{VerifiedCount: verifiedCount, TotalCount: verified.totalCount})
 		}
 		return visitErr
 	})

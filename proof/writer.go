@@ -9,8 +9,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// FileFormatVersion is the version of the proof files that this package writes by default.
-// Version 1 is the same without anchors.
+// FileFormatVersion is the version of the proof files that this package writes.
+// Version 1, which it still reads, is the same without anchors.
 const FileFormatVersion = 2
 
 // record is one element of a file's "records" array, and has exactly one field set.
@@ -28,7 +28,6 @@ type Writer struct {
 	output     *bufio.Writer
 	next, last network.Round
 	separator  string
-	version    int
 
 	rosterVersion uint64
 	entry         *network.ScheduleEntry
@@ -36,26 +35,12 @@ type Writer struct {
 
 // NewWriter starts the file for the rounds first to last, inclusive.
 func NewWriter(output io.Writer, networkID network.Hash, first, last network.Round) (*Writer, error) {
-	return NewVersionedWriter(output, networkID, first, last, FileFormatVersion)
-}
-
-func checkFileFormatVersion(version int) error {
-	if version < 1 || version > FileFormatVersion {
-		return fmt.Errorf("format_version is %d, expected 1 to %d", version, FileFormatVersion)
-	}
-	return nil
-}
-
-// NewVersionedWriter is NewWriter for a reader that knows only an earlier format version.
-func NewVersionedWriter(output io.Writer, networkID network.Hash, first, last network.Round, version int) (*Writer, error) {
-	if err := checkFileFormatVersion(version); err != nil {
-		return nil, err
-	}
 	if first == 0 || first > last {
 		return nil, fmt.Errorf("invalid round range %d to %d", first, last)
 	}
-	w := &Writer{output: bufio.NewWriter(output), next: first, last: last, separator: "\n", version: version}
-	_, err := fmt.Fprintf(w.output, `{"format_version":%d,"network_id":"%s","first_round":%d,"last_round":%d,"records":[`, version, networkID, first, last)
+	w := &Writer{output: bufio.NewWriter(output), next: first, last: last, separator: "\n"}
+	_, err := fmt.Fprintf(w.output, `{"format_version":%d,"network_id":"%s","first_round":%d,"last_round":%d,"records":[`,
+		FileFormatVersion, networkID, first, last)
 	return w, err
 }
 
@@ -77,10 +62,6 @@ func (w *Writer) Add(chain *network.Chain, entry *network.ScheduleEntry, proof *
 		records = append(records, record{Assignment: &entry.Assignment})
 	}
 	w.entry = entry
-	if w.version == 1 {
-		proof = new(*proof)
-		proof.Anchor = nil
-	}
 	for _, item := range append(records, record{Proof: proof}) {
 		data, err := json.Marshal(item)
 		if err == nil {

@@ -1,10 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,17 +16,29 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// maxReceiptFileSize allows for the output of "bid check", which holds every roster.
-const maxReceiptFileSize = 64 << 20
-
 // receiptOutput is what "bid submit --json" prints and "bid check" reads.
 type receiptOutput struct {
 	proof.Receipt
-	TriggerTime time.Time `json:"trigger_time,omitzero"`
+	Sealed proof.HexBytes `json:"sealed,omitempty"`
+}
+
+func newReceiptOutput(genesis *network.Genesis, receipt *proof.Receipt, sealed *bid.Sealed, keepsSealed bool) receiptOutput {
+	output := receiptOutput{Receipt: *receipt}
+	output.TriggerTime = genesis.GetTriggerTime(receipt.Round).UTC().Format(time.RFC3339Nano)
+	if keepsSealed {
+		output.Sealed = sealed.Bytes()
+	}
+	return output
+}
+
+func addKeepSealedFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("keep-sealed", false,
+		"add the sealed bid to the receipt's JSON, so that \"bid check\" can prove its payload; whoever has that file can read it")
 }
 
 func newBidCommand() *cobra.Command {
-	return newGroup("bid", "Seal, submit and trace bids", newBidSubmitCommand(), newBidSealCommand(), newBidSendCommand(), newBidLookupCommand(), newBidCheckCommand(), newBidInclusionCommand())
+	return newGroup("bid", "Seal, submit and trace bids", newBidSubmitCommand(), newBidStreamCommand(), newBidSealCommand(),
+		newBidSendCommand(), newBidLookupCommand(), newBidCheckCommand(), newBidInclusionCommand())
 }
 
 // attachSealing makes command seal its standard input and pass the bid to use.
@@ -66,27 +79,32 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 }
 
 func newBidSubmitCommand() *cobra.Command {
-	return attachSealing(&cobra.Command{
+	command := &cobra.Command{
 		Use: "submit", Short: "Seal standard input to a round and submit it", Args: cobra.NoArgs,
 		Long: "Seals standard input (at most 16 KiB) and prints the receipt once the bid is stored durably.\n" +
 			"The output of --json is the file that \"bid check\" reads. Exit status 3 means that the outcome is unknown.",
 		Example: "  printf 1250 | tuvalo bid submit --network network.json --key trader.key --round +5 --json > receipt.json",
-	}, submitBid)
+	}
+	keepsSealed := addKeepSealedFlag(command)
+	return attachSealing(command, func(s *session, sealed *bid.Sealed) error { return submitBid(s, sealed, *keepsSealed) })
 }
 
-func submitBid(s *session, sealed *bid.Sealed) error {
+func submitBid(s *session, sealed *bid.Sealed, keepsSealed bool) error {
+	if keepsSealed && !isJSON(s.command) {
+		return errors.New("--keep-sealed needs --json")
+	}
 	receipt, err := s.client.Submit(s.ctx, sealed)
 	if unknown := (*client.UnknownOutcomeError)(nil); errors.As(err, &unknown) {
 		return fmt.Errorf("%w\nfind out with: tuvalo bid lookup %s --network FILE --key FILE", err, sealed.ID)
 	} else if err != nil {
 		return err
 	}
-	return printReceipt(s, receipt)
+	return printReceipt(s, newReceiptOutput(s.genesis, receipt, sealed, keepsSealed))
 }
 
-func printReceipt(s *session, receipt *proof.Receipt) error {
+func printReceipt(s *session, receipt receiptOutput) error {
 	triggerTime := s.genesis.GetTriggerTime(receipt.Round)
-	return printResult(s.command, receiptOutput{*receipt, triggerTime},
+	return printResult(s.command, receipt,
 		"bid %s is stored for round %d (epoch %d), due at %s", receipt.BidID, receipt.Round, receipt.Epoch, formatTime(triggerTime))
 }
 
@@ -99,22 +117,37 @@ func newBidSealCommand() *cobra.Command {
 }
 
 func newBidSendCommand() *cobra.Command {
-	command := &cobra.Command{Use: "send FILE", Short: "Submit the output of \"bid seal\"; repeating it is safe", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{
+		Use: "send FILE", Short: "Submit the output of \"bid seal\"; repeating it is safe", Args: cobra.ExactArgs(1),
+		Long: "FILE may also be one JSON object with the field \"sealed\", such as a line of \"bid stream\" whose outcome is unknown.",
+	}
+	keepsSealed := addKeepSealedFlag(command)
 	return attachSession(command, sessionFlags{timeout: defaultTimeout}, func(s *session, arguments []string) error {
-		text, err := readInput(command, arguments[0], 2*bid.MaxSealedSize)
+		text, err := readInput(command, arguments[0], maxBidLineSize)
 		if err != nil {
 			return err
 		}
-		data, err := base64.StdEncoding.DecodeString(strings.TrimSpace(strings.TrimPrefix(string(text), byteOrderMark)))
+		sealed, err := parseSealedFile(text)
 		if err != nil {
 			return fmt.Errorf("%s: %w: %w", arguments[0], client.ErrMalformed, err)
 		}
-		sealed, err := bid.Parse(data)
-		if err != nil {
-			return fmt.Errorf("%s: %w: %w", arguments[0], client.ErrMalformed, err)
-		}
-		return submitBid(s, sealed)
+		return submitBid(s, sealed, *keepsSealed)
 	})
+}
+
+func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {
+	var fields struct {
+		Sealed proof.HexBytes `json:"sealed"`
+	}
+	if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte(byteOrderMark))); bytes.HasPrefix(text, []byte("{")) {
+		err = json.Unmarshal(text, &fields)
+	} else {
+		fields.Sealed, err = base64.StdEncoding.AppendDecode(nil, text)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bid.Parse(fields.Sealed)
 }
 
 func newBidLookupCommand() *cobra.Command {
@@ -129,90 +162,10 @@ func newBidLookupCommand() *cobra.Command {
 		case err != nil:
 			return err
 		case lookup.Receipt != nil:
-			return printReceipt(s, lookup.Receipt)
+			return printReceipt(s, newReceiptOutput(s.genesis, lookup.Receipt, nil, false))
 		case lookup.ExpiredRound > 0:
 			return fmt.Errorf("bid %s is not stored; this is final if its round is %d to %d, and earlier rounds are past their retention", id, lookup.ExpiredRound+1, lookup.ClosedRound)
 		}
 		return fmt.Errorf("bid %s is not stored; this is final if its round is at most %d", id, lookup.ClosedRound)
 	})
-}
-
-// loadReceipt reads a receipt in any of its forms.
-func loadReceipt(command *cobra.Command, path string) (*proof.Receipt, error) {
-	data, err := readInput(command, path, maxReceiptFileSize)
-	if err != nil {
-		return nil, err
-	}
-	receipt, err := proof.ParseReceipt(data)
-	if err != nil {
-		return nil, fmt.Errorf("receipt %s (expected the output of \"bid submit --json\", an SDK or the HTTP API): %w", path, err)
-	}
-	return receipt, nil
-}
-
-func newBidCheckCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "check RECEIPT", Short: "Verify a saved receipt and that its bid is in the closed round", Args: cobra.ExactArgs(1),
-		Long: "Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
-	}
-	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
-		saved, err := loadReceipt(command, arguments[0])
-		if err != nil {
-			return err
-		}
-		ctx, cancel := s.waitForRound(saved.Round)
-		defer cancel()
-		if err := s.client.VerifyReceipt(ctx, saved); err != nil {
-			return fmt.Errorf("receipt %s: %w", arguments[0], err)
-		}
-		included, inclusion, err := s.client.CheckInclusion(ctx, saved.Round, saved.BidHash)
-		if err != nil {
-			return err
-		}
-		warnIfIncomplete(command, inclusion.Root)
-		output := newInclusionOutput(included, inclusion)
-		output["bid_id"], output["receipt"] = saved.BidID, saved
-		err = printResult(command, output, "bid %s %s", saved.BidID, describeInclusion(included, inclusion))
-		if err == nil && !included {
-			return errors.New("an acknowledged bid is missing from its round; the output of --json is the signed evidence")
-		}
-		return err
-	})
-}
-
-func newBidInclusionCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "inclusion ROUND BID_HASH", Short: "Verify whether a closed round holds a bid, without a receipt", Args: cobra.ExactArgs(2),
-		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.",
-	}
-	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
-		var hash network.Hash
-		if err := network.DecodeHex("bid hash", hash[:], []byte(arguments[1])); err != nil {
-			return err
-		}
-		round, err := s.resolveRound(arguments[0])
-		if err != nil {
-			return err
-		}
-		ctx, cancel := s.waitForRound(round)
-		defer cancel()
-		included, inclusion, err := s.client.CheckInclusion(ctx, round, hash)
-		if err != nil {
-			return err
-		}
-		warnIfIncomplete(command, inclusion.Root)
-		output := newInclusionOutput(included, inclusion)
-		output["bid_hash"] = hash
-		return printResult(command, output, "bid hash %s %s", hash, describeInclusion(included, inclusion))
-	})
-}
-
-func newInclusionOutput(included bool, inclusion *proof.Inclusion) map[string]any {
-	return map[string]any{"round": inclusion.Root.Round, "included": included, "anchored": inclusion.Anchor != nil, "inclusion": inclusion}
-}
-
-func describeInclusion(included bool, inclusion *proof.Inclusion) string {
-	return fmt.Sprintf("%s among the %d bids of round %d (root %s), %s",
-		describeMembership(included), inclusion.Root.BidCount, inclusion.Root.Round, inclusion.Root.Root,
-		describeAnchor(inclusion.Anchor != nil)+describeLostAnchor(inclusion.LostAnchor))
 }

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -121,6 +123,25 @@ func writeBytes(data []byte) func(io.Writer) error {
 	}
 }
 
+// bufferOutput buffers the command's standard output. The caller flushes it.
+func bufferOutput(command *cobra.Command) *bufio.Writer {
+	buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
+	command.SetOut(buffer)
+	return buffer
+}
+
+// newCancellableReader returns a reader of input that fails once ctx ends. The
+// underlying read of a terminal or pipe cannot be interrupted, and ends with the process.
+func newCancellableReader(ctx context.Context, input io.Reader) io.Reader {
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		_, err := io.Copy(writer, input)
+		writer.CloseWithError(err)
+	}()
+	return reader
+}
+
 // openInput opens path, or the standard input for "-".
 func openInput(command *cobra.Command, path string) (io.ReadCloser, error) {
 	if path == "-" {
@@ -135,24 +156,10 @@ func readInput(command *cobra.Command, path string, limit int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	type result struct {
-		data []byte
-		err  error
+	defer input.Close()
+	data, err := io.ReadAll(newCancellableReader(command.Context(), io.LimitReader(input, int64(limit)+1)))
+	if len(data) > limit {
+		err = fmt.Errorf("oversized input: expected at most %d bytes", limit)
 	}
-	// A read of a terminal or pipe cannot be interrupted. After a signal it ends with the process.
-	done := make(chan result, 1)
-	go func() {
-		defer input.Close()
-		data, err := io.ReadAll(io.LimitReader(input, int64(limit)+1))
-		if len(data) > limit {
-			err = fmt.Errorf("oversized input: expected at most %d bytes", limit)
-		}
-		done <- result{data, err}
-	}()
-	select {
-	case read := <-done:
-		return read.data, read.err
-	case <-command.Context().Done():
-		return nil, command.Context().Err()
-	}
+	return data, err
 }

@@ -28,7 +28,6 @@ func newProofExportCommand() *cobra.Command {
 	selectRound := addAtFlag(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
 	allSigners := command.Flags().Bool("all-signers", false, "add the attestations that arrived after the proof was complete")
-	formatVersion := command.Flags().Int("format-version", proof.FileFormatVersion, "1 omits the anchors, for a verifier that predates them")
 	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
 		if len(arguments) == 1 && !strings.Contains(arguments[0], ":") {
 			arguments = strings.SplitN(arguments[0], "-", 2)
@@ -56,7 +55,7 @@ func newProofExportCommand() *cobra.Command {
 		stall := time.AfterFunc(max(s.getWaitLimit(rounds.First), s.timeout), func() { cancel(fmt.Errorf("timeout: no proof within %s", dueTimeout)) })
 		defer stall.Stop()
 		reportProgress := newProgressReporter(command, "exported")
-		options := client.ExportOptions{AllSigners: *allSigners, FormatVersion: *formatVersion, Report: func(exportedCount uint64) {
+		options := client.ExportOptions{AllSigners: *allSigners, Report: func(exportedCount uint64) {
 			stall.Reset(max(s.getWaitLimit(rounds.First+network.Round(exportedCount)), s.timeout))
 			reportProgress(exportedCount, rounds.GetCount())
 		}}

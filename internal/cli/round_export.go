@@ -73,10 +73,11 @@ func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) e
 
 type auditOutput struct {
 	proof.BidSet
-	Anchored        bool      `json:"anchored"`
-	MayBeIncomplete bool      `json:"may_be_incomplete,omitzero"`
-	TriggerTime     time.Time `json:"trigger_time"`
-	OpenedAt        time.Time `json:"opened_at"`
+	Anchored        bool          `json:"anchored"`
+	MayBeIncomplete bool          `json:"may_be_incomplete,omitzero"`
+	LostAnchor      *proof.Anchor `json:"lost_anchor,omitempty"`
+	TriggerTime     time.Time     `json:"trigger_time"`
+	OpenedAt        time.Time     `json:"opened_at"`
 }
 
 func newRoundAuditCommand() *cobra.Command {
@@ -86,19 +87,27 @@ func newRoundAuditCommand() *cobra.Command {
 			"or changed. The printed bids are the round's only if the exit status is 0.",
 	}
 	loadChain := addChainFlags(command)
-	receiptPaths := command.Flags().StringArray("receipt", nil, "also fail if the round lacks the bid of the receipt in `FILE` (repeatable)")
+	receiptPaths := command.Flags().StringArray("receipt", nil,
+		"also fail if the round lacks a bid that has a receipt in `FILE` (repeatable)")
+	anchors := addRequireAnchorFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, err := loadChain()
-		receipts := make([]*proof.Receipt, len(*receiptPaths))
-		for index := 0; index < len(receipts) && err == nil; index++ {
-			receipts[index], err = loadReceipt(command, (*receiptPaths)[index])
-		}
 		if err != nil {
 			return err
 		}
-		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
-		command.SetOut(buffer)
-		if err := errors.Join(auditFile(command, buffer, chain, arguments[0], receipts), buffer.Flush()); err != nil {
+		buffer := bufferOutput(command)
+		audit, err := auditFile(command, buffer, chain, arguments[0])
+		for index := 0; index < len(*receiptPaths) && err == nil; index++ {
+			err = checkReceiptFile(command, audit, (*receiptPaths)[index])
+		}
+		if err == nil {
+			anchors.addRound(audit.Round, audit.Opening.Anchored)
+			err = anchors.checkRounds()
+		}
+		if err == nil {
+			err = printAudit(command, audit)
+		}
+		if err := errors.Join(err, buffer.Flush()); err != nil {
 			return fmt.Errorf("%s: %w", arguments[0], err)
 		}
 		return nil
@@ -106,32 +115,63 @@ func newRoundAuditCommand() *cobra.Command {
 	return command
 }
 
-func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chain, path string, receipts []*proof.Receipt) error {
+func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chain, path string) (*proof.Audit, error) {
 	input, err := openInput(command, path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer input.Close()
-	audit, err := proof.AuditMarketRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
+	return proof.AuditMarketRound(command.Context(), chain, input, func(audited proof.AuditedBid) error {
 		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
 		}
 		printBids(command, buffer, []client.OpenedBid{opened}, "", "\n", "")
 		return nil
 	})
+}
+
+// checkReceiptFile requires that the file has a receipt for the audited round, and that the round holds each such bid.
+func checkReceiptFile(command *cobra.Command, audit *proof.Audit, path string) error {
+	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
-	warnIfIncomplete(command, audit.SignedRoot)
-	for _, receipt := range receipts {
-		if included, err := audit.CheckReceipt(receipt); err != nil {
-			return err
-		} else if !included {
-			return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+	defer input.Close()
+	checkedCount := 0
+	err = proof.ReadSavedBids(input, func(saved *proof.SavedBid) error {
+		receipt := saved.GetReceipt()
+		if receipt == nil {
+			return nil
 		}
+		// A receipt for a later round can name a roster that the export lacks.
+		_, err := saved.Verify(audit.GetChain())
+		if receipt.Round != audit.Round && (err == nil || errors.Is(err, network.ErrUnknownRoster)) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		checkedCount++
+		if included, err := audit.CheckReceipt(receipt); included || err != nil {
+			return err
+		}
+		return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+	})
+	if err == nil && checkedCount == 0 {
+		err = fmt.Errorf("found no receipt for round %d", audit.Round)
 	}
+	if err != nil {
+		return fmt.Errorf("receipt %s: %w", path, err)
+	}
+	return nil
+}
+
+func printAudit(command *cobra.Command, audit *proof.Audit) error {
+	warnIfIncomplete(command, audit.SignedRoot)
 	opening := audit.Opening
-	output := auditOutput{audit.BidSet, opening.Anchored, audit.SignedRoot.MayBeIncomplete, opening.TriggerTime, opening.OpenedAt}
-	return printResult(command, output, "valid: round %d opened by %s with %d bids, %s",
-		audit.Round, formatTime(opening.OpenedAt), audit.BidCount, describeAnchor(opening.Anchored))
+	output := auditOutput{
+		BidSet: audit.BidSet, Anchored: opening.Anchored, MayBeIncomplete: audit.SignedRoot.MayBeIncomplete, LostAnchor: audit.LostAnchor,
+		TriggerTime: opening.TriggerTime, OpenedAt: opening.OpenedAt,
+	}
+	return printResult(command, output, "valid: round %d opened by %s with %d bids, %s", audit.Round, formatTime(opening.OpenedAt),
+		audit.BidCount, describeDetails(proof.Finding{Anchored: opening.Anchored, LostAnchor: audit.LostAnchor}))
 }

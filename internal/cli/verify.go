@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,65 +22,55 @@ func newVerifyCommand() *cobra.Command {
 	}
 	loadChain := addChainFlags(command)
 	rosterPath := command.Flags().String("rosters", "", "the `FILE` of \"committee export\", for a receipt that was signed after a roster change")
+	anchors := addRequireAnchorFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
-		verifier := evidenceVerifier{command: command, chain: chain}
 		if *rosterPath != "" {
-			if verifier.chain, err = descriptor.ExtendChainFromFile(verifier.chain, *rosterPath); err != nil {
+			if chain, err = descriptor.ExtendChainFromFile(chain, *rosterPath); err != nil {
 				return err
 			}
 		}
-		if len(paths) > 1 {
-			verifier.roots = map[network.Round]statedRoot{}
-		}
+		set := proof.NewEvidenceSet(chain, len(paths), func(path string, finding proof.Finding) error {
+			if finding.Kind != proof.FindingUnsigned {
+				anchors.addRound(finding.Round, finding.Anchored)
+			}
+			return printFinding(command, path, finding)
+		})
 		for _, path := range paths {
-			if err := verifier.verifyFile(path); errors.Is(err, network.ErrUnknownRoster) {
-				return fmt.Errorf("%s: %w; add --rosters, or verify the output of \"bid check --json\", which holds the rosters", path, err)
-			} else if err != nil {
-				return fmt.Errorf("%s: %w", path, err)
+			if err := addEvidenceFile(command, set, path); err != nil {
+				return err
 			}
 		}
-		return nil
+		if err = set.Finish(); errors.Is(err, network.ErrUnknownRoster) {
+			return fmt.Errorf("%w; add --rosters, or the output of \"bid check --json\", which holds the rosters", err)
+		}
+		return cmp.Or(err, anchors.checkRounds())
 	}
 	return command
 }
 
-type statedRoot struct {
-	root network.Hash
-	path string
-}
-
-type evidenceVerifier struct {
-	command *cobra.Command
-	chain   *network.Chain
-	// roots is nil for a single file, which cannot contradict itself and may cover millions of rounds.
-	roots map[network.Round]statedRoot
-}
-
-func (v *evidenceVerifier) verifyFile(path string) error {
-	input, err := openInput(v.command, path)
+func addEvidenceFile(command *cobra.Command, set *proof.EvidenceSet, path string) error {
+	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	return proof.VerifyEvidence(v.command.Context(), v.chain, input, func(finding proof.Finding) error {
-		output := struct {
-			File string `json:"file"`
-			proof.Finding
-		}{path, finding}
-		if err := printResult(v.command, output, "%s: %s", path, describeFinding(finding)); err != nil || finding.BidCount == nil || v.roots == nil {
-			return err
-		}
-		if other, found := v.roots[finding.Round]; found && other.root != finding.BidRoot {
-			return fmt.Errorf("contradicts %s: both are validly signed, but round %d has the bid roots %s and %s",
-				other.path, finding.Round, finding.BidRoot, other.root)
-		}
-		v.roots[finding.Round] = statedRoot{finding.BidRoot, path}
-		return nil
-	})
+	return set.AddFile(command.Context(), path, input)
+}
+
+func printFinding(command *cobra.Command, path string, finding proof.Finding) error {
+	output := struct {
+		File string `json:"file"`
+		proof.Finding
+	}{path, finding}
+	description := describeFinding(finding)
+	if len(finding.Unsigned) > 0 {
+		description += "; NOT signed: " + strings.Join(finding.Unsigned, ", ")
+	}
+	return printResult(command, output, "%s: %s", path, description)
 }
 
 func describeAnchor(isAnchored bool) string {
@@ -88,13 +80,6 @@ func describeAnchor(isAnchored bool) string {
 	return "NOT anchored"
 }
 
-func describeLostAnchor(lost *proof.Anchor) string {
-	if lost == nil {
-		return ""
-	}
-	return fmt.Sprintf("; the registry had countersigned ANOTHER set of %d bids (root %s)", lost.BidCount, lost.Root)
-}
-
 func describeMembership(included bool) string {
 	if included {
 		return "is"
@@ -102,17 +87,33 @@ func describeMembership(included bool) string {
 	return "is NOT"
 }
 
-func describeFinding(finding proof.Finding) string {
-	anchored := describeAnchor(finding.Anchored)
+// describeDetails says how far the round's bids can be trusted, and how a kept bid opens.
+func describeDetails(finding proof.Finding) string {
+	details := describeAnchor(finding.Anchored)
 	if finding.MayBeIncomplete {
-		anchored += "; the round MAY LACK acknowledged bids"
+		details += "; the round MAY LACK acknowledged bids"
 	}
-	anchored += describeLostAnchor(finding.LostAnchor)
+	if lost := finding.LostAnchor; lost != nil {
+		details += fmt.Sprintf("; the registry had countersigned ANOTHER set of %d bids (root %s)", lost.BidCount, lost.Root)
+	}
+	switch finding.Status {
+	case proof.BidOK:
+		details += fmt.Sprint("; it opens to ", payloadBytes(*finding.Payload))
+	case proof.BidInvalid:
+		details += "; it opens as INVALID"
+	}
+	return details
+}
+
+func describeFinding(finding proof.Finding) string {
+	details := describeDetails(finding)
 	switch finding.Kind {
+	case proof.FindingUnsigned:
+		return "an entry without a receipt"
 	case proof.FindingProof:
-		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), anchored)
+		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), details)
 	case proof.FindingExport:
-		return fmt.Sprintf("round %d opened by %s with %d bids, %s", finding.Round, formatTime(finding.Opening.OpenedAt), *finding.BidCount, anchored)
+		return fmt.Sprintf("round %d opened by %s with %d bids, %s", finding.Round, formatTime(finding.Opening.OpenedAt), *finding.BidCount, details)
 	case proof.FindingReceipt:
 		return fmt.Sprintf("bid %s of trader %s was acknowledged for round %d", finding.Receipt.BidID, finding.Receipt.Trader, finding.Round)
 	}
@@ -120,5 +121,5 @@ func describeFinding(finding proof.Finding) string {
 	if finding.Receipt != nil {
 		subject = fmt.Sprint("acknowledged bid ", finding.Receipt.BidID)
 	}
-	return fmt.Sprintf("%s %s among the %d bids of round %d, %s", subject, describeMembership(*finding.Included), *finding.BidCount, finding.Round, anchored)
+	return fmt.Sprintf("%s %s among the %d bids of round %d, %s", subject, describeMembership(*finding.Included), *finding.BidCount, finding.Round, details)
 }

@@ -73,22 +73,21 @@ func (n *testNetwork) requireBids() {
 }
 
 // exportProofs writes the proofs from the first bid's round to the last one's, and returns the file's path.
-func (n *testNetwork) exportProofs(binaryDirectory string, flags ...string) string {
+func (n *testNetwork) exportProofs(binaryDirectory string) string {
 	n.t.Helper()
 	path := filepath.Join(n.t.TempDir(), "proof.json")
 	first, last := fmt.Sprint(n.bids[0].Round), fmt.Sprint(n.bids[len(n.bids)-1].Round)
-	n.runCLI(binaryDirectory, append([]string{"proof", "export", first, last, "-o", path, "--timeout", "2m"}, flags...)...)
+	n.runCLI(binaryDirectory, "proof", "export", first, last, "-o", path, "--timeout", "2m")
 	return path
 }
 
-// requireProofs requires that each release verifies the files at paths, and what either exports in version 1.
+// requireProofs requires that each release verifies the files at paths, and what either exports.
 func (n *testNetwork) requireProofs(paths ...string) {
 	n.t.Helper()
-	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory, "--format-version", "1")) {
+	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory)) {
 		n.runCLI(*previousDirectory, "proof", "verify", path)
 		n.runCLI(*currentDirectory, "proof", "verify", path)
 	}
-	n.runCLI(*currentDirectory, "proof", "verify", n.exportProofs(*currentDirectory))
 }
 
 // runLoad runs testdata/NAME.toml with the previous release's tuvalo-bench, that is, with its Go SDK and its checker.

@@ -1,0 +1,183 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// maxPendingChecks hides the round trips of a file with many receipts.
+const maxPendingChecks = 64
+
+// checkOutput is what "bid check" and "bid inclusion" print. proof.ReadSavedBids reads it.
+type checkOutput struct {
+	Round    network.Round   `json:"round"`
+	BidID    *bid.ID         `json:"bid_id,omitempty"`
+	BidHash  network.Hash    `json:"bid_hash"`
+	Status   proof.BidStatus `json:"status,omitempty"`
+	Payload  *proof.HexBytes `json:"payload,omitempty"`
+	Anchored bool            `json:"anchored"`
+	Included bool            `json:"included"`
+	proof.BidEvidence
+}
+
+func newBidCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "check RECEIPTS", Short: "Verify saved receipts and that their bids are in the closed rounds", Args: cobra.ExactArgs(1),
+		Long: "Reads one receipt, or the lines of \"bid stream\". A bid that was kept with --keep-sealed is also opened.\n" +
+			"Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
+	}
+	anchors := addRequireAnchorFlag(command)
+	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
+		input, err := openInput(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		checker := &bidChecker{session: s, path: arguments[0], anchors: anchors}
+		err = runInOrder(s.ctx, bufferOutput(command), maxPendingChecks, func(ctx context.Context, start startFunc) error {
+			err := proof.ReadSavedBids(newCancellableReader(ctx, input), func(saved *proof.SavedBid) error {
+				return checker.startCheck(ctx, saved, start)
+			})
+			if err != nil {
+				return fmt.Errorf("receipt %s: %w", checker.path, err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		return checker.getVerdict()
+	})
+}
+
+// bidChecker checks the bids of one file.
+type bidChecker struct {
+	*session
+	path    string
+	anchors *anchorRequirement
+
+	// Only startCheck uses these.
+	announcedRound network.Round
+	skippedCount   int
+	// Only the results use these.
+	checkedCount, missingCount int
+}
+
+func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, start startFunc) error {
+	subject, err := saved.Verify(c.client.GetChain())
+	if errors.Is(err, network.ErrUnknownRoster) {
+		updateContext, cancel := withTimeout(ctx, max(c.timeout, defaultTimeout))
+		defer cancel()
+		if _, err = c.client.UpdateChain(updateContext); err == nil {
+			subject, err = saved.Verify(c.client.GetChain())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// A line of "bid stream" with an unknown outcome has no receipt, but its sealed bid.
+	if subject.BidHash == (network.Hash{}) {
+		c.skippedCount++
+		return nil
+	}
+	if subject.Round > c.announcedRound {
+		c.announcedRound = subject.Round
+		c.announceWait(subject.Round)
+	}
+	return start(func() printFunc {
+		evidence, finding, err := c.fetchBidEvidence(ctx, subject)
+		return func() error {
+			if err != nil {
+				return err
+			}
+			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
+				c.missingCount++
+			}
+			c.anchors.addRound(finding.Round, finding.Anchored)
+			return printCheck(c.command, evidence, finding)
+		}
+	})
+}
+
+func (c *bidChecker) getVerdict() error {
+	if c.skippedCount > 0 {
+		printNote(c.command, "skipped %d entries that have no receipt", c.skippedCount)
+	}
+	switch {
+	case c.checkedCount == 0:
+		return fmt.Errorf("%s has no receipt; expected the output of \"bid submit --json\", \"bid stream\", an SDK or the HTTP API", c.path)
+	case c.missingCount > 0:
+		return fmt.Errorf("an acknowledged bid is missing from its round (%d of %d bids); the output of --json is the signed evidence",
+			c.missingCount, c.checkedCount)
+	}
+	return c.anchors.checkRounds()
+}
+
+// fetchBidEvidence waits for the inclusion proof of subject's bid and, if subject has the sealed bid, for the round key.
+func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding) (evidence proof.BidEvidence, finding proof.Finding, err error) {
+	ctx, cancel := withTimeout(ctx, max(s.timeout, s.getWaitLimit(subject.Round)))
+	defer cancel()
+	if subject.Receipt != nil {
+		evidence.Receipt = new(*subject.Receipt)
+		evidence.Receipt.TriggerTime = "" // Earlier verifiers know the field only in a receipt by itself.
+	}
+	if _, evidence.Inclusion, err = s.client.CheckInclusion(ctx, subject.Round, subject.BidHash); err != nil {
+		return evidence, finding, err
+	}
+	if subject.Sealed != nil {
+		release, err := s.client.GetRelease(ctx, subject.Round)
+		if err != nil {
+			return evidence, finding, err
+		}
+		evidence.Sealed, evidence.Release = subject.Sealed.Bytes(), &release
+	}
+	finding, err = evidence.Verify(s.client.GetChain())
+	return evidence, finding, err
+}
+
+func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proof.Finding) error {
+	warnIfIncomplete(command, evidence.Inclusion.Root)
+	output := checkOutput{
+		Round: finding.Round, BidHash: finding.BidHash, Status: finding.Status, Payload: finding.Payload,
+		Anchored: finding.Anchored, Included: *finding.Included, BidEvidence: evidence,
+	}
+	subject := fmt.Sprint("bid hash ", finding.BidHash)
+	if finding.Receipt != nil {
+		output.BidID, subject = &finding.Receipt.BidID, fmt.Sprint("bid ", finding.Receipt.BidID)
+	} else if finding.Sealed != nil {
+		output.BidID, subject = &finding.Sealed.ID, fmt.Sprint("unacknowledged bid ", finding.Sealed.ID)
+	}
+	return printResult(command, output, "%s %s among the %d bids of round %d (root %s), %s",
+		subject, describeMembership(output.Included), *finding.BidCount, finding.Round, finding.BidRoot, describeDetails(finding))
+}
+
+func newBidInclusionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "inclusion ROUND BID_HASH", Short: "Verify whether a closed round holds a bid, without a receipt", Args: cobra.ExactArgs(2),
+		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.",
+	}
+	anchors := addRequireAnchorFlag(command)
+	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) (err error) {
+		var subject proof.Finding
+		if err := network.DecodeHex("bid hash", subject.BidHash[:], []byte(arguments[1])); err != nil {
+			return err
+		}
+		if subject.Round, err = s.resolveRound(arguments[0]); err != nil {
+			return err
+		}
+		s.announceWait(subject.Round)
+		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject)
+		if err != nil {
+			return err
+		}
+		anchors.addRound(finding.Round, finding.Anchored)
+		return errors.Join(printCheck(command, evidence, finding), anchors.checkRounds())
+	})
+}

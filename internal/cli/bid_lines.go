@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// maxBidLineSize is twice the largest payload in hexadecimal.
+const maxBidLineSize = 4 * bid.MaxPayloadSize
+
+var errBadLine = errors.New("bad line")
+
+// bidLine is one input line of "bid stream".
+type bidLine struct {
+	number  int
+	round   roundSelector
+	payload []byte
+	// err wraps errBadLine. Only number is set with it.
+	err error
+}
+
+func markBadLine(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errBadLine, err)
+}
+
+// readBidLines calls handle for each line of input that is not blank. A bad line does not affect the next one.
+func readBidLines(input io.Reader, handle func(bidLine) error) error {
+	reader := bufio.NewReaderSize(input, maxBidLineSize)
+	for number, isLast := 1, false; !isLast; number++ {
+		line := bidLine{number: number}
+		text, err := reader.ReadSlice('\n')
+		for errors.Is(err, bufio.ErrBufferFull) {
+			line.err = fmt.Errorf("%w: longer than %d bytes; a payload has at most %d", errBadLine, maxBidLineSize, bid.MaxPayloadSize)
+			_, err = reader.ReadSlice('\n')
+		}
+		if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
+			return fmt.Errorf("read line %d: %w", number, err)
+		}
+		if line.err == nil {
+			if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte(byteOrderMark))); len(text) == 0 {
+				continue
+			}
+			line.round, line.payload, err = parseBidLine(text)
+			line.err = markBadLine(err)
+		}
+		if err := handle(line); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func parseBidLine(text []byte) (round roundSelector, payload []byte, err error) {
+	var fields struct {
+		Round   json.RawMessage `json:"round"`
+		Payload *string         `json:"payload"`
+	}
+	const expected = `expected {"round": 17 or "+5", "payload": "HEX"}`
+	if err := network.DecodeJSON(text, &fields); err != nil {
+		return roundSelector{}, nil, fmt.Errorf("%s: %w", expected, err)
+	} else if fields.Round == nil || fields.Payload == nil {
+		return roundSelector{}, nil, errors.New(expected + ": a field is missing")
+	}
+	var roundText string
+	if fields.Round[0] != '"' || json.Unmarshal(fields.Round, &roundText) != nil {
+		roundText = string(fields.Round)
+	}
+	if round, err = parseRoundSelector(roundText); err != nil {
+		return roundSelector{}, nil, err
+	} else if round.latest {
+		return roundSelector{}, nil, errors.New(`round "latest" is already released`)
+	}
+	if payload, err = hex.DecodeString(*fields.Payload); err != nil {
+		return roundSelector{}, nil, fmt.Errorf("payload is not hexadecimal: %w", err)
+	}
+	return round, payload, nil
+}

@@ -1,0 +1,71 @@
+package proof
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// jsonStream reads JSON values of bounded size, and refuses unknown and repeated fields.
+type jsonStream struct {
+	input        io.LimitedReader
+	decoder      *json.Decoder
+	maxValueSize int64
+}
+
+func newJSONStream(input io.Reader, maxValueSize int64) *jsonStream {
+	const byteOrderMark = "\ufeff"
+	buffered := bufio.NewReader(input)
+	if prefix, _ := buffered.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
+		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
+	}
+	s := &jsonStream{input: io.LimitedReader{R: buffered, N: maxValueSize}, maxValueSize: maxValueSize}
+	s.decoder = json.NewDecoder(&s.input)
+	return s
+}
+
+// wrapSyntaxError adds the offset and the cause to an error of the JSON decoder.
+func (s *jsonStream) wrapSyntaxError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case s.input.N <= 0:
+		err = fmt.Errorf("value exceeds %d bytes", s.maxValueSize)
+	case errors.Is(err, io.EOF):
+		err = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("parse UTF-8 JSON at offset %d: %w", s.decoder.InputOffset(), err)
+}
+
+func (s *jsonStream) readValue(value any) error {
+	s.input.N = s.maxValueSize
+	var raw json.RawMessage
+	if err := s.decoder.Decode(&raw); err != nil {
+		return s.wrapSyntaxError(err)
+	}
+	if err := network.DecodeJSON(raw, value); err != nil {
+		return fmt.Errorf("value before offset %d: %w", s.decoder.InputOffset(), err)
+	}
+	return nil
+}
+
+func (s *jsonStream) readDelimiter(expected json.Delim) error {
+	token, err := s.decoder.Token()
+	if err == nil && token != expected {
+		err = fmt.Errorf("expected %q", expected)
+	}
+	return s.wrapSyntaxError(err)
+}
+
+// isAtEnd reports whether only white space follows the last top-level value. After an error, the next read reports it.
+func (s *jsonStream) isAtEnd() bool {
+	if s.decoder.More() {
+		return false
+	}
+	_, err := s.decoder.Token()
+	return errors.Is(err, io.EOF) && s.input.N > 0
+}
