@@ -76,7 +76,7 @@ func Setup(runtime *node.Runtime) error {
 		Name:     GroupName, Directory: runtime.Data, Mesh: runtime.Mesh, Self: runtime.Self, Machine: s.machine, Log: runtime.Log, Metrics: runtime.Metrics,
 		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
 		Bootstrap:      runtime.Config.Bootstrap,
-		MaxFormat:      2,
+		MaxFormat:      replication.CurrentFormat,
 	})
 	if err != nil {
 		return err
