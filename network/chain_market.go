@@ -87,7 +87,13 @@ func (c *Chain) SelectMarket(market string) *Chain {
 func (c *Chain) SelectMarketID(marketID Hash) *Chain { return c.SelectMarket(marketID.String()) }
 
 // Rewind returns the chain that holds only the genesis, with the same selection.
-func (c *Chain) Rewind() *Chain { return NewChain(c.Genesis).SelectMarket(c.selector) }
+// If later rosters have resolved a name, it keeps that meaning.
+func (c *Chain) Rewind() *Chain {
+	if len(c.changes) > 1 && c.selected != nil {
+		return NewChain(c.Genesis).SelectMarketID(c.MarketID)
+	}
+	return NewChain(c.Genesis).SelectMarket(c.selector)
+}
 
 // CheckMarket returns ErrUnknownMarket unless a roster of the chain lists the selected market.
 func (c *Chain) CheckMarket() error {

@@ -62,5 +62,5 @@ func newAdminCommand() *cobra.Command {
 		}
 		return printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0])
 	})
-	return newGroup("admin", "Call a running node's admin listener", requestDKG, declareLost, newRecoverCommand())
+	return newGroup("admin", "Call a running node's admin listener", requestDKG, guardMarket(declareLost), guardMarket(newRecoverCommand()))
 }

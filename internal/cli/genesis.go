@@ -114,11 +114,12 @@ func newGenesisConfirmCommand() *cobra.Command {
 			return fmt.Errorf("%s has the network ID %s, expected %s", arguments[0], id, expectedID)
 		}
 		for _, own := range descriptors {
-			index, found := genesis.Roster.FindMember(own.Role, own.Identity)
+			chain := network.NewChain(genesis).SelectMarket(own.Market)
+			listed, found := chain.FindMember(&genesis.Roster, own.Role, own.Identity)
 			if !found {
 				return fmt.Errorf("%s does not list the %s %q with identity %s", arguments[0], own.Role, own.Name, own.Identity)
 			}
-			if listed := genesis.Roster.GetMembers(own.Role)[index]; listed != own.Member {
+			if listed != own.Member {
 				return fmt.Errorf("%s lists %+v, but the descriptor says %+v", arguments[0], listed, own.Member)
 			}
 		}

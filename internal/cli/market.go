@@ -2,9 +2,12 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -213,4 +216,38 @@ func describeMarketChanges(current, next *network.Roster) (changes []string) {
 		}
 	}
 	return changes
+}
+
+// guardMarket adds --market to a command that has --admin, which then acts only on a gateway of that market.
+func guardMarket(command *cobra.Command) *cobra.Command {
+	market := command.Flags().String("market", "", "fail unless --admin is a gateway of the market with this `NAME` or ID")
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if adminURL, _ := command.Flags().GetString("admin"); *market != "" {
+			if err := checkGatewayMarket(command.Context(), adminURL, *market); err != nil {
+				return err
+			}
+		}
+		return run(command, arguments)
+	}
+	return command
+}
+
+func checkGatewayMarket(ctx context.Context, adminURL, market string) error {
+	ctx, cancel := withTimeout(ctx, defaultTimeout)
+	defer cancel()
+	target := strings.TrimRight(adminURL, "/") + "/markets/" + url.PathEscape(market)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+	if err := cmp.Or(network.CheckURL(adminURL), err); err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s is not the admin listener of a gateway of market %.80q (%s)", adminURL, market, response.Status)
+	}
+	return nil
 }

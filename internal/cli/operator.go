@@ -37,9 +37,13 @@ func addMemberFlags(command *cobra.Command) func(*keystore.Keys) (descriptor.Des
 	command.Flags().StringVar(&member.PeerAddress, "peer-address", "", "`HOST:PORT` at which other nodes reach it")
 	command.Flags().StringVar(&member.URL, "url", "", "base `URL` at which clients reach it (https, or http on loopback)")
 	command.Flags().BoolVar(&member.NonVoting, "non-voting", false, "a gateway that only adds opening capacity")
+	market := command.Flags().String("market", "", "the `NAME` of the market that a gateway is meant for")
 	requireFlags(command, "role", "name", "peer-address", "url")
 	return func(keys *keystore.Keys) (descriptor.Descriptor, error) {
-		return descriptor.New(network.Role(*role), member, keys)
+		described, err := descriptor.New(network.Role(*role), member, keys)
+		descriptors := []descriptor.Descriptor{described}
+		err = cmp.Or(err, descriptor.AssignMarket(descriptors, *market))
+		return descriptors[0], err
 	}
 }
 

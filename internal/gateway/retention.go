@@ -37,8 +37,10 @@ func (g *gateway) runRetention(ctx context.Context) error {
 				break
 			}
 			retention := time.Duration(values.Highest)
+			// The closed round measures the retention, and jumps ahead when the margin is raised.
+			closeLead := max(g.log.GetProgress().Cutoff.Margin-maxShortMargin, 0)
 			var err error
-			more, err = g.trees.ExpireNext(ctx, uint64(retention/g.runtime.Chain.Genesis.GetPeriod())+1)
+			more, err = g.trees.ExpireNext(ctx, uint64((retention+closeLead)/g.runtime.Chain.Genesis.GetPeriod())+1)
 			if err != nil && ctx.Err() == nil {
 				g.runtime.Log.Warn("expired bids not deleted yet", "error", err)
 			} else if more {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"net/http"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -20,4 +21,12 @@ func (r *Runtime) selectMarket() {
 		r.Chain = r.Chain.SelectMarketID(marketID)
 	}
 	r.MarketID = r.Chain.MarketID
+	r.Admin.HandleFunc("GET /markets/{market}", r.serveMarket)
+}
+
+// serveMarket lets an operator's command check that it has reached a gateway of the intended market.
+func (r *Runtime) serveMarket(writer http.ResponseWriter, request *http.Request) {
+	if r.Chain.SelectMarket(request.PathValue("market")).MarketID != r.MarketID {
+		http.NotFound(writer, request)
+	}
 }

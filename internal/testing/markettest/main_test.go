@@ -24,7 +24,10 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 func runCommand(t *testing.T, cluster *devnet.Cluster, input, format string, values ...any) (string, error) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	arguments := append(strings.Fields(fmt.Sprintf(format, values...)), "--network", devnet.NetworkFileName)
+	arguments := strings.Fields(fmt.Sprintf(format, values...))
+	if arguments[0] != "admin" {
+		arguments = append(arguments, "--network", devnet.NetworkFileName)
+	}
 	command := exec.CommandContext(devnettest.NewContext(t), executable, arguments...)
 	var errorOutput bytes.Buffer
 	command.Dir, command.Stdin, command.Stderr = cluster.Directory, strings.NewReader(input), &errorOutput

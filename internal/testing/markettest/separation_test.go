@@ -62,6 +62,12 @@ func TestMarketsAreSeparate(t *testing.T) {
 		requireFailure(t, cluster, `unknown market "bond"`, "verify receipt.json --market bond")
 	})
 
+	t.Run("a recovery reaches only the intended market", func(t *testing.T) {
+		url := cluster.GetGateways("bonds")[0].AdminURL
+		requireFailure(t, cluster, `gateway of market "closing"`, "admin recover --admin %s --market closing", url)
+		requireFailure(t, cluster, `no gateway named "gateway-0"`, "admin declare-lost gateway-0 --admin %s --market bonds", url)
+	})
+
 	t.Run("traders and the margin belong to one market", func(t *testing.T) {
 		closing, exchange := devnettest.ConnectMarket(t, cluster, "closing")
 		require.NoError(t, exchange.SetCutoffMargin(ctx, time.Second))
