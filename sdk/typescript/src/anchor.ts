@@ -25,7 +25,7 @@ function getAnchorThreshold(nodeCount: number): number {
 }
 
 function computeAnchorDigest(chain: Chain, set: BidSet): Bytes {
-  return chain.startDigest("tuvalo/anchor/v1").addUint64(set.round).addUint64(set.bidCount).addFixed(set.root).addFixed(set.orderHash).sum();
+  return chain.startMarketDigest("tuvalo/anchor/v1").addUint64(set.round).addUint64(set.bidCount).addFixed(set.root).addFixed(set.orderHash).sum();
 }
 
 type StatedBids = Pick<Anchor, "round" | "bidCount" | "root">;
@@ -66,9 +66,10 @@ export async function verifyLostAnchor(chain: Chain, entry: ScheduleEntry, root:
 /** Returns the bid set of a recent round that a registry majority has countersigned, without the gateways, which could withhold it. */
 async function fetchCountersignatures(nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, round: number): Promise<WireAnchor | undefined> {
   const { registries } = nodes.chain.getRoster(entry.record.rosterVersion);
+  const request = { round: BigInt(round), marketId: nodes.chain.getMarketId() };
   const outcomes = await Promise.allSettled(registries.map((member, index) =>
     new Scope(signal).setTimeout(WITNESS_TIMEOUT_MS).run(async (scope) => {
-      const { offer, signature } = await nodes.getEndpoint(member).anchors.getCountersignature({ round: BigInt(round) }, { signal: scope.signal });
+      const { offer, signature } = await nodes.getEndpoint(member).anchors.getCountersignature(request, { signal: scope.signal });
       const bidSet = offer?.bidSet;
       const isValid = bidSet?.round === BigInt(round) && (await verifySignature(member.identity, computeAnchorDigest(nodes.chain, bidSet), signature));
       return isValid ? [{ bidSet, vote: { index, signature } }] : [];

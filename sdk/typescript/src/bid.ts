@@ -1,11 +1,13 @@
 // Sealed bids. The Go package bid draws their layout.
+import { equalBytes } from "@noble/curves/utils.js";
 import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, randomBytes } from "@noble/hashes/utils.js";
-import type { ScheduleEntry } from "./chain.js";
-import { type Bytes, decodeHex, Digest, encodeHex, encodeText, encodeUint64, G1_SIZE } from "./digest.js";
-import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
-import { RefusalError } from "./errors.js";
+import type { Chain, ScheduleEntry } from "./chain.js";
+import { decapsulate, type Encapsulation } from "./curve.js";
+import { type Bytes, decodeHex, encodeHex, encodeText, encodeUint64, G1_SIZE } from "./digest.js";
+import { getSubtleCrypto, type TraderKey, verifySignature } from "./ed25519.js";
+import { RefusalError, VerificationError } from "./errors.js";
 import type { SealedBid } from "./sealed.js";
 
 /** The largest payload, in bytes. */
@@ -17,8 +19,16 @@ const MIN_SIZE_CLASS = 256;
 const [ROUND_OFFSET, EPOCH_OFFSET, TRADER_OFFSET, ID_OFFSET, POINT_OFFSET] = [1, 9, 17, 49, 65];
 const NONCE_SIZE = 12;
 const LENGTH_SIZE = 2;
-/** The header, the payload's length, the GCM tag and the signature. */
-const OVERHEAD = POINT_OFFSET + G1_SIZE + NONCE_SIZE + LENGTH_SIZE + 16 + 64;
+const HEADER_SIZE = POINT_OFFSET + G1_SIZE + NONCE_SIZE;
+const [TAG_SIZE, SIGNATURE_SIZE] = [16, 64];
+const OVERHEAD = HEADER_SIZE + LENGTH_SIZE + TAG_SIZE + SIGNATURE_SIZE;
+
+export interface OpenedBid {
+  /** A bid is invalid if its trader sealed it wrongly. */
+  status: "ok" | "invalid";
+  /** In hexadecimal. It is empty for an invalid bid. */
+  payload: string;
+}
 
 /** A string is encoded as UTF-8. */
 export type Payload = Uint8Array | string;
@@ -83,23 +93,46 @@ function createBidId(): Uint8Array {
 /** Only test vectors pass `nonce`. */
 export type SealPlaintext = (plaintext: Bytes, id?: string, nonce?: Bytes) => Promise<SealedBid>;
 
+async function deriveKey(chain: Chain, entry: ScheduleEntry, round: number, trader: Uint8Array, { point, pairingValue }: Encapsulation) {
+  const info = chain.startDigest("tuvalo/bid-key/v1").addFixed(entry.epochHash).addUint64(round).addFixed(trader).addFixed(point, G1_SIZE);
+  return getSubtleCrypto().importKey("raw", hkdf(sha256, pairingValue, undefined, info.sum(), 32), "AES-GCM", false, ["encrypt", "decrypt"]);
+}
+
+async function computeSignedDigest(chain: Chain, unsigned: Bytes): Promise<Bytes> {
+  return chain.startMarketDigest("tuvalo/bid/v1").addFixed(await computeHash(unsigned)).sum();
+}
+
+/** Opens `bid` as the exchange does, with the verified key of its round. `entry` covers that round. */
+export async function openBid(chain: Chain, entry: ScheduleEntry, bid: SealedBid, roundKey: string): Promise<OpenedBid> {
+  const [unsigned, trader] = [new Uint8Array(bid.bytes.subarray(0, -SIGNATURE_SIZE)), hexToBytes(bid.trader)];
+  const isSigned = await verifySignature(trader, await computeSignedDigest(chain, unsigned), bid.bytes.slice(-SIGNATURE_SIZE));
+  if (!isSigned || bid.epoch !== entry.epoch) {
+    throw new VerificationError(`bid ${bid.id} is not signed by its trader for this market and for epoch ${entry.epoch}`);
+  }
+  const invalid: OpenedBid = { status: "invalid", payload: "" };
+  const [header, point] = [unsigned.subarray(0, HEADER_SIZE), unsigned.subarray(POINT_OFFSET, POINT_OFFSET + G1_SIZE)];
+  const pairingValue = decapsulate(point, hexToBytes(roundKey));
+  if (!pairingValue) return invalid;
+  const key = await deriveKey(chain, entry, bid.round, trader, { point, pairingValue });
+  const parameters = { name: "AES-GCM", iv: header.subarray(-NONCE_SIZE), additionalData: header };
+  const plaintext = await crypto.subtle.decrypt(parameters, key, unsigned.subarray(HEADER_SIZE)).catch(() => undefined);
+  if (!plaintext) return invalid;
+  const payload = new Uint8Array(plaintext).subarray(LENGTH_SIZE, LENGTH_SIZE + new DataView(plaintext).getUint16(0));
+  return equalBytes(padPayload(payload), new Uint8Array(plaintext)) ? { status: "ok", payload: encodeHex(payload) } : invalid;
+}
+
 /** Derives the key of `encapsulation` for `trader`, and returns a function that encrypts and signs with it. */
 export async function createSealFunction(
-  networkId: Uint8Array,
-  entry: ScheduleEntry,
-  round: number,
-  trader: TraderKey,
-  { point, pairingValue }: { point: Uint8Array; pairingValue: Uint8Array },
+  chain: Chain, entry: ScheduleEntry, round: number, trader: TraderKey, encapsulation: Encapsulation,
 ): Promise<SealPlaintext> {
-  const identity = hexToBytes(trader.identity);
-  const info = new Digest("tuvalo/bid-key/v1").addFixed(networkId).addFixed(entry.epochHash).addUint64(round).addFixed(identity).addFixed(point, G1_SIZE);
-  const key = await getSubtleCrypto().importKey("raw", hkdf(sha256, pairingValue, undefined, info.sum(), 32), "AES-GCM", false, ["encrypt"]);
+  const [identity, { point }] = [hexToBytes(trader.identity), encapsulation];
+  const key = await deriveKey(chain, entry, round, identity, encapsulation);
   const prefix = concatBytes(Uint8Array.of(FORMAT_VERSION), encodeUint64(round), encodeUint64(entry.epoch), identity);
   return async (plaintext, id, nonce = randomBytes(NONCE_SIZE)) => {
     const header = concatBytes(prefix, id === undefined ? createBidId() : decodeHex("bid ID", id, BID_ID_SIZE), point, nonce);
     const ciphertext = await crypto.subtle.encrypt({ name: "AES-GCM", iv: nonce, additionalData: header }, key, plaintext);
     const unsigned = concatBytes(header, new Uint8Array(ciphertext));
-    const signature = await trader.sign(new Digest("tuvalo/bid/v1").addFixed(networkId).addFixed(await computeHash(unsigned)).sum());
+    const signature = await trader.sign(await computeSignedDigest(chain, unsigned));
     return parseBid(concatBytes(unsigned, signature));
   };
 }

@@ -1,11 +1,13 @@
 // The verified roster versions, and the verification of epochs and assignments against them.
 import { equalBytes } from "@noble/curves/utils.js";
-import { type Bytes, Digest, G1_SIZE } from "./digest.js";
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { type Bytes, Digest, encodeHex, G1_SIZE } from "./digest.js";
 import { hasSmallOrder, verifySignature } from "./ed25519.js";
 import { UnknownRosterError, VerificationError } from "./errors.js";
 import type { EndorsedEpoch, Member, Roster, RosterChange, SignedAssignment, Vote } from "./generated/tuvalo/v1/network_pb.js";
 import type { Genesis } from "./genesis.js";
-import { computeRosterHash, countNewVoters, haveSameMembers, isZero, validateRoster } from "./roster.js";
+import { computeMarketId, DEFAULT_MARKET_NAME, findMarketChangeProblem, isSmallVoterChange, listMarkets } from "./markets.js";
+import { computeRosterHash, haveSameMarkets, haveSameMembers, isZero, validateRoster } from "./roster.js";
 
 /** A verified assignment of rounds to a verified epoch. */
 export interface ScheduleEntry {
@@ -31,11 +33,69 @@ export async function verifyVotes(subject: string, members: Member[], votes: Vot
   }
 }
 
+/** A chain is bound to one market: whatever is verified against it must belong to that market. */
 export class Chain {
-  readonly #versions: { roster: Roster; hash: Bytes; change?: RosterChange }[];
+  readonly #versions: { roster: Roster; hash: Bytes; change?: RosterChange }[] = [];
+  /** Every market that a roster has listed, in the order of creation. */
+  readonly #markets: { id: string; name: string; createdVersion: bigint }[] = [];
+  /** The market ID of every gateway identity that a roster has listed. */
+  readonly #gatewayMarkets = new Map<string, string>();
+  #selector: string;
 
-  constructor(readonly genesis: Genesis) {
-    this.#versions = [{ roster: genesis.roster, hash: computeRosterHash(genesis.roster) }];
+  /** `market` is a market ID, or a name, which means the newest market that has had it. */
+  constructor(
+    readonly genesis: Genesis,
+    market = DEFAULT_MARKET_NAME,
+  ) {
+    this.#selector = market === DEFAULT_MARKET_NAME ? "" : market;
+    this.#appendRoster(genesis.roster, computeRosterHash(genesis.roster));
+  }
+
+  #appendRoster(roster: Roster, hash: Bytes, change?: RosterChange): void {
+    this.#versions.push({ roster, hash, change });
+    for (const market of listMarkets(roster)) {
+      const id = computeMarketId(this.genesis.networkId, market);
+      if (market.createdVersion === roster.version) this.#markets.push({ id, name: market.name, createdVersion: market.createdVersion });
+      for (const { identity } of market.gateways) this.#gatewayMarkets.set(encodeHex(identity), id);
+    }
+  }
+
+  #findMarket() {
+    return this.#markets.findLast(({ id, name }) => name === this.#selector || id === this.#selector.toLowerCase());
+  }
+
+  isDefaultMarket(): boolean {
+    return this.#findMarket()?.name === "";
+  }
+
+  /** Throws unless a roster of the chain lists the selected market. */
+  getMarketId(): Bytes {
+    const market = this.#findMarket();
+    if (market) return hexToBytes(market.id);
+    const names = listMarkets(this.getLatestRoster()).map(({ name }) => name || DEFAULT_MARKET_NAME);
+    throw new RangeError(`unknown market "${this.#selector}": roster version ${this.#versions.length - 1} has the markets ${names.join(", ")}`);
+  }
+
+  /** Binds the chain to the market that its name means now, so that a later market of that name does not replace it. */
+  pinMarket(): void {
+    this.#selector = encodeHex(this.getMarketId());
+  }
+
+  /** Returns a chain of the same market that holds only the genesis. */
+  rewind(): Chain {
+    return new Chain(this.genesis, encodeHex(this.getMarketId()));
+  }
+
+  /** Returns the selected market's gateways in `roster`, which are none if it lacks that market. */
+  getGateways(roster = this.getLatestRoster()): Member[] {
+    const selected = this.#findMarket();
+    if (selected?.name === "") return roster.gateways;
+    return roster.markets.find(({ name, createdVersion }) => name === selected?.name && createdVersion === selected.createdVersion)?.gateways ?? [];
+  }
+
+  /** Starts a digest that binds the market ID. */
+  startMarketDigest(domain: string): Digest {
+    return new Digest(domain).addFixed(this.getMarketId());
   }
 
   /** Starts a digest that binds the network ID. */
@@ -66,14 +126,11 @@ export class Chain {
       throw new VerificationError(`${subject} does not follow version ${version}`);
     }
     validateRoster(next);
-    for (const role of ["registries", "gateways"] as const) {
-      if (countNewVoters(current[role], next[role]) > 1 || countNewVoters(next[role], current[role]) > 1) {
-        throw new VerificationError(`${subject} adds or removes more than 1 of the voting ${role}`);
-      }
-    }
+    const problem = this.#findChangeProblem(current, next);
+    if (problem) throw new VerificationError(`${subject} ${problem}`);
     const hash = computeRosterHash(next);
     const digest = this.startDigest("tuvalo/roster-approval/v1").addFixed(hash).sum();
-    const changesGateways = !haveSameMembers(current, next, "gateways");
+    const changesGateways = !haveSameMarkets(current, next);
     const keepsTheRest = current.threshold === next.threshold && haveSameMembers(current, next, "keypers") && haveSameMembers(current, next, "registries");
     const getExchange = (roster: Roster) => (isZero(roster.exchange) ? this.genesis.exchange : roster.exchange);
     const replacesExchange = isZero(current.exchange) !== isZero(next.exchange) || !equalBytes(getExchange(current), getExchange(next));
@@ -83,11 +140,22 @@ export class Chain {
     }
     // The exchange's key is replaced by that key or by a threshold of the keypers.
     const needsExchange = changesGateways || (replacesExchange && !isZero(exchangeApproval));
-    await verifyVotes(subject, current.keypers, approvals, digest, needsExchange && keepsTheRest ? 0 : current.threshold);
-    if (needsExchange && !(await verifySignature(getExchange(current), digest, exchangeApproval))) {
+    const createsMarket = next.markets.some(({ createdVersion }) => createdVersion === next.version);
+    await verifyVotes(subject, current.keypers, approvals, digest, needsExchange && keepsTheRest && !createsMarket ? 0 : current.threshold);
+    if ((needsExchange || !isZero(exchangeApproval)) && !(await verifySignature(getExchange(current), digest, exchangeApproval))) {
       throw new VerificationError(`${subject} lacks a valid approval of the exchange`);
     }
-    this.#versions[version + 1] ??= { roster: next, hash, change };
+    if (this.#versions.length === version + 1) this.#appendRoster(next, hash, change);
+  }
+
+  #findChangeProblem(current: Roster, next: Roster): string | undefined {
+    if (!isSmallVoterChange(current.registries, next.registries)) return "adds or removes more than 1 of the voting registries";
+    for (const market of listMarkets(next)) {
+      const id = computeMarketId(this.genesis.networkId, market);
+      const moved = market.gateways.find(({ identity }) => (this.#gatewayMarkets.get(encodeHex(identity)) ?? id) !== id);
+      if (moved) return `lists gateway "${moved.name}", whose identity has served another market`;
+    }
+    return findMarketChangeProblem(current, next);
   }
 
   /** Checks that a threshold of the committee endorsed the epoch, and returns its hash. */

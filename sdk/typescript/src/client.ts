@@ -1,7 +1,7 @@
 import { Code } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
-import { BID_ID_SIZE, createSealFunction, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
+import { BID_ID_SIZE, createSealFunction, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
@@ -9,7 +9,7 @@ import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
 import { exposedBids, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
-import { encodeScheduleRecords, parseReceipt } from "./evidence.js";
+import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
 import { ALL_ROLES, clampTimeUntil, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
@@ -32,6 +32,8 @@ export interface CallOptions {
 }
 
 export interface ClientOptions {
+  /** The name or the ID of the market to use. Absent means the default market. The first call looks a name up, once. */
+  market?: string;
   /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. */
   fetch?: typeof fetch;
 }
@@ -44,7 +46,7 @@ export interface Lookup {
 }
 
 /**
- * A connection to all nodes of one network, for any number of traders. It verifies every signed value against the network file,
+ * A connection to one market of one network, for any number of traders. It verifies every signed value against the network file,
  * and treats a node whose answer does not verify as failed. Each call retries and fails over until its timeout.
  */
 export class Client {
@@ -63,10 +65,11 @@ export class Client {
   /** `networkFile` is the text of network.json, or its parsed JSON. Obtain it from a source that you trust, not from a gateway. */
   constructor(networkFile: string | object, options: ClientOptions = {}) {
     getSubtleCrypto();
+    if (options.market !== undefined && typeof options.market !== "string") throw new TypeError("market is not a string");
     this.#genesis = new Genesis(networkFile);
     this.networkId = encodeHex(this.#genesis.networkId);
     this.periodMs = this.#genesis.periodMs;
-    this.#nodes = new NodePool(new Chain(this.#genesis), options.fetch);
+    this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
     this.#triggers = new TriggerTracker(this.#genesis, async (scope) => Number((await this.#schedule.fetchStatus(scope)).triggeredRound));
@@ -133,7 +136,7 @@ export class Client {
   async lookupBid(trader: TraderKey, id: string, options?: CallOptions): Promise<Lookup> {
     const { chain } = this.#nodes;
     const [identity, bidId] = [hexToBytes(trader.identity), decodeHex("bid ID", id, BID_ID_SIZE)];
-    const signature = await trader.sign(chain.startDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
+    const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
     return this.#run(options, (scope) =>
       this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
         const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature }, { signal });
@@ -148,16 +151,37 @@ export class Client {
     );
   }
 
-  /** Checks a saved receipt in any form of `parseReceipt`. It contacts a node only if the receipt names a roster version that this client lacks. */
+  /**
+   * Checks a saved receipt in any form of `parseReceipt`, and every field that was saved with it. The receipt must be of this
+   * client's market. It contacts a node only if the receipt names a roster version that this client lacks.
+   */
   async verifyReceipt(saved: Receipt | string | object, options?: CallOptions): Promise<void> {
-    const receipt = parseReceipt(saved);
-    const verify = () => verifyReceipt(this.#nodes.chain, receipt);
-    await verify().catch(async (error: unknown) => {
+    const [{ chain }, parsed] = [this.#nodes, readSavedReceipt(saved)];
+    await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
-      const getRoster = async () => this.#nodes.chain.getRoster(receipt.rosterVersion);
-      await this.#run(options, (scope) => this.#nodes.call(scope, { roles: ALL_ROLES }, (node, signal) => this.#nodes.verifyAnswer(node, signal, getRoster)));
-      await verify();
+      const getRoster = async () => chain.getRoster(parsed.receipt.rosterVersion);
+      // Unlike #run, this also serves a market that has been retired.
+      await this.#createScope(options).run((scope) =>
+        this.#nodes.call(scope, { roles: ALL_ROLES }, (node, signal) => this.#nodes.verifyAnswer(node, signal, getRoster)),
+      );
+      await verifyReceipt(chain, parsed.receipt);
     });
+    await verifySurroundings(chain, parsed);
+  }
+
+  /** Is `checkInclusion`, but also waits for the round key and opens `bid` with it. */
+  async checkBid(bid: SealedBid, options?: CallOptions & { acceptIncomplete?: boolean }): Promise<BidEvidence> {
+    const fetchEvidence = async (scope: Scope) => {
+      const bound = { ...options, signal: scope.signal };
+      const [inclusion, release] = await Promise.all([
+        this.checkInclusion({ round: bid.round, bidHash: bid.hash }, bound),
+        this.getRelease(bid.round, bound),
+      ]);
+      const opened = await openBid(this.#nodes.chain, await this.#schedule.getEntry(scope, bid.round), bid, release.key);
+      return { ...opened, ...inclusion, sealed: encodeHex(bid.bytes), release };
+    };
+    // Each of the two calls has the timeout, and this scope ends the other one when the first fails.
+    return new Scope(options?.signal).run(fetchEvidence);
   }
 
   /**
@@ -212,10 +236,18 @@ export class Client {
     return target instanceof Date ? this.#genesis.findRoundAt(target) : this.#genesis.checkRound(target);
   }
 
-  async #run<T>(options: CallOptions | undefined, task: (scope: Scope) => Promise<T>, dueAtMs = 0): Promise<T> {
+  #createScope(options: CallOptions | undefined, dueAtMs = 0): Scope {
     const timeoutMs = options?.timeoutMs ?? DEFAULT_TIMEOUT_MS + clampTimeUntil(dueAtMs, Infinity);
     if (!(timeoutMs > 0)) throw new RangeError(`timeoutMs is ${timeoutMs}, expected a positive number`);
-    return new Scope(options?.signal).setTimeout(timeoutMs).run(task);
+    return new Scope(options?.signal).setTimeout(timeoutMs);
+  }
+
+  async #run<T>(options: CallOptions | undefined, task: (scope: Scope) => Promise<T>, dueAtMs = 0): Promise<T> {
+    return this.#createScope(options, dueAtMs).run(async (scope) => {
+      await this.#nodes.resolveMarket(scope);
+      scope.signal.throwIfAborted();
+      return task(scope);
+    });
   }
 
   /** Makes `submit` refuse bids whose key may be public already. The refusal waits until then, so that a caller handles a late bid in one place. */
@@ -237,6 +269,6 @@ export class Client {
       encapsulator = new Encapsulator(entry.publicKey, round);
       this.#encapsulators.set(round, encapsulator);
     }
-    return createSealFunction(this.#genesis.networkId, entry, round, trader, encapsulator.encapsulate());
+    return createSealFunction(this.#nodes.chain, entry, round, trader, encapsulator.encapsulate());
   }
 }

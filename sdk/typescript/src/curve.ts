@@ -1,7 +1,7 @@
 // The BLS12-381 operations of sealing and of verifying a release.
 import type { Fp12 as GT } from "@noble/curves/abstract/tower.js";
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
-import { bytesToNumberBE, concatBytes, randomBytes } from "@noble/curves/utils.js";
+import { bytesToNumberBE, concatBytes, equalBytes, randomBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { encodeUint64, G1_SIZE, G2_SIZE } from "./digest.js";
 import { getMessage, VerificationError } from "./errors.js";
@@ -21,6 +21,7 @@ function parsePoint<Point extends G1 | G2>(name: string, encoded: Uint8Array, si
     if (encoded.length !== size) throw new Error(`${encoded.length} bytes, expected ${size}`);
     const point = decode(encoded);
     if (point.is0()) throw new Error("point is the identity");
+    if (!equalBytes(point.toBytes(), encoded)) throw new Error("the encoding is not canonical");
     return point;
   } catch (cause) {
     throw new VerificationError(`${name}: ${getMessage(cause)}`, { cause });
@@ -90,6 +91,22 @@ function encodePairingValue(value: GT): Uint8Array {
   return concatBytes(...coefficients.map((coefficient) => Fp.toBytes(coefficient)));
 }
 
+export interface Encapsulation {
+  point: Uint8Array;
+  pairingValue: Uint8Array;
+}
+
+/** Returns the pairing value of an encapsulation under a verified round key, or undefined if `point` is invalid. */
+export function decapsulate(point: Uint8Array, roundKey: Uint8Array): Uint8Array | undefined {
+  const key = parseSignature("round key", roundKey);
+  try {
+    return encodePairingValue(bls.pairing(parsePoint("encapsulation", point, G1_SIZE, (bytes) => bls.G1.Point.fromBytes(bytes)), key));
+  } catch (error) {
+    if (error instanceof VerificationError) return undefined;
+    throw error;
+  }
+}
+
 /** Makes Boneh-Franklin encapsulations for one round. It holds no secret. */
 export class Encapsulator {
   readonly #table: GT[];
@@ -100,7 +117,7 @@ export class Encapsulator {
   }
 
   /** Only test vectors pass `scalar`. */
-  encapsulate(scalar = bytesToNumberBE(bls.utils.randomSecretKey())): { point: Uint8Array; pairingValue: Uint8Array } {
+  encapsulate(scalar = bytesToNumberBE(bls.utils.randomSecretKey())): Encapsulation {
     return { point: bls.G1.Point.BASE.multiply(scalar).toBytes(), pairingValue: encodePairingValue(raiseWithComb(this.#table, scalar)) };
   }
 }

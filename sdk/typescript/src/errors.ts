@@ -12,6 +12,7 @@ export type RefusalReason =
   | "id_conflict"
   | "rate_limited"
   | "round_full"
+  | "market_retiring"
   | "expired"
   | "unspecified";
 

@@ -1,40 +1,117 @@
-// Saved evidence: receipts in the forms of the other clients, and the records that make an inclusion proof verifiable offline.
+// Saved evidence: receipts in the forms of every client, with whatever was saved around them.
 import { type JsonObject, toJson } from "@bufbuild/protobuf";
-import { base64Decode } from "@bufbuild/protobuf/wire";
+import { verifyAnchor, verifyLostAnchor } from "./anchor.js";
+import { type OpenedBid, openBid, parseBid } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
-import { encodeHex } from "./digest.js";
-import { EndorsedEpochSchema, RosterChangeSchema, SignedAssignmentSchema } from "./generated/tuvalo/v1/network_pb.js";
-import type { Receipt } from "./statements.js";
+import { VerificationError } from "./errors.js";
+import { GetInclusionResponseSchema, ReceiptSchema } from "./generated/tuvalo/v1/gateway_pb.js";
+import { AnchorSchema, EndorsedEpochSchema, ReleaseSchema, RosterChangeSchema, SignedAssignmentSchema } from "./generated/tuvalo/v1/network_pb.js";
+import { RFC_3339_PATTERN } from "./genesis.js";
+import { type Fields, parseJson, readBytes, readFields, readList, readMessage, refuseUnknownFields } from "./json-forms.js";
+import { decodeReceipt, type Inclusion, prepareVerifier, type Receipt, type Release, verifyInclusion } from "./statements.js";
 
-const INTEGER_FIELDS = new Set(["round", "epoch", "rosterVersion"]);
 const REQUIRED_FIELDS = ["round", "epoch", "trader", "bidId", "bidHash", "gateway", "signature"];
 
-interface ReceiptHolder {
-  receipt?: object;
-  verdicts?: ReceiptHolder[];
+/** Shows one bid's payload and status without any other bid of its round. `tuvalo verify` checks its JSON offline. */
+export interface BidEvidence extends Inclusion, OpenedBid {
+  /** The bid's bytes. Whoever has them can read it. */
+  sealed: string;
+  release: Release;
+}
+
+/** An unverified receipt, and the rest of the value that held it. */
+export interface SavedReceipt {
+  receipt: Receipt;
+  triggerTime: unknown;
+  surroundings: Fields;
+}
+
+export function readSavedReceipt(saved: string | object): SavedReceipt {
+  let holder = readFields((typeof saved === "string" ? parseJson(saved) : saved) ?? {});
+  if ("verdicts" in holder) {
+    const { verdicts, ...remaining } = holder;
+    refuseUnknownFields(remaining);
+    const holders = readList("verdicts", verdicts).map((verdict) => readFields(verdict)).filter((verdict) => "receipt" in verdict);
+    if (holders.length !== 1) throw new TypeError(`found ${holders.length} receipts, expected 1`);
+    [holder] = holders;
+  } else if (!("receipt" in holder)) {
+    const { sealed, ...receipt } = holder;
+    holder = readFields({ receipt, sealed });
+  }
+  const { receipt, ...surroundings } = holder;
+  const { triggerTime, ...fields } = readFields(receipt);
+  const missing = REQUIRED_FIELDS.find((name) => !(name in fields));
+  if (missing) throw new TypeError(`the value is not a receipt: it has no field ${missing}`);
+  return { receipt: decodeReceipt(readMessage(ReceiptSchema, fields)), triggerTime, surroundings };
 }
 
 /**
- * Reads a receipt as this SDK, the Go SDK, the CLI or the HTTP API gives it, as JSON text or parsed: alone, or within
- * the result of a submission, a lookup or `tuvalo bid check`. It does not verify the receipt.
+ * Reads a receipt as this SDK, the Go SDK, the CLI or the HTTP API gives it, as JSON text or parsed: alone, or within the
+ * result of a submission, a lookup or `tuvalo bid check`. It verifies nothing, and returns only the signed fields.
  */
 export function parseReceipt(saved: string | object): Receipt {
-  const holder: ReceiptHolder | null = typeof saved === "string" ? JSON.parse(saved.trim()) : saved;
-  const receipts = holder?.verdicts?.flatMap((verdict) => verdict.receipt ?? []) ?? [holder?.receipt ?? holder ?? {}];
-  if (receipts.length !== 1) throw new TypeError(`found ${receipts.length} receipts, expected 1`);
-  // The HTTP API omits a zero.
-  const receipt: Record<string, unknown> = { rosterVersion: 0 };
-  for (const [key, value] of Object.entries(receipts[0])) {
-    const name = key.replaceAll(/_([a-z])/g, (_, letter: string) => letter.toUpperCase());
-    if (INTEGER_FIELDS.has(name)) {
-      receipt[name] = typeof value === "string" ? Number(value) : value;
-    } else if (name !== "triggerTime") {
-      receipt[name] = typeof value !== "string" || /^[0-9a-f]*$/i.test(value.trim()) ? value : encodeHex(base64Decode(value));
+  return readSavedReceipt(saved).receipt;
+}
+
+function checkTriggerTime(chain: Chain, round: number, claimed: unknown): void {
+  const [expected, text] = [new Date(chain.genesis.getTriggerTimeMs(round)), claimed instanceof Date ? claimed.toJSON() : claimed];
+  if (text !== undefined && !(typeof text === "string" && RFC_3339_PATTERN.test(text) && Date.parse(text) === expected.getTime())) {
+    throw new VerificationError(`the trigger time is given as ${String(text)}, but round ${round} is due at ${expected.toISOString()}`);
+  }
+}
+
+/** Checks everything that was saved with a verified receipt. A reader sees those conclusions first, so they must be right. */
+export async function verifySurroundings(chain: Chain, { receipt, triggerTime, surroundings }: SavedReceipt): Promise<void> {
+  const { round, epoch, bidId, bidHash } = receipt;
+  checkTriggerTime(chain, round, triggerTime);
+  // Nobody signs the two round numbers of a lookup.
+  const { closedRound: _closed, expiredRound: _expired, inclusion, sealed, release, ...flat } = surroundings;
+  const { root, leaves, anchor, lostAnchor, schedule, ...claims } = flat;
+  const flatInclusion = readFields({ root, leaves, anchor, lostAnchor, schedule });
+  const hasFlatInclusion = Object.keys(flatInclusion).length > 0;
+  if (inclusion !== undefined && hasFlatInclusion) throw new TypeError("found two inclusion proofs, expected 1");
+
+  const proven = inclusion !== undefined || hasFlatInclusion ? await verifySavedInclusion(chain, receipt, inclusion ?? flatInclusion) : undefined;
+  const shown = new Map<string, unknown>(Object.entries({ round, epoch, bidId, bidHash, ...proven?.conclusions }));
+  const bid = sealed === undefined ? undefined : await parseBid(readBytes("sealed", sealed));
+  if (bid && bid.hash !== bidHash) throw new VerificationError(`the sealed bid has the hash ${bid.hash}, but the receipt states ${bidHash}`);
+  if (release !== undefined) {
+    if (!bid || !proven) throw new VerificationError("a release needs the sealed bid and an inclusion proof");
+    const { triggerTime: releaseTime, ...releaseFields } = readFields(release);
+    checkTriggerTime(chain, round, releaseTime);
+    const { key } = prepareVerifier(chain, proven.entry, round)(readMessage(ReleaseSchema, releaseFields));
+    const { status, payload } = await openBid(chain, proven.entry, bid, key);
+    shown.set("status", status).set("payload", payload);
+  }
+  for (const [name, claimed] of Object.entries(claims)) {
+    if ((typeof claimed === "string" ? claimed.toLowerCase() : claimed) !== shown.get(name)) {
+      throw new VerificationError(`field "${name}" is ${String(claimed)}, but the signed data shows ${String(shown.get(name) ?? "no such value")}`);
     }
   }
-  const missing = REQUIRED_FIELDS.find((name) => !(name in receipt));
-  if (missing) throw new TypeError(`the value is not a receipt: it has no field ${missing}`);
-  return receipt as unknown as Receipt;
+}
+
+function readAnchor(saved: unknown) {
+  const { signatures, ...bidSet } = readFields(saved);
+  return readMessage(AnchorSchema, { bidSet, signatures });
+}
+
+async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Receipt, saved: unknown) {
+  const { anchor, lostAnchor, schedule, bidHash: namedHash = bidHash, ...response } = readFields(saved);
+  if (String(namedHash).toLowerCase() !== bidHash) throw new VerificationError(`the inclusion proof is not for bid hash ${bidHash}`);
+  if (schedule === undefined) throw new TypeError("the inclusion proof has no schedule records");
+  const { rosterChanges = [], epoch, assignment, ...otherRecords } = readFields(schedule);
+  const { record, endorsements, ...otherFields } = readFields(epoch);
+  refuseUnknownFields({ ...otherRecords, ...otherFields, ...readFields({ endorsements: readFields(record).endorsements }) });
+
+  // The file's rosters must not change which nodes the client contacts.
+  const chain = expectedChain.rewind();
+  for (const [version, change] of readList("rosterChanges", rosterChanges).entries()) await chain.extend(version, readMessage(RosterChangeSchema, change));
+  const endorsed = readMessage(EndorsedEpochSchema, { ...readFields(record), endorsements });
+  const entry = await chain.verifyEntry(round, readMessage(SignedAssignmentSchema, assignment), endorsed);
+  const { included, root } = await verifyInclusion(chain, round, bidHash, readMessage(GetInclusionResponseSchema, response));
+  if (anchor !== undefined) await verifyAnchor(chain, entry, root, readAnchor(anchor));
+  if (lostAnchor !== undefined) await verifyLostAnchor(chain, entry, root, readAnchor(lostAnchor));
+  return { entry, conclusions: { included, anchored: anchor !== undefined } };
 }
 
 /** Returns the signed records between the network file and the rounds of `entry`, as `tuvalo verify` reads them. */

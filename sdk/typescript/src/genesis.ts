@@ -3,13 +3,14 @@ import { create } from "@bufbuild/protobuf";
 import { type Bytes, decodeHex, Digest, G1_SIZE, IDENTITY_SIZE } from "./digest.js";
 import { hasSmallOrder } from "./ed25519.js";
 import { getMessage } from "./errors.js";
-import { type Member, MemberSchema, type Roster, RosterSchema } from "./generated/tuvalo/v1/network_pb.js";
+import { type Market, MarketSchema, type Member, MemberSchema, type Roster, RosterSchema } from "./generated/tuvalo/v1/network_pb.js";
+import { parseJson, readList } from "./json-forms.js";
 import { computeRosterHash, type Role, validateRoster } from "./roster.js";
 
 const FORMAT_VERSION = 1;
 /** The last millisecond of the year 2200. No round is due later, so every round is a safe integer. */
 const MAX_UNIX_MS = 7_289_654_399_999;
-const RFC_3339_PATTERN = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,3}0*)?(Z|[+-]\d\d:\d\d)$/;
+export const RFC_3339_PATTERN = /^\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,3}0*)?(Z|[+-]\d\d:\d\d)$/;
 
 function readObject(name: string, value: unknown, fieldNames: string[]): Record<string, unknown> {
   if (typeof value !== "object" || value === null || Array.isArray(value)) throw new TypeError(`${name} is not an object`);
@@ -47,8 +48,19 @@ function readMembers(role: Role, value: unknown): Member[] {
   });
 }
 
+function readMarket(value: unknown): Market {
+  const fields = readObject("market", value, ["name", "created_version", "gateways", "retiring"]);
+  if (typeof (fields.retiring ?? false) !== "boolean") throw new TypeError("market.retiring is not a boolean");
+  return create(MarketSchema, {
+    name: readText("market.name", fields.name),
+    createdVersion: BigInt(readInteger("market.created_version", fields.created_version ?? 0, 0, 0)),
+    gateways: readMembers("gateways", fields.gateways),
+    retiring: fields.retiring === true,
+  });
+}
+
 function readRoster(value: unknown): Roster {
-  const fields = readObject("roster", value, ["version", "threshold", "keypers", "registries", "gateways"]);
+  const fields = readObject("roster", value, ["version", "threshold", "keypers", "registries", "gateways", "markets"]);
   const keypers = readMembers("keypers", fields.keypers);
   const roster = create(RosterSchema, {
     version: BigInt(readInteger("roster.version", fields.version, 0, 0)),
@@ -56,6 +68,7 @@ function readRoster(value: unknown): Roster {
     keypers,
     registries: readMembers("registries", fields.registries),
     gateways: readMembers("gateways", fields.gateways),
+    markets: readList("markets", fields.markets ?? []).map((market) => readMarket(market)),
   });
   validateRoster(roster);
   return roster;
@@ -73,7 +86,7 @@ export class Genesis {
   /** `file` is the text of a network file, or its parsed JSON. */
   constructor(file: string | object) {
     try {
-      const json: unknown = typeof file === "string" ? JSON.parse(file.replace(/^\uFEFF/, "")) : file;
+      const json: unknown = typeof file === "string" ? parseJson(file) : file;
       const fields = readObject("the document", json, ["format_version", "genesis_time", "period_ms", "epoch_rounds", "exchange", "roster"]);
       if (fields.format_version !== FORMAT_VERSION) {
         throw new TypeError(`format_version is ${String(fields.format_version)}, expected ${FORMAT_VERSION}`);

@@ -99,6 +99,8 @@ export class NodePool {
   #nextRefreshMs = 0;
   #nextSignerCheckMs = 0;
   #signerCheck: Promise<void> | undefined;
+  #marketLookup: Promise<void> | undefined;
+  #isMarketResolved = false;
 
   constructor(
     readonly chain: Chain,
@@ -130,7 +132,13 @@ export class NodePool {
   /** Lists healthy nodes by role and rank, then failed ones, the oldest failure first. `committee` precedes the other keypers. */
   listCandidates(roles: Role[], committee: Member[] = []): Endpoint[] {
     const roster = this.chain.getLatestRoster();
-    const groups = roles.flatMap((role) => (role === "keypers" ? [committee, this.#listRecentKeypers()] : [roster[role]]));
+    const groups = roles.flatMap((role) => {
+      if (role === "keypers") return [committee, this.#listRecentKeypers()];
+      if (role === "registries") return [roster.registries];
+      // A market that is newer than the genesis is found through other nodes, of which a firewall may expose only the gateways.
+      const gateways = this.chain.getGateways();
+      return [gateways.length > 0 || roles.length === 1 ? gateways : roster.gateways];
+    });
     const endpoints = groups.flatMap((members) => members.map((member) => this.getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
     return [...new Set(endpoints)].toSorted((a, b) => a.lastFailure - b.lastFailure);
   }
@@ -232,8 +240,31 @@ export class NodePool {
       .finally(() => (this.#nextRefreshMs = performance.now() + ROSTER_REFRESH_INTERVAL_MS));
   }
 
-  #updateRoster(scope: Scope, excluded?: Endpoint): Promise<void> {
-    return this.call(scope, { roles: ALL_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal));
+  #updateRoster(scope: Scope, excluded?: Endpoint): Promise<Endpoint> {
+    return this.call(scope, { roles: ALL_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal).then(() => endpoint));
+  }
+
+  /** Looks up a named market once, and throws if the network lacks it or has retired it. */
+  async resolveMarket(scope: Scope): Promise<void> {
+    if (this.chain.isDefaultMarket()) return;
+    if (this.#marketLookup && !this.#isMarketResolved) await scope.sleep(SIGNER_CHECK_TIMEOUT_MS, this.#marketLookup);
+    if (!this.#isMarketResolved) await (this.#marketLookup = this.#lookUpMarket(scope));
+    if (this.chain.getGateways().length === 0) throw new RangeError(`market ${encodeHex(this.chain.getMarketId())} has been retired`);
+  }
+
+  /** Asks two nodes, because one that lags or was removed may know only a former market of that name. */
+  async #lookUpMarket(scope: Scope): Promise<void> {
+    await this.#updateRosterFromOthers(await this.#updateRoster(scope), scope.signal);
+    scope.signal.throwIfAborted();
+    this.chain.pinMarket();
+    this.#isMarketResolved = true;
+  }
+
+  async #updateRosterFromOthers(answering: Endpoint, signal: AbortSignal): Promise<void> {
+    await new Scope(signal)
+      .setTimeout(SIGNER_CHECK_TIMEOUT_MS)
+      .run((scope) => this.#updateRoster(scope, answering))
+      .catch(() => {}); // The answering node may be the only reachable one.
   }
 
   async #fetchRosterChanges(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
@@ -252,13 +283,10 @@ export class NodePool {
   async requireCurrentGateway(answering: Endpoint, signal: AbortSignal, signer: string): Promise<void> {
     if (performance.now() >= this.#nextSignerCheckMs) {
       this.#nextSignerCheckMs = performance.now() + SIGNER_CHECK_INTERVAL_MS;
-      this.#signerCheck = new Scope(signal)
-        .setTimeout(SIGNER_CHECK_TIMEOUT_MS)
-        .run((scope) => this.#updateRoster(scope, answering))
-        .catch(() => {}); // The answering node may be the only reachable one.
+      this.#signerCheck = this.#updateRosterFromOthers(answering, signal);
     }
     await this.#signerCheck;
-    if (!this.chain.getLatestRoster().gateways.some(({ identity }) => encodeHex(identity) === signer)) {
+    if (!this.chain.getGateways().some(({ identity }) => encodeHex(identity) === signer)) {
       throw new VerificationError(`signer ${signer} is not a gateway of the latest roster`);
     }
   }

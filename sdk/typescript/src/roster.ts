@@ -3,13 +3,14 @@ import { equalBytes } from "@noble/curves/utils.js";
 import { type Bytes, Digest, encodeHex, G1_SIZE, HASH_SIZE, IDENTITY_SIZE } from "./digest.js";
 import { hasSmallOrder } from "./ed25519.js";
 import { VerificationError } from "./errors.js";
-import type { Member, Roster } from "./generated/tuvalo/v1/network_pb.js";
+import type { Market, Member, Roster } from "./generated/tuvalo/v1/network_pb.js";
+import { findMarketProblem, listMarkets, MAX_GATEWAYS } from "./markets.js";
 
 export type Role = "registries" | "keypers" | "gateways";
 
 /** In the order in which they are hashed. */
 const ROLES: readonly Role[] = ["registries", "keypers", "gateways"];
-const MAX_MEMBER_COUNTS: Record<Role, number> = { registries: 15, keypers: 1024, gateways: 64 };
+const MAX_MEMBER_COUNTS: Record<Role, number> = { registries: 15, keypers: 1024, gateways: MAX_GATEWAYS };
 const NAME_PATTERN = /^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$/;
 const LOOPBACK_PATTERN = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -31,12 +32,22 @@ function addMembers(digest: Digest, members: Member[]): Digest {
   return digest;
 }
 
+function addMarkets(digest: Digest, markets: Market[]): Digest {
+  digest.addUint64(markets.length);
+  for (const { name, createdVersion, retiring, gateways } of markets) {
+    addMembers(digest.addText(name).addUint64(createdVersion).addUint64(retiring ? 1 : 0), gateways);
+  }
+  return digest;
+}
+
 export function computeRosterHash(roster: Roster): Bytes {
   const digest = new Digest("tuvalo/roster/v1").addUint64(roster.version).addFixed(fillAbsent(roster.previous, HASH_SIZE)).addUint64(roster.threshold);
   for (const role of ROLES) {
     addMembers(digest, roster[role]);
   }
-  if (!isZero(roster.exchange)) digest.addFixed(roster.exchange, IDENTITY_SIZE);
+  const hasMarkets = roster.markets.length > 0;
+  if (hasMarkets || !isZero(roster.exchange)) digest.addFixed(fillAbsent(roster.exchange, IDENTITY_SIZE), IDENTITY_SIZE);
+  if (hasMarkets) addMarkets(digest, roster.markets);
   return digest.sum();
 }
 
@@ -45,9 +56,9 @@ export function haveSameMembers(before: Roster, after: Roster, role: Role): bool
   return equalBytes(hashMembers(before), hashMembers(after));
 }
 
-export function countNewVoters(before: Member[], after: Member[]): number {
-  const wasVoter = (member: Member) => before.some((other) => !other.nonVoting && equalBytes(other.identity, member.identity));
-  return after.filter((member) => !member.nonVoting && !wasVoter(member)).length;
+export function haveSameMarkets(before: Roster, after: Roster): boolean {
+  const hashMarkets = (roster: Roster) => addMarkets(new Digest("markets"), listMarkets(roster)).sum();
+  return equalBytes(hashMarkets(before), hashMarkets(after));
 }
 
 function findMemberProblem(member: Member, role: Role): string | undefined {
@@ -65,13 +76,15 @@ function findMemberProblem(member: Member, role: Role): string | undefined {
 
 export function validateRoster(roster: Roster): void {
   const fail = (problem: string) => new VerificationError(`roster version ${roster.version}: ${problem}`);
+  const marketProblem = findMarketProblem(roster);
+  if (marketProblem) throw fail(marketProblem);
   const owners = new Map<string, string>();
   for (const role of ROLES) {
     const members = roster[role];
     if (members.length === 0 || members.length > MAX_MEMBER_COUNTS[role]) {
       throw fail(`${members.length} ${role}, expected 1 to ${MAX_MEMBER_COUNTS[role]}`);
     }
-    for (const member of members) {
+    for (const member of role === "gateways" ? listMarkets(roster).flatMap(({ gateways }) => gateways) : members) {
       const problem = findMemberProblem(member, role);
       if (problem) throw fail(`"${member.name}": ${problem}`);
       const values = [member.name, encodeHex(member.identity), member.peerAddress];

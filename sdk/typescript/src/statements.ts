@@ -94,8 +94,8 @@ function decodeGatewaySignature({ gateway, rosterVersion, signature }: wire.Rece
 
 async function verifyGatewaySignature(chain: Chain, subject: string, statement: Digest, signed: GatewaySignature): Promise<void> {
   const identity = decodeHex("gateway", signed.gateway, IDENTITY_SIZE);
-  const member = chain.getRoster(signed.rosterVersion).gateways.find((gateway) => equalBytes(gateway.identity, identity));
-  if (!member) throw new VerificationError(`${subject}: signer ${signed.gateway} is not a gateway of roster version ${signed.rosterVersion}`);
+  const member = chain.getGateways(chain.getRoster(signed.rosterVersion)).find((gateway) => equalBytes(gateway.identity, identity));
+  if (!member) throw new VerificationError(`${subject}: signer ${signed.gateway} is not a gateway of this market in roster version ${signed.rosterVersion}`);
   if (!(await verifySignature(identity, statement.addFixed(identity).addUint64(signed.rosterVersion).sum(), decodeHex("signature", signed.signature, 64)))) {
     throw new VerificationError(`${subject}: invalid signature of ${member.name}`);
   }
@@ -115,7 +115,8 @@ export function decodeReceipt(message: wire.Receipt): Receipt {
 }
 
 export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<void> {
-  const statement = chain.startDigest("tuvalo/receipt/v1").addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);
+  chain.getRoster(receipt.rosterVersion); // An unknown roster may be what creates the market.
+  const statement = chain.startMarketDigest("tuvalo/receipt/v1").addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);
   statement.addFixed(decodeHex("trader", receipt.trader, IDENTITY_SIZE)).addFixed(decodeHex("bidId", receipt.bidId, BID_ID_SIZE), BID_ID_SIZE);
   statement.addFixed(decodeHex("bidHash", receipt.bidHash, HASH_SIZE));
   const [subject, path] = [`receipt for bid ${receipt.bidId}`, receipt.path?.trim().toLowerCase() ?? ""];
@@ -123,7 +124,7 @@ export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<voi
   if (path === "") return verifyGatewaySignature(chain, subject, statement, receipt);
   let node = statement.sum();
   for (const [sibling] of path.matchAll(/.{64}/g)) node = sha256(hexToBytes(`01${[encodeHex(node), sibling].toSorted().join("")}`));
-  await verifyGatewaySignature(chain, subject, chain.startDigest("tuvalo/receipt-root/v1").addFixed(node), receipt);
+  await verifyGatewaySignature(chain, subject, chain.startMarketDigest("tuvalo/receipt-root/v1").addFixed(node), receipt);
 }
 
 /** Returns the root of the subtree of `size` leaves that holds leaf `index`, or undefined if `path` has another length. */
@@ -143,7 +144,7 @@ export async function verifyBidRoot(chain: Chain, round: number, root: wire.BidR
   if (root?.round !== BigInt(round)) throw new VerificationError(`${subject} is missing`);
   const signed = { round, bidCount: Number(root.bidCount), root: encodeHex(root.root), mayBeIncomplete: root.mayBeIncomplete, ...decodeGatewaySignature(root) };
   const domain = root.mayBeIncomplete ? "tuvalo/incomplete-bid-root/v1" : "tuvalo/bid-root/v1";
-  await verifyGatewaySignature(chain, subject, chain.startDigest(domain).addUint64(round).addUint64(root.bidCount).addFixed(root.root), signed);
+  await verifyGatewaySignature(chain, subject, chain.startMarketDigest(domain).addUint64(round).addUint64(root.bidCount).addFixed(root.root), signed);
   return signed;
 }
 

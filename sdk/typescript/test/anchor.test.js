@@ -74,7 +74,7 @@ test("an incomplete mark neither outweighs a gateway with the anchored bids nor 
 test("a receipt of the CLI or the HTTP API verifies", async () => {
   const httpReceipt = toJson(ReceiptSchema, convertMessage(ReceiptSchema, receipt));
   const cliText = `\uFEFF${JSON.stringify({ ...receipt, trigger_time: "2026-01-01T00:00:06Z" })}\r\n`;
-  for (const saved of [cliText, { receipt, included: true }, httpReceipt, { verdicts: [{ refusal: {} }, { receipt: httpReceipt }] }]) {
+  for (const saved of [cliText, { receipt, inclusion, included: true }, httpReceipt, { verdicts: [{ refusal: {} }, { receipt: httpReceipt }] }]) {
     assert.deepEqual(parseReceipt(saved), parseReceipt(receipt));
     await new Client(genesis).verifyReceipt(saved);
   }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createSealFunction, padPayload } from "../dist/bid.js";
+import { createSealFunction, openBid, padPayload } from "../dist/bid.js";
 import { Chain } from "../dist/chain.js";
 import { Encapsulator } from "../dist/curve.js";
 import { GetInclusionResponseSchema, ReceiptSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
@@ -30,12 +30,19 @@ test("sealing gives the bytes of the Go code", async () => {
   for (const vector of bids.valid) {
     const encapsulation = encapsulator.encapsulate(BigInt(`0x${vector.scalar}`));
     assert.equal(encodeHex(encapsulation.pairingValue), vector.pairing_value);
-    const seal = await createSealFunction(decodeHex(bids.network_id), entry, bids.round, trader, encapsulation);
+    const seal = await createSealFunction(chain, entry, bids.round, trader, encapsulation);
     const bid = await seal(padPayload(decodeHex(vector.payload)), vector.bid_id, decodeHex(vector.nonce));
     const expected = { round: bids.round, epoch: bids.epoch, trader: trader.identity, id: vector.bid_id, hash: vector.bid_hash, bytes: decodeHex(vector.sealed) };
     assert.deepEqual(bid, expected);
     assert.deepEqual(await parseBid(Buffer.from(vector.sealed, "hex")), expected);
   }
+});
+
+test("a bid opens as in the Go code", async () => {
+  const entry = { epoch: bids.epoch, epochHash: decodeHex(bids.epoch_hash) };
+  const open = async (sealed) => openBid(chain, entry, await parseBid(decodeHex(sealed)), bids.round_key);
+  for (const { sealed, payload } of bids.valid) assert.deepEqual(await open(sealed), { status: "ok", payload });
+  for (const [name, sealed] of Object.entries(bids.invalid)) assert.deepEqual(await open(sealed), { status: "invalid", payload: "" }, name);
 });
 
 test("a bid with a wrong length or version does not parse", async () => {

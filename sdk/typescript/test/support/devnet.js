@@ -23,9 +23,9 @@ export async function waitUntil(description, check) {
   throw new Error(`timed out waiting until ${description}`);
 }
 
-export async function startDevnet({ keyperCount = 4, registryCount = 1, gatewayCount = 3, epochDuration = "1h" } = {}) {
+export async function startDevnet({ keyperCount = 4, registryCount = 1, gatewayCount = 3, epochDuration = "1h", markets } = {}) {
   const directory = await mkdtemp(join(tmpdir(), "tuvalo-devnet-"));
-  const flags = { dir: directory, keypers: keyperCount, registries: registryCount, gateways: gatewayCount, "epoch-duration": epochDuration };
+  const flags = { dir: directory, keypers: keyperCount, registries: registryCount, gateways: gatewayCount, "epoch-duration": epochDuration, ...(markets && { markets }) };
   const child = spawn(BINARY, ["devnet", ...Object.entries(flags).map(([name, value]) => `--${name}=${value}`)], { stdio: ["ignore", "ignore", "pipe"] });
   const exited = once(child, "exit");
   process.once("exit", () => child.kill());
