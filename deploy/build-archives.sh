@@ -20,8 +20,8 @@ for architecture in amd64 arm64; do
   # Go stamps the version: the commit's vX.Y.Z tag, or a pseudo-version, with +dirty after an edit.
   GOARCH=$architecture go build -trimpath -buildvcs=true -ldflags=-s -o $staging/ ./cmd/...
   version=$(go version -m $staging/tuvalo | awk '$1 == "mod" { print $3 }')
-  git ls-files -z LICENSE README.md CHANGELOG.md SECURITY.md docs scenarios deploy/{systemd,compose,kubernetes,grafana} deploy/prometheus/alerts.yml |
-    xargs -0 cp --parents --target-directory=$staging
+  # The docs link to examples, formats and vectors throughout the source, so the archive holds all of it.
+  git ls-files -z | xargs -0 cp --parents --target-directory=$staging
   name=tuvalo-$version-linux-$architecture
   mv $staging "dist/$name"
   write_archive dist "$name" | gzip --no-name >"dist/$name.tar.gz"

@@ -67,18 +67,33 @@ func TestHangupReloadsTheCertificate(t *testing.T) {
 		require.NoError(t, os.WriteFile(node.join(name), contents, 0o600))
 		require.NoError(t, syscall.Kill(node.GetPID(), syscall.SIGHUP))
 	}
+	waitForLogLine := func(text string) {
+		wait.Until(t, func() error {
+			require.True(t, node.IsRunning())
+			if !strings.Contains(node.ReadLogTail(50), text) {
+				return errors.New("the log lacks " + text)
+			}
+			return nil
+		})
+	}
 	renewed, renewedKey := d.issueCertificate(time.Now().Add(48 * time.Hour))
 
 	replaceFile("tls.crt", renewed)
-	wait.Until(t, func() error {
-		require.True(t, node.IsRunning())
-		if !strings.Contains(node.ReadLogTail(50), "private key does not match") {
-			return errors.New("the log does not name the mismatch")
-		}
-		return nil
-	})
+	waitForLogLine("private key does not match")
 	require.NoError(t, checkServes(d.certificate), "a half-finished renewal must leave the old certificate")
 
 	replaceFile("tls.key", renewedKey)
 	wait.Until(t, func() error { return checkServes(renewed) })
+
+	expired, expiredKey := d.issueCertificate(time.Now().Add(-time.Hour))
+	replaceFile("tls.crt", expired)
+	replaceFile("tls.key", expiredKey)
+	waitForLogLine("the TLS certificate expired")
+	require.NoError(t, checkServes(renewed))
+	d.waitForReadiness("ok", node)
+
+	node.Stop()
+	d.certificate, d.certificateKey = expired, expiredKey
+	d.startNodes(node)
+	d.waitForReadiness("the TLS certificate expired", node)
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/duration"
 )
 
 func newCutoffCommand() *cobra.Command {
@@ -38,9 +40,9 @@ func newCutoffSetCommand() *cobra.Command {
 		Example: "  tuvalo cutoff set 200ms --network network.json --key exchange.key",
 	}
 	return attachSession(command, sessionFlags{key: exchangeKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
-		margin, err := time.ParseDuration(arguments[0])
+		margin, err := duration.Parse(arguments[0])
 		if err != nil {
-			return fmt.Errorf("margin %q is not a duration such as 200ms", arguments[0])
+			return fmt.Errorf("margin %w", err)
 		}
 		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {

@@ -11,16 +11,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// refuseZeroFlags refuses an explicit zero, which the options would take for "use the default".
-func refuseZeroFlags(command *cobra.Command, names ...string) error {
-	for _, name := range names {
-		if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == flag.DefValue {
-			return fmt.Errorf("--%s is %s, expected a positive value", name, flag.Value)
-		}
-	}
-	return nil
-}
-
 func newDevnetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "devnet", Short: "Run a whole network on this machine, in the foreground", Args: cobra.NoArgs,

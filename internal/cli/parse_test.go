@@ -21,6 +21,10 @@ func TestParseTraderList(t *testing.T) {
 	expected := []client.Trader{{Identity: firstTrader, BidsPerSecond: 50}, {Identity: secondTrader, BidsPerSecond: 7}}
 	for _, text := range []string{
 		"$1 50\n$2",
+		"sep=;\r\n$1;50\r\n$2;",
+		"\ufeff\"SEP=|\"\nName, legal|identity|rate\nAcme, Inc.|$1|50\n|$2|",
+		"Identity list, desk A;;\nExported 2027-01-08;;\n;;\n\"Name, legal\";Identity;Rate\nAcme;$1;50\n;$2;",
+		"Trader identity list\n\nidentity rate\n$1 50\n$2",
 		"Name,Bids per second,Identity,Desk\r\n\"Acme, Inc.\",50,$1,4\r\n,,,\r\n# left\r\n\"Two\nlines\",,$2,9\r\n",
 		"desk\tidentity\trate\n\t$1\t50\n7\t$2",
 		"\ufeffIdentity,Rate\r\n$UPPER,50\r\n\r\n$2,\r\n,\r\n",
@@ -31,20 +35,25 @@ func TestParseTraderList(t *testing.T) {
 		}
 	}
 	for text, cause := range map[string]string{
-		"$1 50\n$1 60":                      "line 2: trader",
-		"$1,\"1,000\"":                      "line 1: rate",
-		"$1,#N/A":                           "line 1: rate",
-		"name,identity\nAcme,":              "line 2: identity",
-		"identity,rate,desk\n$1,1,000,A":    "line 2 has 4 columns",
-		"name,identity,max rate\nAcme,$1,5": "may be the rate",
-		"identity,rate,rate\n$1,5,6":        "2 rates",
-		"identity,account\n$1,50":           "may be the rate",
-		"#REF!,5":                           "line 1: identity",
-		"$1 1.000":                          "line 1: rate",
-		"$1 4294967296":                     "line 1: rate",
-		"$1 $2":                             "line 1: rate",
-		"\n\nabcd":                          "line 3: identity",
-		"\xff\xfea\x00\n":                   "not UTF-8",
+		"$1 50\n$1 60":                          "line 2: trader",
+		"$1,\"1,000\"":                          "line 1: rate",
+		"$1 0":                                  "line 1: a rate of 0 is ambiguous",
+		"Traders\n$1":                           `line 1: identity is "Traders"`,
+		"$1\nidentity\n$2":                      `line 2: identity is "identity"`,
+		"Title\nidentity,rate\n1.2E+63,5\n$1,5": `line 3: identity is "1.2E+63"`,
+		"name identity\nAcme $1":                "line 1: separate the columns",
+		"$1,#N/A":                               "line 1: rate",
+		"name,identity\nAcme,":                  "line 2: identity",
+		"identity,rate,desk\n$1,1,000,A":        "line 2 has 4 columns",
+		"name,identity,max rate\nAcme,$1,5":     "may be the rate",
+		"identity,rate,rate\n$1,5,6":            "2 rates",
+		"identity,account\n$1,50":               "may be the rate",
+		"#REF!,5":                               "line 1: identity",
+		"$1 1.000":                              "line 1: rate",
+		"$1 4294967296":                         "line 1: rate",
+		"$1 $2":                                 "line 1: rate",
+		"\n\nabcd":                              "line 3: identity",
+		"\xff\xfea\x00\n":                       "not UTF-8",
 	} {
 		if _, err := parseTraderList(expandTraders(text), 7); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: error is %v, expected %q", text, err, cause)
@@ -62,7 +71,7 @@ func FuzzParseTraderList(f *testing.F) {
 		}
 		var printed strings.Builder
 		for _, trader := range traders {
-			fmt.Fprintln(&printed, trader.Identity, trader.BidsPerSecond)
+			fmt.Fprintln(&printed, formatTrader(trader))
 		}
 		if again, err := parseTraderList(printed.String(), 0); err != nil || !slices.Equal(again, traders) {
 			t.Fatalf("%q: second parse gives %v, %v", text, again, err)

@@ -115,6 +115,7 @@ func newRoundGetCommand() *cobra.Command {
 // addCountFlag adds --count. The result is called after each round and reports whether to stop.
 func addCountFlag(command *cobra.Command) func() bool {
 	limit := command.Flags().Uint64("count", 0, "stop after `N` rounds (default: never)")
+	command.PersistentPreRunE = func(*cobra.Command, []string) error { return refuseZeroFlags(command, "count") }
 	var count uint64
 	return func() bool {
 		count++

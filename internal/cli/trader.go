@@ -113,6 +113,12 @@ func revokeTraders(s *session, exchange *client.Exchange, traders []client.Trade
 func newTraderCommand() *cobra.Command {
 	enroll := &cobra.Command{Use: "enroll [IDENTITY...]", Aliases: []string{"enrol"}, Short: "Let traders submit bids, or change their rate limits"}
 	rate := enroll.Flags().Uint32("rate", 0, "bids per second of traders without a rate of their own (default: the gateway's)")
+	enroll.PreRunE = func(*cobra.Command, []string) error {
+		if enroll.Flags().Changed("rate") && *rate == 0 {
+			return fmt.Errorf("--rate: %w", errZeroRate)
+		}
+		return nil
+	}
 	attachTraderList(enroll, rate, enrollTraders)
 	revoke := attachTraderList(&cobra.Command{Use: "revoke [IDENTITY...]", Short: "Refuse traders' further bids"}, new(uint32), revokeTraders)
 	list := attachSession(&cobra.Command{Use: "list", Short: "Print the enrolled traders and their rates, as \"enroll --file\" reads them", Args: cobra.NoArgs},
@@ -130,7 +136,7 @@ func listTraders(s *session, _ []string) error {
 		return err
 	}
 	for _, trader := range traders {
-		if err := printResult(s.command, trader, "%s %d", trader.Identity, trader.BidsPerSecond); err != nil {
+		if err := printResult(s.command, trader, "%s", formatTrader(trader)); err != nil {
 			return err
 		}
 	}

@@ -20,6 +20,18 @@ import (
 // commentPattern needs a space after the #, so that a spreadsheet's #N/A is an error.
 var commentPattern = regexp.MustCompile(`#+(\s.*)?$`)
 
+var (
+	// separatorLinePattern matches the first line with which Excel names a file's separator.
+	separatorLinePattern = regexp.MustCompile(`(?i)^"?sep=([,;\t|])"?[,;\t ]*$`)
+	// identityPattern also matches a truncated identity, so that its line is never skipped as a title.
+	identityPattern = regexp.MustCompile(`[[:xdigit:]]{16}`)
+)
+
+// defaultRateName is the rate of a trader to whom the gateway's default applies.
+const defaultRateName = "default"
+
+var errZeroRate = errors.New(`a rate of 0 is ambiguous: omit it for the gateway's default, or stop a trader with "tuvalo trader revoke"`)
+
 // rateColumnNames are the headers of the rate, as normalizeColumnName returns them.
 var rateColumnNames = []string{"rate", "ratelimit", "bidspersecond"}
 
@@ -30,7 +42,7 @@ type traderRow struct {
 }
 
 // parseTraderList reads a table whose header has the column "identity", or lines of an identity
-// and an optional rate. It skips blank lines and comments after "# ".
+// and an optional rate. It skips blank lines, titles above a header and comments after "# ".
 func parseTraderList(text string, defaultRate uint32) ([]client.Trader, error) {
 	if !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
 		return nil, errors.New("not UTF-8 text; save it as UTF-8")
@@ -50,7 +62,7 @@ func parseTraderList(text string, defaultRate uint32) ([]client.Trader, error) {
 		}
 		if err != nil {
 			return nil, fmt.Errorf(`line %d: %w (a line is IDENTITY [BIDS_PER_SECOND], unless a header names the columns `+
-				`"identity" and "rate"; start a comment with "# ")`, row.lineNumber, err)
+				`"identity" and "rate"; start a title or comment with "# ")`, row.lineNumber, err)
 		}
 		if !repeated {
 			traders, rates[trader.Identity] = append(traders, trader), trader.BidsPerSecond
@@ -60,22 +72,52 @@ func parseTraderList(text string, defaultRate uint32) ([]client.Trader, error) {
 }
 
 func splitTraderRows(lines []string) (rows []traderRow, err error) {
-	isSeparator := func(character rune) bool { return unicode.IsSpace(character) || strings.ContainsRune(`,;"`, character) }
-	for index, line := range lines {
-		line = commentPattern.ReplaceAllString(line, "")
-		fields := strings.FieldsFunc(line, isSeparator)
-		isHeader := len(rows) == 0 && slices.Contains(convert.Map(fields, normalizeColumnName), "identity")
-		switch offset := strings.IndexAny(line, ",;\t"); {
-		case isHeader && offset >= 0:
-			return splitTableRows(lines[index:], index, rune(line[offset]))
-		case isHeader && !strings.EqualFold(fields[0], "identity"):
-			return nil, fmt.Errorf("line %d: separate the columns with commas, semicolons or tabs", index+1)
-		case !isHeader && len(fields) > 0:
+	separators := ",;\t"
+	if match := separatorLinePattern.FindStringSubmatch(lines[0]); match != nil {
+		lines[0], separators = "", match[1]
+	}
+	headerIndex, separator := findTraderHeader(lines, separators)
+	if separator != 0 {
+		return splitTableRows(lines[headerIndex:], headerIndex, separator)
+	}
+	isSeparator := func(character rune) bool {
+		return unicode.IsSpace(character) || strings.ContainsRune(separators+`"`, character)
+	}
+	for index := headerIndex + 1; index < len(lines); index++ {
+		fields := strings.FieldsFunc(commentPattern.ReplaceAllString(lines[index], ""), isSeparator)
+		if len(rows) == 0 && slices.ContainsFunc(fields, isIdentityColumn) {
+			return nil, fmt.Errorf(`line %d: separate the columns with commas, semicolons or tabs, and name one just "identity"`, index+1)
+		}
+		if len(fields) > 0 {
 			rows = append(rows, traderRow{index + 1, fields})
 		}
 	}
 	return rows, nil
 }
+
+// findTraderHeader returns the last line before the first identity that has the column "identity", or -1.
+// The lines above it are titles. separator is 0 unless the header has one.
+func findTraderHeader(lines []string, separators string) (headerIndex int, separator rune) {
+	headerIndex = -1
+	for index, line := range lines {
+		line = commentPattern.ReplaceAllString(line, "")
+		if identityPattern.MatchString(line) {
+			break
+		}
+		if fields := strings.Fields(line); len(fields) > 0 && isIdentityColumn(fields[0]) && !strings.ContainsAny(line, separators) {
+			headerIndex, separator = index, 0
+		}
+		for _, candidate := range separators {
+			if cells := strings.Split(line, string(candidate)); len(cells) > 1 && slices.ContainsFunc(cells, isIdentityColumn) {
+				headerIndex, separator = index, candidate
+				break
+			}
+		}
+	}
+	return headerIndex, separator
+}
+
+func isIdentityColumn(name string) bool { return normalizeColumnName(name) == "identity" }
 
 func normalizeColumnName(name string) string {
 	return strings.Map(func(character rune) rune {
@@ -167,13 +209,29 @@ func splitTableRows(lines []string, skippedCount int, separator rune) (rows []tr
 
 func parseTrader(fields []string, defaultRate uint32) (client.Trader, error) {
 	trader := client.Trader{BidsPerSecond: defaultRate}
-	if err := trader.Identity.UnmarshalText([]byte(fields[0])); err != nil || len(fields) == 1 {
+	if err := trader.Identity.UnmarshalText([]byte(fields[0])); err != nil && !identityPattern.MatchString(fields[0]) {
+		return trader, fmt.Errorf("identity is %.40q, expected 64 hexadecimal digits", fields[0])
+	} else if err != nil || len(fields) == 1 {
 		return trader, err
+	}
+	if len(fields) == 2 && strings.EqualFold(fields[1], defaultRateName) {
+		return client.Trader{Identity: trader.Identity}, nil
 	}
 	rate, err := strconv.ParseUint(fields[1], 10, 32)
 	if err != nil || len(fields) > 2 {
 		return trader, fmt.Errorf("rate %q is not one whole number without separators", strings.Join(fields[1:], " "))
 	}
+	if rate == 0 {
+		return trader, errZeroRate
+	}
 	trader.BidsPerSecond = uint32(rate)
 	return trader, nil
+}
+
+// formatTrader returns the line that parseTrader reads.
+func formatTrader(trader client.Trader) string {
+	if trader.BidsPerSecond == 0 {
+		return fmt.Sprintf("%s %s", trader.Identity, defaultRateName)
+	}
+	return fmt.Sprintf("%s %d", trader.Identity, trader.BidsPerSecond)
 }

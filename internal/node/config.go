@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/duration"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -50,7 +52,7 @@ type RegistryConfig struct {
 	EpochsAhead uint64 `toml:"epochs_ahead,omitempty"`
 }
 
-// Duration is a time.Duration that is written like "1h30m" in TOML.
+// Duration is a time.Duration that is written like "1h30m" or "30d" in TOML.
 type Duration struct{ time.Duration }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -58,7 +60,7 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler. It refuses negative durations.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
-	if d.Duration, err = time.ParseDuration(string(text)); err == nil && d.Duration < 0 {
+	if d.Duration, err = duration.Parse(string(text)); err == nil && d.Duration < 0 {
 		return fmt.Errorf("duration %q is negative", text)
 	}
 	return err
@@ -87,10 +89,29 @@ func LoadConfig(path string) (Config, error) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
-	if err := config.Validate(); err != nil {
+	if err := cmp.Or(config.Validate(), refuseZeroSettings(path)); err != nil {
 		return Config{}, fmt.Errorf("config file %s: %w", path, err)
 	}
 	return config, nil
+}
+
+// refuseZeroSettings refuses an explicit zero, which would select the default although its author
+// meant none or no limit. The file is decoded over other values, so a zero can only come from it.
+func refuseZeroSettings(path string) error {
+	config := Config{Registry: RegistryConfig{EpochsAhead: 1}, Gateway: GatewayConfig{BidRetention: Duration{1}, TraderBidsPerSecond: 1}}
+	if err := LoadTOML(path, &config); err != nil {
+		return err
+	}
+	for key, isZero := range map[string]bool{
+		"registry.epochs_ahead":          config.Registry.EpochsAhead == 0,
+		"gateway.bid_retention":          config.Gateway.BidRetention.Duration == 0,
+		"gateway.trader_bids_per_second": config.Gateway.TraderBidsPerSecond == 0,
+	} {
+		if isZero {
+			return fmt.Errorf("%s is 0, expected a positive value; remove the line to use the default", key)
+		}
+	}
+	return nil
 }
 
 // LoadTOML decodes a file into value. It refuses unknown keys, and its errors name the line.

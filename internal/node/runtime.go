@@ -94,7 +94,7 @@ func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 				Identity: member.Identity, Role: role, MarketID: marketID, Address: member.PeerAddress, Name: member.Name,
 			})
 			if member.Identity == r.Self {
-				r.status.name.Store(&member.Name)
+				r.status.member.Store(&member)
 			}
 		}
 	}

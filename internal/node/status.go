@@ -32,14 +32,14 @@ func GetVersion() string {
 }
 
 type statusService struct {
-	name    atomic.Pointer[string]
+	member  atomic.Pointer[network.Member]
 	fillers []func(*tuvalov1.NodeStatus)
 }
 
 func (s *statusService) collect() *tuvalov1.NodeStatus {
 	status := &tuvalov1.NodeStatus{}
-	if name := s.name.Load(); name != nil {
-		status.Name = *name
+	if member := s.member.Load(); member != nil {
+		status.Name = member.Name
 	} else {
 		status.Problems = append(status.Problems, "the node's identity is in no known roster")
 	}

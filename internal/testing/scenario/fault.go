@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/duration"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 )
 
@@ -69,12 +70,12 @@ type Fault struct {
 	targets     []target
 }
 
-func (f *Fault) validate(duration time.Duration, size *Network) (err error) {
+func (f *Fault) validate(runDuration time.Duration, size *Network) (err error) {
 	switch {
 	case !slices.Contains(actions, f.Action):
 		return fmt.Errorf("action is %q, expected one of %q", f.Action, actions)
-	case f.At.Duration >= duration:
-		return fmt.Errorf("at %s is not within the duration %s", f.At, duration)
+	case f.At.Duration >= runDuration:
+		return fmt.Errorf("at %s is not within the duration %s", f.At, runDuration)
 	case !slices.Contains([]string{"", whenBeforeTrigger, whenDKG}, f.When):
 		return fmt.Errorf("when is %q, expected %q or %q", f.When, whenBeforeTrigger, whenDKG)
 	case !slices.Contains([]string{"", diskEmpty, diskStale, diskDamaged}, f.Disk):
@@ -106,7 +107,7 @@ func (f *Fault) validate(duration time.Duration, size *Network) (err error) {
 		f.targets = append(f.targets, target)
 	}
 	if f.Offset != "" {
-		if f.clockOffset, err = time.ParseDuration(f.Offset); err != nil {
+		if f.clockOffset, err = duration.Parse(f.Offset); err != nil {
 			return fmt.Errorf("offset: %w", err)
 		}
 	}
