@@ -42,7 +42,7 @@ func (n *testNetwork) runCLI(binaryDirectory string, arguments ...string) string
 	return string(output)
 }
 
-// submitBid stores a bid offset rounds ahead with the previous release's CLI. On a slow
+// submitBid stores a bid offset rounds ahead with the previous version's CLI. On a slow
 // machine the round can close first or be unscheduled, so it tries until it has a receipt.
 func (n *testNetwork) submitBid(offset int) acknowledgedBid {
 	n.t.Helper()
@@ -59,7 +59,7 @@ func (n *testNetwork) submitBid(offset int) acknowledgedBid {
 	return bid
 }
 
-// requireBids checks every receipt and opens its bid, with the CLI of each release.
+// requireBids checks every receipt and opens its bid, with the CLI of each version.
 func (n *testNetwork) requireBids() {
 	n.t.Helper()
 	for _, bid := range n.bids {
@@ -81,7 +81,7 @@ func (n *testNetwork) exportProofs(binaryDirectory string) string {
 	return path
 }
 
-// requireProofs requires that each release verifies the files at paths, and what either exports.
+// requireProofs requires that each version verifies the files at paths, and what either exports.
 func (n *testNetwork) requireProofs(paths ...string) {
 	n.t.Helper()
 	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory)) {
@@ -90,7 +90,7 @@ func (n *testNetwork) requireProofs(paths ...string) {
 	}
 }
 
-// runLoad runs testdata/NAME.toml with the previous release's tuvalo-bench, that is, with its Go SDK and its checker.
+// runLoad runs testdata/NAME.toml with the previous version's tuvalo-bench, that is, with its Go SDK and its checker.
 func (n *testNetwork) runLoad(name string, flags ...string) error {
 	output, err := n.runClient(filepath.Join(*previousDirectory, "tuvalo-bench"), "",
 		append([]string{"run", filepath.Join("testdata", name+".toml"), "--json"}, flags...)...)
@@ -106,8 +106,7 @@ func TestPreviousClientsUseANewNetwork(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 200*time.Millisecond, margin)
 	n.submitBid(3)
-	// To the previous release's checker, the cutoff looks like a registry clock that is ahead by the margin.
-	require.NoError(t, n.runLoad("small", "--clock-tolerance", margin.String()))
+	require.NoError(t, n.runLoad("small"))
 	n.requireBids()
 	n.requireProofs()
 }

@@ -1,4 +1,4 @@
-// Package upgradetest runs the previous release's nodes and clients together with this version's.
+// Package upgradetest runs the previous version's nodes and clients together with this version's.
 // `make test-upgrade` builds both and runs it.
 package upgradetest
 
@@ -22,7 +22,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
@@ -31,18 +30,20 @@ import (
 )
 
 var (
-	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous release's tuvalo and tuvalo-bench")
+	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous version's tuvalo and tuvalo-bench")
 	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )
 
 const (
-	testTimeout = 10 * time.Minute
+	// currentFormat is the group format that the previous version cannot read.
+	currentFormat = 3
+	testTimeout   = 10 * time.Minute
 	// outageFileName lists the power losses for tuvalo-bench.
 	outageFileName = "outages.toml"
 )
 
-// testNetwork is a devnet whose nodes are processes of either release's tuvalo-bench, which journals unsynced writes.
+// testNetwork is a devnet whose nodes are processes of either version's tuvalo-bench, which journals unsynced writes.
 type testNetwork struct {
 	*devnet.Cluster
 	t          *testing.T
@@ -64,9 +65,6 @@ func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) 
 		options.Directory = filepath.Join(*outputDirectory, t.Name())
 	}
 	options.Command = []string{filepath.Join(binaryDirectory, "tuvalo-bench")}
-	options.Configure = func(_ string, _ network.Role, config *nodeconfig.Config) {
-		config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
-	}
 	options.OnExit = func(node *devnet.Node, err error) {
 		t.Errorf("%s exited: %v\n%s", node.Name, err, node.ReadLogTail(20))
 	}
@@ -117,9 +115,9 @@ func (n *testNetwork) waitForAdminText(path, text string, nodes ...*devnet.Node)
 
 func (n *testNetwork) waitForActivation(role network.Role) {
 	n.t.Helper()
-	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format 2 at every %s", role), func() bool {
+	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format %d at every %s", currentFormat, role), func() bool {
 		return !slices.ContainsFunc(n.client.GetStatus(n.ctx), func(report client.NodeReport) bool {
-			return report.Role == role && report.Status.GetActiveFormat() != 2
+			return report.Role == role && report.Status.GetActiveFormat() != currentFormat
 		})
 	}))
 }
@@ -155,7 +153,7 @@ func (n *testNetwork) upgradeNodes(nodes ...*devnet.Node) {
 	n.startNodes(nodes...)
 }
 
-// applyPowerLoss kills nodes, undoes their unsynced writes and starts them with the release that they ran.
+// applyPowerLoss kills nodes, undoes their unsynced writes and starts them with the version that they ran.
 func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
 	n.t.Helper()
 	runConcurrently(nodes, (*devnet.Node).Kill)
@@ -180,8 +178,8 @@ func (n *testNetwork) requireDowngradeRefusal(node *devnet.Node) {
 	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, filepath.Join(*previousDirectory, "tuvalo"), node.Command[1:]...).CombinedOutput()
-	require.EqualError(n.t, err, "exit status 1", "the previous release on the data of %s:\n%s", node.Name, output)
-	require.Regexp(n.t, `format version 2`, string(output))
+	require.EqualError(n.t, err, "exit status 1", "the previous version on the data of %s:\n%s", node.Name, output)
+	require.Regexp(n.t, fmt.Sprint("format version ", currentFormat), string(output))
 	n.t.Logf("%s: %s", node.Name, output)
 	n.startNodes(node)
 }

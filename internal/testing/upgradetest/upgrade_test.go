@@ -19,11 +19,8 @@ var (
 	isPowerLossTotal = flag.Bool("total-power-loss", true, "cut the power of every node; otherwise of a minority, and no round may be late")
 )
 
-// With -full-size, the previous release and then the migration run this long without a fault, to compare their latencies.
-const (
-	historyDuration   = 50 * time.Second
-	migrationDuration = 8 * time.Second
-)
+// With -full-size, the previous version runs this long without a fault, to compare the latencies.
+const historyDuration = 50 * time.Second
 
 // The steps are those of "To upgrade" in CHANGELOG.md.
 func TestRollingUpgrade(t *testing.T) {
@@ -82,30 +79,21 @@ func TestRollingUpgrade(t *testing.T) {
 	openAndSubmitBids()
 	n.upgradeNodes(laggingGateway)
 	n.waitForActivation(network.RoleGateway)
-	n.logStep("the gateways activated format 2")
-	if *isFullSize {
-		wakeup.Sleep(n.ctx, migrationDuration)
-		n.waitForAdminText("/metrics", "\ntuvalo_gateway_migrating 1\n", voters[0])
-	}
+	n.logStep("the gateways activated format %d", currentFormat)
 	applyPowerLoss()
-	n.waitForAdminText("/metrics", "\ntuvalo_gateway_migrating 0\n", gateways...)
-	n.logStep("the migration has ended")
 	for batch := range slices.Chunk(presentKeypers, batchSize) {
 		openAndSubmitBids()
 		n.upgradeNodes(batch...)
 	}
 
-	// The absent keypers miss a version 2 board, and return with the previous release.
-	n.waitForAdminText("/metrics", "\ntuvalo_dkg_board_version 2\n", registries[0])
+	// The absent keypers have missed key changes, and return with the previous version.
 	n.logStep("the absent keypers return")
 	for _, node := range absentKeypers {
 		require.NoError(t, node.Start())
 	}
 	openAndSubmitBids()
 	n.upgradeNodes(absentKeypers...)
-	// The previous release's checker counts a refusal between the cutoff and the trigger as a violation.
 	require.NoError(t, load.Wait())
-	n.runCLI(*currentDirectory, "cutoff", "set", "200ms", "--key", n.Join(devnet.ExchangeKeyFileName), "--timeout", "2m")
 	progress, err := n.client.GetProgress(n.ctx)
 	require.NoError(t, err)
 
@@ -113,7 +101,7 @@ func TestRollingUpgrade(t *testing.T) {
 	runConcurrently(keypers[n.Genesis.Roster.Threshold:], (*devnet.Node).Stop)
 	_, err = n.client.GetRelease(n.ctx, progress.LastScheduledRound+1)
 	require.NoError(t, err)
-	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway, keypers[0]} {
+	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway} {
 		n.requireDowngradeRefusal(node)
 	}
 	n.submitBid(4)
