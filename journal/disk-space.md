@@ -74,3 +74,29 @@ The fix was not run across real regions, so that this caused the check's excess 
 - **A gateway down for 60 s, and another wiped**, at a retention of 60 s and about 3,400 acknowledged bids a second: no state exceeded 600 and no log 455. The first caught up from the log.
 - **A full group recovers.** Three gateways with 3 GiB each got bids of 16 KiB with a retention of 130 s. Their disks stopped growing at 110 s, and they stored bids again once expiry had begun.
   One then filled its disk and stopped, as documented: the other two had space, so nothing was refused. Replicas' uncollected bids differ by some hundred MB, which exceeds that disk's reserve of 322. This run was ended before the checker's verdict.
+
+## A disk with nothing left
+
+Removal waited for a sync, the sync waited for space, and admission looked only at the bytes of one file system. With 800 inodes, one
+bid in each of 1,200 rounds stopped the group, and no gateway started again. `TestGroupWithFullDisksRestartsAndRecoversByExpiry` uses a
+quota, which no `statfs` shows. On the old code its byte case hung, and its inode case failed at the restart.
+
+| Option | Verdict |
+|---|---|
+| Only count inodes in admission | Done, but not enough: quotas and other programs fill a disk without warning |
+| Only delete without waiting for the sync | Done, but not enough: expiry is a log command, and the log needs space too |
+| Expire by the local clock while full | No. A wrong clock would delete unopened bids |
+| One ballast file, deleted at the first failure | Not built. The waiting segments would take all of it at once |
+| 64 preallocated files, given up one at a time and never to segments | Chosen |
+
+A single full gateway cannot store the entry that expires its rounds once its reserve is gone, so it asks its peers for their last expired round.
+
+## What Linux does with a bad block or a failed fsync
+
+These were shown with `faultfs.PageCacheFS`, a model, and not on a failing device.
+
+| Fault | Fix |
+|---|---|
+| A write that covers part of an unreadable block reads it first, and fails for good. That hit repairs, appends and the round log | Such a block is overwritten whole. A table cannot be padded, so its parity repair truncates it to the block's start |
+| After a failed fsync the pages are clean and readable. The next process verified them and claimed the segment | A repair writes again what it found. `fadvise` before the check would save that write, but is only advice |
+| A segment was closed between its write and its fsync, so the kernel could evict the inode with its error | Up to 128 files stay open until their fsync |

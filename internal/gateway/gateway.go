@@ -63,6 +63,7 @@ type gateway struct {
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
 	g := &gateway{runtime: nodeRuntime, audit: newAuditLog(nodeRuntime.Log), retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
+	reserveSpace(nodeRuntime)
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err
 	}

@@ -6,37 +6,43 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
-	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
 	// Below scarceBytes of free space, or half of a smaller disk, traders' byte rates follow the free space.
 	scarceBytes       = 32 << 30
 	spacePollInterval = 250 * time.Millisecond
+	// The disk's headroom covers this many rounds, so one short disk does not refuse ordinary bids.
+	minOpenRoundCount = 64
 )
 
-// spaceMonitor turns the disk's free space into limits on new bids.
+// reserveSpace precedes the first store's opening, so that a gateway also starts on a full disk.
+func reserveSpace(runtime *node.Runtime) {
+	runtime.Data.EnableReserve("replication", "rounds", "schedule", "history", "history/bids", "history/archive", "history/ids")
+	runtime.Go("disk reserve", runtime.Data.KeepReserve)
+}
+
+// spaceMonitor turns the disks' free space into limits on new bids.
 type spaceMonitor struct {
 	*gateway
 	retention time.Duration
-	usage     atomic.Pointer[vfs.DiskUsage]
+	// usage is that of the file system that holds the bids.
+	usage atomic.Pointer[datadir.Usage]
 }
 
 func (g *gateway) startSpaceMonitor(retention time.Duration) *spaceMonitor {
 	monitor := &spaceMonitor{gateway: g, retention: retention}
-	monitor.usage.Store(&vfs.DiskUsage{})
+	monitor.usage.Store(new(g.store.MeasureUsage()))
 	g.runtime.OnStatus(monitor.fillStatus)
 	g.runtime.Go("disk space", func(ctx context.Context) error {
-		for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, spacePollInterval) {
-			// A file system that reports no usage imposes no limit.
-			if usage, err := g.runtime.Env.FS.GetDiskUsage(g.runtime.Config.DataDirectory); err == nil {
-				monitor.usage.Store(&usage)
-			}
+		for wakeup.Sleep(ctx, spacePollInterval) {
+			monitor.usage.Store(new(g.store.MeasureUsage()))
 		}
 		return nil
 	})
@@ -44,24 +50,38 @@ func (g *gateway) startSpaceMonitor(retention time.Duration) *spaceMonitor {
 }
 
 func (m *spaceMonitor) getSpace() admission.Space {
-	gatewayCount := len(m.follower.GetChain().GetGateways())
+	usage, gatewayCount := *m.usage.Load(), len(m.follower.GetChain().GetGateways())
+	firstScheduled, _ := m.follower.GetScheduledRange()
 	return admission.Space{
-		IsLow: m.group.GetStatus().IsLowOnSpace, BytesPerSecond: computeTraderByteRate(*m.usage.Load(), m.retention, gatewayCount),
+		IsLow:          m.group.GetStatus().IsLowOnSpace,
+		BytesPerSecond: computeTraderByteRate(usage, m.retention, gatewayCount),
+		LastRound:      computeLastRound(usage, max(firstScheduled, m.log.GetProgress().ClosedThrough)),
 	}
+}
+
+// computeLastRound returns the last round that may get a bid. The first bid of a round takes an inode and
+// a block, however small it is. Bids for future rounds may take half of those, so that they never block near ones.
+func computeLastRound(usage datadir.Usage, closedThrough network.Round) network.Round {
+	return closedThrough + network.Round(max(minOpenRoundCount, usage.CountFreeFiles()/2))
 }
 
 // computeTraderByteRate returns the rate per gateway at which a trader takes half of the free space before its
 // first bids expire, or 0 while space is plentiful. One trader therefore never fills the disk.
-func computeTraderByteRate(usage vfs.DiskUsage, retention time.Duration, gatewayCount int) float64 {
-	if usage.AvailBytes >= min(scarceBytes, usage.TotalBytes/2) {
+func computeTraderByteRate(usage datadir.Usage, retention time.Duration, gatewayCount int) float64 {
+	if usage.AvailableBytes >= min(scarceBytes, usage.TotalBytes/2) {
 		return 0
 	}
-	return max(float64(usage.AvailBytes)/2/retention.Seconds()/float64(gatewayCount), 1)
+	return max(float64(usage.AvailableBytes)/2/retention.Seconds()/float64(gatewayCount), 1)
 }
 
 func (m *spaceMonitor) fillStatus(status *tuvalov1.NodeStatus) {
-	if usage := m.usage.Load(); replication.IsNearlyFull(*usage) {
-		status.Problems = append(status.Problems, fmt.Sprintf("low on disk space: %d MiB are free", usage.AvailBytes>>20))
+	if m.runtime.Data.IsFull() {
+		status.Problems = append(status.Problems, "the disk is full; free some bytes or inodes, or wait for bids to expire")
+	}
+	for _, usage := range m.runtime.Data.MeasureVolumes() {
+		if usage.IsNearlyFull() {
+			status.Problems = append(status.Problems, fmt.Sprintf("low on disk space: %s", usage))
+		}
 	}
 	if m.group.GetStatus().IsLowOnSpace {
 		status.Problems = append(status.Problems, "the gateways are low on disk space and refuse new bids")

@@ -5,20 +5,27 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 func TestOneTraderAtTheDefaultRateFillsNoDisk(t *testing.T) {
 	const gatewayCount, fullRate = 5, DefaultTraderBidsPerSecond << 10
 	for _, size := range []uint64{1 << 30, 40 << 30, 500 << 30, 4 << 40} {
-		usage := vfs.DiskUsage{TotalBytes: size, AvailBytes: size}
+		usage := datadir.Usage{TotalBytes: size, AvailableBytes: size}
 		for range DefaultBidRetention / time.Minute {
 			bytesPerSecond := min(cmp.Or(computeTraderByteRate(usage, DefaultBidRetention, gatewayCount), fullRate), fullRate)
-			usage.AvailBytes -= min(usage.AvailBytes, uint64(60*gatewayCount*bytesPerSecond))
+			usage.AvailableBytes -= min(usage.AvailableBytes, uint64(60*gatewayCount*bytesPerSecond))
 		}
-		require.False(t, replication.IsNearlyFull(usage), "%d of %d bytes are free", usage.AvailBytes, size)
+		require.False(t, usage.IsNearlyFull(), "%d of %d bytes are free", usage.AvailableBytes, size)
 	}
+}
+
+func TestBidsForFutureRoundsLeaveInodesForNearOnes(t *testing.T) {
+	const closedThrough = 1000
+	usage := datadir.Usage{TotalBytes: 1 << 40, AvailableBytes: 1 << 40, TotalInodes: 800, AvailableInodes: 700}
+	usage.AvailableInodes -= uint64(computeLastRound(usage, closedThrough) - closedThrough)
+	require.False(t, usage.IsNearlyFull())
+	require.Greater(t, int(computeLastRound(usage, closedThrough)), closedThrough+100)
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -25,15 +24,6 @@ func (g *gateway) openStore() (err error) {
 	}
 	g.runtime.OnClose(g.store.Close)
 	g.runtime.Go("segment store", g.store.Run)
-	g.runtime.Go("disk space", func(ctx context.Context) error {
-		g.runtime.Data.RetryWhileFull(ctx)
-		return nil
-	})
-	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
-		if g.runtime.Data.IsFull() {
-			status.Problems = append(status.Problems, "the disk is full; this gateway serves only what it holds until space is freed")
-		}
-	})
 	g.startLeaderTask("settlement", func(ctx context.Context) (bool, error) { return g.trees.SettleNext(ctx) })
 	g.startLeaderTask("migration", func(ctx context.Context) (bool, error) {
 		// A copy takes space until the state database has compacted the original away.

@@ -1,20 +1,29 @@
 package gateway_test
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
@@ -36,14 +45,7 @@ func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 	}
 	setDiskFull := func(isFull bool) {
 		disk.SetDiskFull(isFull)
-		nodeClient := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
-		wait.Until(t, func() error {
-			status := requireValue(nodeClient.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})))(t).Msg.GetStatus()
-			if problems := strings.Join(status.GetProblems(), "; "); strings.Contains(problems, "the disk is full") != isFull {
-				return fmt.Errorf("problems are %q", problems)
-			}
-			return nil
-		})
+		n.waitForProblem(member, "the disk is full", isFull)
 	}
 	before := n.storeBid([]byte("before"))
 	waitOpened(before, "before")
@@ -54,4 +56,149 @@ func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 
 	setDiskFull(false)
 	waitOpened(during, "during")
+}
+
+// waitForProblem waits until the status of member names a problem that contains text, or until it no longer does.
+func (n *testNetwork) waitForProblem(member *devnet.Node, text string, isExpected bool) {
+	nodeClient := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
+	wait.Until(n.t, func() error {
+		response := requireValue(nodeClient.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})))(n.t)
+		problems := strings.Join(response.Msg.GetStatus().GetProblems(), "; ")
+		if strings.Contains(problems, text) != isExpected {
+			return fmt.Errorf("the problems of %s are %q", member.Name, problems)
+		}
+		return nil
+	})
+}
+
+func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
+	for name, free := range map[string]struct{ byteCount, inodeCount int64 }{
+		"bytes": {64 << 10, faultfs.Unlimited}, "inodes": {faultfs.Unlimited, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, 2*time.Second)
+			disks := map[*devnet.Node]*faultfs.QuotaFS{}
+			for _, member := range n.gateways {
+				disks[member] = faultfs.NewQuotaFS(vfs.Default)
+			}
+			restartGateways := func() {
+				for _, member := range n.gateways {
+					// A stop interrupts the writes that wait for space.
+					if err := n.servers[member].Stop(); err != nil {
+						require.ErrorContains(t, err, "is full")
+					}
+				}
+				for _, member := range n.gateways {
+					n.environment.FS = disks[member]
+					server := devnettest.StartServer(t.Context(), member.Role, member.Config, n.environment, gateway.Setup)
+					t.Cleanup(func() { _ = server.Stop() })
+					if n.servers[member] = server; server.Runtime == nil {
+						t.Fatalf("start %s: %v", member.Name, server.Stop())
+					}
+				}
+			}
+			restartGateways()
+			requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t)
+
+			// One batch needs more files and bytes than are left. Each round is large enough to be written at once.
+			const roundCount, bidsPerRound = 3, 17
+			request, lastRound := &tuvalov1.SubmitBidsRequest{}, requireValue(n.client.FindRoundAfter(n.ctx, 60))(t)
+			for index := range network.Round(roundCount * bidsPerRound) {
+				sealed, err := n.client.Seal(n.ctx, n.TraderKey, lastRound-index%roundCount, make([]byte, bid.MaxPayloadSize))
+				request.Bids = append(request.Bids, requireValue(sealed, err)(t).Bytes())
+			}
+			for _, disk := range disks {
+				disk.SetFree(free.byteCount, free.inodeCount)
+			}
+			verdicts := requireValue(callUntilAvailable(n, newBidClient(n.gateways[0]).SubmitBids, request))(t).GetVerdicts()
+			require.NotNil(t, verdicts[len(verdicts)-1].GetReceipt(), verdicts)
+			for _, member := range n.gateways {
+				n.waitForProblem(member, "the disk is full", true)
+			}
+
+			restartGateways()
+			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, lastRound))(t).Bids, bidsPerRound)
+			for _, member := range n.gateways {
+				wait.Until(t, wait.NewCheck("the removal of all segments of "+member.Name, func() bool {
+					return len(requireValue(os.ReadDir(filepath.Join(member.Config.DataDirectory, "history/bids")))(t)) == 0
+				}))
+				// This returns what the log and the archive have taken from the reserve.
+				disks[member].SetFree(faultfs.Unlimited, faultfs.Unlimited)
+			}
+			for _, member := range n.gateways {
+				n.waitForProblem(member, "disk", false)
+			}
+			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t).Bids, 1)
+		})
+	}
+}
+
+func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	round := n.storeBid(nil).Round
+	// The log must not bring the bid back, so every gateway applies it before its last flush.
+	token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+	for _, member := range n.gateways {
+		wait.Until(t, func() error {
+			_, err := n.openRound(member, round, token)
+			return err
+		})
+	}
+	for _, member := range n.gateways {
+		n.stopNode(member)
+	}
+	segmentName := fmt.Sprintf("history/bids/%012d", round)
+	segment := requireValue(os.ReadFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName)))(t)
+	for _, member := range n.gateways {
+		for _, name := range []string{segmentName, "history/ids"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, name)))
+		}
+		n.startNode(member)
+	}
+	for _, member := range n.gateways {
+		n.waitForProblem(member, "accepts no bids", true)
+	}
+
+	require.NoError(t, os.WriteFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName), segment, 0o600))
+	for _, member := range n.gateways {
+		n.waitForProblem(member, "accepts no bids", false)
+	}
+	n.storeBid(nil)
+}
+
+func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	round := n.storeBid(nil).Round
+	requireValue(n.exchange.OpenRound(n.ctx, round))(t)
+	var strayPaths []string
+	for _, member := range n.GetNodes() {
+		n.stopNode(member)
+		require.NoError(t, filepath.WalkDir(member.Config.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.IsDir() {
+				for _, name := range []string{".snapshot/hourly.0/file", "lost+found/file", "copy.tmp-1/file", ".DS_Store"} {
+					strayPaths = append(strayPaths, filepath.Join(path, name))
+				}
+			}
+			return err
+		}))
+	}
+	for _, path := range strayPaths {
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("stray"), 0o600)))
+	}
+	for _, member := range n.GetNodes() {
+		n.startNode(member)
+	}
+	// This round is late enough for the nodes' background tasks to have run.
+	lateRound := requireValue(n.client.FindRoundAfter(n.ctx, 20))(t)
+	for _, round := range []network.Round{round, n.storeBid(nil).Round} {
+		require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, round))(t).Bids, 1)
+	}
+	requireValue(n.client.GetProof(n.ctx, lateRound))(t)
+	for _, path := range strayPaths {
+		require.FileExists(t, path)
+		require.NoFileExists(t, path+".parity")
+	}
 }

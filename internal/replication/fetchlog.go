@@ -37,6 +37,17 @@ func (g *Group) setLogRuns(runs ...*raftlog.Log) {
 	g.repair.logRuns = runs
 }
 
+// HasUnappliedEntries reports whether the Raft log, or what is left of it, goes beyond the applied state.
+func (g *Group) HasUnappliedEntries() bool {
+	appliedIndex := g.readApplied().GetIndex()
+	g.repair.logMutex.RLock()
+	defer g.repair.logMutex.RUnlock()
+	return slices.ContainsFunc(g.repair.logRuns, func(run *raftlog.Log) bool {
+		_, last := run.GetBounds()
+		return last.Index > appliedIndex
+	})
+}
+
 func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequest) (*peerpb.RepairEntries, error) {
 	if own, other := g.readApplied().GetMembership().GetGroupId(), request.GetGroupId(); own != 0 && other != 0 &&
 		own != other {

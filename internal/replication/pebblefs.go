@@ -57,6 +57,7 @@ func (f pebbleFS) Create(path string, category vfs.DiskWriteCategory) (file vfs.
 	if err != nil {
 		return nil, err
 	}
+	f.state.trackFile(f.PathBase(path))
 	return pebbleFile{file, f, f.PathBase(path)}, nil
 }
 
@@ -69,6 +70,7 @@ func (f pebbleFS) Remove(path string) error {
 	if context.Cause(f.state.failure) != nil {
 		return nil
 	}
+	f.state.fileNames.Delete(f.PathBase(path))
 	return f.state.parity.RemoveFile(f.PathBase(path))
 }
 
@@ -77,6 +79,7 @@ func (f pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error)
 	if err != nil {
 		return nil, err
 	}
+	f.state.trackFile(f.PathBase(path))
 	return pebbleReadFile{file}, nil
 }
 

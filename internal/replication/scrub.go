@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -60,11 +61,23 @@ func (s *stateDatabase) decideOnParity() bool {
 }
 
 // protectFiles writes the parity of the files that Pebble keeps open, or that an earlier version wrote.
-func (s *stateDatabase) protectFiles() error {
+func (s *stateDatabase) protectFiles() (err error) {
 	if !s.hasNewFiles.Swap(false) || !s.decideOnParity() {
 		return nil
 	}
-	return s.parity.ProtectFiles()
+	s.fileNames.Range(func(name, _ any) bool {
+		if err = s.parity.ProtectFile(name.(string)); err != nil {
+			err = fmt.Errorf("write parity of %s: %w", name, err)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (s *stateDatabase) trackFile(name string) {
+	if _, wasKnown := s.fileNames.LoadOrStore(name, true); !wasKnown {
+		s.hasNewFiles.Store(true)
+	}
 }
 
 // repairState returns a restartError once a replacement for state is ready.

@@ -1,29 +1,26 @@
 package replication
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"slices"
 
-// All replicas hold the same data, so their disks fill at the same time. A full
-// disk stops its node, and a stopped group cannot apply the commands that free
-// space. The group therefore reports a shortage while a reserve is left.
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
 
-// maxReservedBytes covers the log's growth between compactions, the memtables and
-// Pebble's concurrent compactions. A small disk reserves a tenth of its size.
-const maxReservedBytes = 1 << 30
+// All replicas hold the same data, so their disks fill at the same time, and a group needs
+// space for the commands that free space. It therefore reports a shortage while headroom is left.
 
-// IsNearlyFull reports whether a disk is down to its reserve.
-func IsNearlyFull(usage vfs.DiskUsage) bool {
-	return usage.AvailBytes < min(maxReservedBytes, usage.TotalBytes/10)
-}
-
-// measureFreeSpace runs on the maintenance worker.
-func (r *replica) measureFreeSpace() {
+// runSpaceMonitor is a worker of its own, because every other one may be waiting for space.
+func (r *replica) runSpaceMonitor() error {
 	directory := r.group.config.Directory
-	usage, err := directory.FS.GetDiskUsage(directory.Path)
-	// A file system that reports no usage still stops the node when it is full.
-	isLow := err == nil && IsNearlyFull(usage)
-	if wasLow := r.isLowOnSpace.Swap(isLow); isLow && !wasLow {
-		r.log.Error("the disk is nearly full", "path", directory.Path, "available_bytes", usage.AvailBytes)
+	for wakeup.Sleep(r.ctx, maintenanceInterval) {
+		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(rootName))
+		isLow := directory.IsFull() || slices.ContainsFunc(usages, datadir.Usage.IsNearlyFull)
+		if wasLow := r.isLowOnSpace.Swap(isLow); isLow && !wasLow {
+			r.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
+		}
 	}
+	return nil
 }
 
 // updateGroupSpace finds out whether the group would lose its majority if the

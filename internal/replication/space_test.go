@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 // usageFS reports a large disk, which is nearly full while isLow is set.
@@ -17,7 +18,7 @@ type usageFS struct {
 }
 
 func (f usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReservedBytes}
+	usage := vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: datadir.MaxHeadroomBytes}
 	if f.isLow.Load() {
 		usage.AvailBytes--
 	}

@@ -40,8 +40,10 @@ type stateDatabase struct {
 	readers     sync.WaitGroup
 	compactions *compactionScheduler
 	parity      *parity.Directory
-	pins        pinTable
-	isOpen      atomic.Bool
+	// fileNames has the files that Pebble has opened and not removed. Other entries of the directory get no parity.
+	fileNames sync.Map
+	pins      pinTable
+	isOpen    atomic.Bool
 	// hasParity is true while new files get parity, and hasNewFiles if an open one, such as the manifest, may lack it.
 	hasParity, hasNewFiles atomic.Bool
 	// damage is what a read has found. The database stays in use until it is repaired.

@@ -182,6 +182,7 @@ func (r *replica) finishApply(job applyJob, applied *peerpb.ReplicationAppliedSt
 // runMaintenance flushes the state, compacts the log and deletes obsolete files.
 func (r *replica) runMaintenance() error {
 	g := r.group
+	r.startWorker(r.runSpaceMonitor)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	flushedAt, flushedIndex := time.Now(), uint64(0)
@@ -191,7 +192,6 @@ func (r *replica) runMaintenance() error {
 		case <-r.ctx.Done():
 			return nil
 		}
-		r.measureFreeSpace()
 		// Read these before the flush, which then covers them.
 		appliedIndex, compactionIndex, status := r.appliedIndex.Load(), r.findCompactionIndex(), g.GetStatus()
 		// A leader contacts the new Raft ID only after a majority has committed it, and

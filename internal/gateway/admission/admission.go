@@ -44,6 +44,8 @@ type Space struct {
 	IsLow bool
 	// BytesPerSecond, unless 0, lowers the sustained byte rate of a trader that has the default bid rate.
 	BytesPerSecond float64
+	// LastRound, unless 0, is the last round for whose file there is space.
+	LastRound network.Round
 }
 
 // Config holds an Admitter's dependencies.

@@ -204,6 +204,10 @@ func TestLowSpaceRefusesOnlyNewBids(t *testing.T) {
 	admitter.GetSpace = func() Space { return Space{IsLow: true} }
 	requireVerdicts(t, admitter, first, stored)
 	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
+	admitter.GetSpace = func() Space { return Space{LastRound: 8} }
+	requireVerdicts(t, admitter, second, bidlog.VerdictLowOnSpace)
+	admitter.GetSpace = func() Space { return Space{LastRound: 9} }
+	requireVerdicts(t, admitter, second, stored)
 }
 
 func TestGatewayThatIsCutOffFailsRequestsInsteadOfSheddingThem(t *testing.T) {

@@ -143,16 +143,29 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 	space := b.GetSpace()
 	reserved, limited := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
 	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
-	timely := b.selectTimely(ctx, reserved)
-	if space.IsLow {
-		for _, outcome := range timely {
+	b.storeBids(ctx, b.selectWithSpace(ctx, b.selectTimely(ctx, reserved), space))
+}
+
+// selectWithSpace refuses the bids that the disks have no space for, and returns the others.
+func (b *batch) selectWithSpace(ctx context.Context, outcomes []*Outcome, space Space) []*Outcome {
+	var refused []*Outcome
+	outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
+		switch {
+		case space.IsLow:
 			outcome.Explanation = "the gateways' disks are nearly full; no new bid is stored until space is added or bids expire"
+		case space.LastRound > 0 && outcome.Sealed.Round > space.LastRound:
+			outcome.Explanation = fmt.Sprintf("the gateway's disk has no space yet for rounds after %d", space.LastRound)
+		default:
+			return false
 		}
-		b.settleBudgets(timely, nil)
-		b.refuseUnlessStored(ctx, timely, bidlog.VerdictLowOnSpace)
-		return
+		refused = append(refused, outcome)
+		return true
+	})
+	if len(refused) > 0 {
+		b.settleBudgets(refused, nil)
+		b.refuseUnlessStored(ctx, refused, bidlog.VerdictLowOnSpace)
 	}
-	b.storeBids(ctx, timely)
+	return outcomes
 }
 
 // startTask runs decide, which takes over outcomes, beside the rest of the batch.

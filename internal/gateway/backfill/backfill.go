@@ -41,6 +41,7 @@ type Group interface {
 	ListReplicas() []network.Identity
 	CheckMember(network.Identity) error
 	View(func(pebble.Reader) error) error
+	HasUnappliedEntries() bool
 }
 
 // Config is what a Service needs from its gateway.
@@ -90,6 +91,7 @@ func (s *Service) Connect(group Group) {
 	s.group = group
 	s.handleCall(transport.KindFetchInventory, s.serveInventory)
 	s.handleCall(transport.KindFetchHistory, s.serveChunk)
+	s.handleCall(transport.KindFetchExpiry, s.serveExpiry)
 	s.store.SetFetcher(s.fetchForRead)
 }
 
@@ -101,6 +103,7 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return s.runBackfill(ctx) })
 	tasks.Go(func() error { return s.runRemovalChecks(ctx) })
+	tasks.Go(func() error { return s.runExpiryPolls(ctx) })
 	return tasks.Wait()
 }
 

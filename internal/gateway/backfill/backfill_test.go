@@ -3,17 +3,26 @@ package backfill
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -61,6 +70,7 @@ type unreachablePeer struct {
 
 func (unreachablePeer) ListReplicas() []network.Identity   { return []network.Identity{{}, {1}} }
 func (unreachablePeer) CheckMember(network.Identity) error { return nil }
+func (unreachablePeer) HasUnappliedEntries() bool          { return false }
 func (unreachablePeer) Call(context.Context, network.Identity, transport.Kind, []byte) ([]byte, error) {
 	return nil, transport.ErrConnectionLost
 }
@@ -83,7 +93,7 @@ func TestFailedCallDoesNotShowThatARoundIsLost(t *testing.T) {
 func FuzzServeChunk(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 3)...)
-	service := New(Config{Store: cluster.Leader.History})
+	service, _ := newConnectedService(cluster.Leader, nil)
 	request, err := binary.Append(nil, binary.BigEndian, chunkRequest{bidstore.GetBidsID(5), 0, 1 << 20})
 	require.NoError(f, err)
 	segment, err := service.serveChunk(request)
@@ -94,5 +104,79 @@ func FuzzServeChunk(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		chunk, _ := service.serveChunk(request) // Most requests are invalid.
 		require.Contains(t, string(segment), string(chunk))
+	})
+}
+
+// connectedPeer is the group and the mesh of a gateway whose only peer is other.
+type connectedPeer struct {
+	unreachablePeer
+	other               *Service
+	hasUnappliedEntries bool
+}
+
+func (p *connectedPeer) HasUnappliedEntries() bool { return p.hasUnappliedEntries }
+
+func (p *connectedPeer) Call(_ context.Context, _ network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
+	return map[transport.Kind]func([]byte) ([]byte, error){
+		transport.KindFetchInventory: p.other.serveInventory,
+		transport.KindFetchHistory:   p.other.serveChunk,
+		transport.KindFetchExpiry:    p.other.serveExpiry,
+	}[kind](request)
+}
+
+func newConnectedService(replica *bidlogtest.Replica, other *Service) (*Service, *connectedPeer) {
+	peer := &connectedPeer{unreachablePeer: unreachablePeer{Replica: replica}, other: other}
+	service := New(Config{Store: replica.History, Mesh: peer, Log: slog.New(slog.DiscardHandler)})
+	service.group = peer
+	return service, peer
+}
+
+func TestCopyInTheLogOfAPeerIsNotLost(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), 1)...)
+	replaying, replayingGroup := newConnectedService(cluster.AddReplica(), nil)
+	replayingGroup.hasUnappliedEntries = true
+	service, group := newConnectedService(cluster.AddReplica(), replaying)
+	prepareSnapshot := func() error {
+		return cluster.Leader.View(func(state pebble.Reader) error {
+			return service.PrepareSnapshot(t.Context(), state, group.ListReplicas())
+		})
+	}
+
+	require.ErrorContains(t, prepareSnapshot(), "may have an intact copy")
+	group.InstallSnapshot(cluster.Leader)
+	_, err := service.FindLost(t.Context(), false)
+	require.ErrorContains(t, err, "may have an intact copy")
+
+	replayingGroup.hasUnappliedEntries = false
+	require.NoError(t, prepareSnapshot())
+	lost, err := service.FindLost(t.Context(), false)
+	require.NoError(t, err)
+	require.Equal(t, roundset.New(5, 5), lost.Bids)
+}
+
+func TestGatewayWithAFullDiskLearnsTheExpiryFromItsPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		openStore := func(directory *datadir.Directory) *bidlogtest.Replica {
+			store, err := bidstore.Open(directory, slog.New(slog.DiscardHandler))
+			require.NoError(t, err)
+			return &bidlogtest.Replica{History: store}
+		}
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		directory := datadirtest.Open(t, disk)
+		current, _ := newConnectedService(openStore(datadirtest.Open(t, vfs.NewMem())), nil)
+		full, _ := newConnectedService(openStore(directory), current)
+		require.NoError(t, directory.WriteFile(bidstore.GetBidsID(5).String(), make([]byte, 100)))
+		current.store.Expire(5)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var tasks errgroup.Group
+		tasks.Go(func() error { return full.store.Run(ctx) })
+		tasks.Go(func() error { return full.Run(ctx) })
+		directory.RetryWhileFull(ctx)
+		disk.SetFree(0, 0)
+		err := directory.WriteFile("log", nil)
+		cancel()
+		require.NoError(t, errors.Join(err, tasks.Wait()))
 	})
 }

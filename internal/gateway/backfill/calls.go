@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
@@ -45,7 +44,7 @@ func isLostAtAll(err error, voters []network.Identity) bool {
 	})
 }
 
-// chunkRequest is answered with the result of Store.ReadChunk, or with nothing if the record is absent or damaged.
+// chunkRequest is answered with the result of Store.ReadChunk, or with nothing if the gateway has no intact copy.
 type chunkRequest struct {
 	ID       bidstore.SegmentID
 	Offset   uint64
@@ -73,35 +72,32 @@ func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
 		return nil, fmt.Errorf("chunk request has %d bytes, expected %d", len(data), binary.Size(request))
 	}
+	// This precedes the read, during which the entries may be applied.
+	mayBeInLog := !s.store.IsApplied(request.ID, request.Offset) && s.group.HasUnappliedEntries()
 	chunk, err := s.store.ReadChunk(request.ID, request.Offset, int(request.MaxBytes))
-	if datadir.IsLost(err) {
-		return nil, nil
+	switch {
+	case !datadir.IsLost(err):
+		return chunk, err
+	case mayBeInLog:
+		return nil, fmt.Errorf("%s: offset %d may be in log entries that are not applied yet", request.ID, request.Offset)
 	}
-	return chunk, err
+	return nil, nil
 }
 
 // fetchInventories yields, as they arrive, what each of gateways has synced by a time after the call.
 func (s *Service) fetchInventories(ctx context.Context, gateways []network.Identity) iter.Seq[bidstore.Inventory] {
+	fetchInventory := func(ctx context.Context, gateway network.Identity) ([]byte, error) {
+		if gateway == s.config.Self {
+			return s.serveInventory(nil)
+		}
+		return s.config.Mesh.Call(ctx, gateway, transport.KindFetchInventory, nil)
+	}
 	return func(yield func(bidstore.Inventory) bool) {
-		var calls sync.WaitGroup
-		defer calls.Wait()
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
-		responses := make(chan []byte, len(gateways))
-		for _, gateway := range gateways {
-			calls.Go(func() {
-				// After an error the response is empty, which is no inventory.
-				var response []byte
-				if gateway == s.config.Self {
-					response, _ = s.serveInventory(nil)
-				} else {
-					response, _ = s.config.Mesh.Call(ctx, gateway, transport.KindFetchInventory, nil)
-				}
-				responses <- response
-			})
-		}
-		for range gateways {
-			if inventory, err := bidstore.ParseInventory(<-responses); err == nil && !yield(inventory) {
+		for result := range transport.CallAll(ctx, gateways, fetchInventory) {
+			// After an error the response is empty, which is no inventory.
+			if inventory, err := bidstore.ParseInventory(result.Value); err == nil && !yield(inventory) {
 				return
 			}
 		}

@@ -3,10 +3,15 @@ package bidstore
 import (
 	"maps"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -34,4 +39,58 @@ func TestSegmentThatExpiredBeforeACrashIsNotDamage(t *testing.T) {
 	}
 	s.Expire(testRound)
 	require.True(t, s.GetMissing().IsEmpty())
+}
+
+func runStore(t *testing.T, s *Store) {
+	var run errgroup.Group
+	run.Go(func() error { return s.Run(t.Context()) })
+	t.Cleanup(func() { require.NoError(t, run.Wait()) })
+}
+
+func requireRoundFiles(t *testing.T, s *Store, expected ...network.Round) {
+	t.Helper()
+	rounds, err := s.listRounds()
+	require.NoError(t, err)
+	require.Equal(t, expected, rounds)
+}
+
+func TestExpiryFreesAFullDisk(t *testing.T) {
+	for _, free := range [][2]int64{{0, faultfs.Unlimited}, {faultfs.Unlimited, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := faultfs.NewQuotaFS(vfs.NewMem())
+			s := openStore(t, disk)
+			s.directory.RetryWhileFull(t.Context())
+			require.NoError(t, appendBids(s, 0, 3))
+			require.NoError(t, s.AppendArchive(1, RecordAnchor, nil))
+			require.NoError(t, s.Sync())
+
+			disk.SetFree(free[0], free[1])
+			require.NoError(t, appendBids(s, 3, 5))
+			require.NoError(t, s.Settle(proof.BidSet{Round: testRound, BidCount: 5}))
+			var sync errgroup.Group
+			sync.Go(s.Sync)
+			synctest.Wait()
+			require.True(t, s.directory.IsFull())
+			s.Expire(testRound)
+			require.NoError(t, s.RemoveExpired(t.Context()))
+			requireRoundFiles(t, s)
+			require.NoError(t, sync.Wait())
+		})
+	}
+}
+
+func TestExpiredSegmentIsDeletedWheneverItAppears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem())
+		runStore(t, s)
+		require.NoError(t, s.Settle(proof.BidSet{Round: testRound}))
+		s.Expire(testRound)
+		time.Sleep(2 * syncInterval)
+		// A power loss can undo a removal, and an operator can copy old files back.
+		for _, round := range []network.Round{1, testRound + 1} {
+			require.NoError(t, s.directory.WriteFile(GetBidsID(round).String(), nil))
+		}
+		time.Sleep(time.Hour)
+		requireRoundFiles(t, s, testRound+1)
+	})
 }

@@ -70,7 +70,7 @@ func (s *Store) SetAsideDivergedRounds(view View) error {
 	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
 	s.log.Warn("this gateway has bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
 	rounds, err := s.listRounds()
-	if err := errors.Join(err, directory.MakeDirectory(name)); err != nil {
+	if err := errors.Join(err, directory.MakeDirectory(name), s.syncSegments(s.unsynced.listSegments(0), nil)); err != nil {
 		return err
 	}
 	for _, round := range rounds {

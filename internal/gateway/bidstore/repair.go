@@ -115,13 +115,13 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 	defer reader.close()
 	var verified Extent
 	var fetchedEnd uint64
+	var foundRanges []byteRange
 	for {
 		err := reader.verify(&verified, extent, nil)
+		foundRanges = append(foundRanges, byteRange{fetchedEnd, verified.Size})
 		switch {
-		case err == nil && extent.Size > 0:
-			// A killed process may have left the file in the page cache only.
-			s.markRepaired(id, 0)
-			return nil
+		case err == nil:
+			return s.rewriteRanges(id, foundRanges)
 		case errors.Is(err, errHashMismatch):
 			return s.replaceSegment(ctx, id, extent, fetch)
 		case !datadir.IsLost(err), verified.Size < fetchedEnd: // In the latter case the disk does not keep what is written.
@@ -157,23 +157,37 @@ func (s *Store) fetchRange(ctx context.Context, id SegmentID, offset, end uint64
 	if len(data) == 0 || len(data) > maxBytes || measureIntactPrefix(id, offset, data) != len(data) {
 		return 0, fmt.Errorf("fetch offset %d: got %d bytes, expected intact records of at most %d", offset, len(data), maxBytes)
 	}
-	if err := s.writeRange(id, offset, data); err != nil {
+	if err := s.writeRepaired(id, offset, data); err != nil {
 		return 0, err
 	}
-	s.markRepaired(id, len(data))
 	return offset + uint64(len(data)), nil
 }
 
-// markRepaired makes the next Sync cover a segment to which a repair has written byteCount bytes.
-func (s *Store) markRepaired(id SegmentID, byteCount int) {
-	if id.Kind == KindArchive && byteCount > 0 {
+// writeRepaired writes records that replace damaged or absent ones.
+func (s *Store) writeRepaired(id SegmentID, offset uint64, data []byte) error {
+	err := s.writeRange(id, offset, data)
+	if id.Kind == KindArchive {
 		s.tables.remove(id) // Substitutes have other boundaries than the records that they replace.
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.markDirty(id, byteCount)
-	if id.Kind == KindBids {
-		// If the round has expired meanwhile, its file has to be removed again.
-		s.removedThrough, s.removableThrough = min(s.removedThrough, id.Round-1), min(s.removableThrough, id.Round-1)
+	return err
+}
+
+type byteRange struct{ start, end uint64 }
+
+// rewriteRanges makes the records that a repair has found in the file part of the next Sync. An fsync alone is
+// not enough: if one has failed in an earlier process, Linux has marked the unwritten pages clean.
+func (s *Store) rewriteRanges(id SegmentID, ranges []byteRange) error {
+	for _, found := range ranges {
+		for offset := found.start; offset < found.end; {
+			data, err := s.ReadChunk(id, offset, int(min(found.end-offset, readSize)))
+			if err == nil {
+				err = s.writeRange(id, offset, data)
+			}
+			if err != nil {
+				return err
+			}
+			offset += uint64(len(data))
+		}
 	}
+	return nil
 }

@@ -97,10 +97,9 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, fetch Fetch, isForced
 	}
 	s.log.Error("no gateway has a copy of some archive records; keeping the others",
 		"segment", id.String(), "lost_record_count", view.extent.Count-intactCount)
-	if err := s.writeRange(id, 0, data); err != nil {
+	if err := s.writeRepaired(id, 0, data); err != nil {
 		return err
 	}
-	s.markRepaired(id, len(data))
 	extents, err := s.readSettledExtents(id, view.extent)
 	for bidsID, extent := range extents {
 		if extent == unknownExtent && !view.Discarded.Contains(bidsID.Round) {

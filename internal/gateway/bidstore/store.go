@@ -26,6 +26,7 @@ import (
 	"maps"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -59,13 +60,20 @@ type Store struct {
 	held, synced, indexed Inventory
 	// tails holds the segments that have changed since the last Sync.
 	tails map[SegmentID]*tail
-	// The files of the rounds up to removedThrough are gone, and no write can follow up to removableThrough.
+	// bufferedBytes is the size of all tails.
+	bufferedBytes int
+	// The files of the rounds up to removedThrough are gone. The stored inventory has the expiry of removableThrough.
 	removedThrough, removableThrough network.Round
-	fetcher                          func(context.Context, SegmentID) error
+	// The rounds up to knownExpiredThrough may have no file, although the view retains them until the log is applied.
+	knownExpiredThrough network.Round
+	fetcher             func(context.Context, SegmentID) error
 
-	// The rounds up to expiredBeforeOpen may have no file, although the view retains them until the log is replayed.
-	expiredBeforeOpen network.Round
-	damageCount       atomic.Uint64
+	damageCount atomic.Uint64
+	unsynced    unsyncedFiles
+	// hasNewWrites is true if a file may have been created since the directories were synced.
+	hasNewWrites atomic.Bool
+	// listedAt is when RemoveExpired last listed the segments.
+	listedAt time.Time
 
 	syncMutex       sync.Mutex
 	storedInventory []byte
@@ -80,6 +88,7 @@ type Store struct {
 func Open(directory *datadir.Directory, log *slog.Logger) (*Store, error) {
 	s := &Store{
 		directory: directory, log: log, view: View{Extents: map[SegmentID]Extent{}}, tails: map[SegmentID]*tail{},
+		unsynced:     unsyncedFiles{files: map[SegmentID]*unsyncedFile{}},
 		writeDue:     make(chan struct{}, 1),
 		writebackDue: make(chan struct{}, 1), flushDue: make(chan struct{}, 1), indexingDue: make(chan struct{}, 1),
 	}
@@ -103,7 +112,7 @@ func (s *Store) openFiles() (err error) {
 	}
 	// A lost inventory or checkpoint claims nothing, so the segments are verified or indexed again.
 	s.held, s.synced, s.removedThrough = stored.inventory, stored.inventory, stored.removedThrough
-	s.expiredBeforeOpen = stored.expiredThrough
+	s.knownExpiredThrough = stored.expiredThrough
 	if err == nil {
 		s.storedInventory = stored.encode()
 	}
@@ -115,6 +124,11 @@ func (s *Store) openFiles() (err error) {
 
 // Close syncs the segments and the ID index. Run must have returned.
 func (s *Store) Close() error {
+	defer func() {
+		for _, id := range s.unsynced.listSegments(0) {
+			s.unsynced.abandonFile(id) // Only a failure leaves any.
+		}
+	}()
 	if s.directory.GetFailure() != nil {
 		return s.ids.Close()
 	}
@@ -180,6 +194,19 @@ func (s *Store) IsComplete() bool {
 	return s.held.Missing.IsEmpty() && s.indexed.Missing.IsEmpty()
 }
 
+// GetUnindexedRounds returns the rounds that the ID index lacks.
+func (s *Store) GetUnindexedRounds() roundset.Set {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.indexed.Missing.Bids
+}
+
+// IsApplied reports whether the applied state includes the record at offset, so that no later command writes it.
+func (s *Store) IsApplied(id SegmentID, offset uint64) bool {
+	view := s.getSegmentView(id)
+	return view.isSettled(id) || offset < view.extent.Size
+}
+
 // SetFetcher sets the function with which a read has a segment repaired before it tries again.
 func (s *Store) SetFetcher(fetcher func(context.Context, SegmentID) error) {
 	s.mutex.Lock()
@@ -193,14 +220,15 @@ func (s *Store) GetDamageCount() uint64 { return s.damageCount.Load() }
 // markDamaged takes a segment out of the inventory. It fails with ErrExpired if expiry has removed the file.
 func (s *Store) markDamaged(id SegmentID, cause error) error {
 	s.mutex.Lock()
-	err, isKnown := s.view.checkRetained(id), s.held.Missing.Contains(id)
+	err := s.view.checkRetained(id)
+	isKnown := s.held.Missing.Contains(id) || id.Kind == KindBids && id.Round <= s.knownExpiredThrough
 	if err == nil {
 		for _, missing := range []*roundset.Set{s.held.Missing.getSet(id.Kind), s.synced.Missing.getSet(id.Kind)} {
 			*missing = missing.Union(roundset.Set{id.GetRounds()})
 		}
 	}
 	s.mutex.Unlock()
-	if err == nil && !isKnown && (id.Kind != KindBids || id.Round > s.expiredBeforeOpen) {
+	if err == nil && !isKnown {
 		s.damageCount.Add(1)
 		s.log.Error("a segment is damaged; fetching the damaged range from the other gateways", "error", cause)
 		s.missingChanged.Notify()

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -21,6 +21,9 @@ const (
 	// bids would spend half of its time on that. It has to write them itself only at tailSize.
 	writeSize = 256 << 10
 	tailSize  = 4 << 20
+	// On a full disk the appends stay in memory up to this size, because a later command may expire rounds.
+	// The group refuses bids well before that, unless it can do without this gateway.
+	maxBufferedBytes = 256 << 20
 	// Run writes a segment back once this much of it is unsynced. A larger burst would delay the Raft log's fsyncs.
 	writebackSize = 4 << 20
 	// Concurrent fsyncs share the file system's journal commits, which matters if bids span many future rounds.
@@ -35,21 +38,17 @@ type tail struct {
 	offset uint64
 	data   []byte
 	// isDirty is set by a change and cleared when a Sync starts.
-	isDirty       bool
-	unsyncedBytes int
+	isDirty bool
 }
 
 // markDirty requires the store's mutex.
-func (s *Store) markDirty(id SegmentID, byteCount int) *tail {
+func (s *Store) markDirty(id SegmentID) *tail {
 	buffered := s.tails[id]
 	if buffered == nil {
 		buffered = &tail{}
 		s.tails[id] = buffered
 	}
 	buffered.isDirty = true
-	if buffered.unsyncedBytes += byteCount; buffered.unsyncedBytes >= writebackSize {
-		wakeup.Signal(s.writebackDue)
-	}
 	return buffered
 }
 
@@ -74,7 +73,7 @@ func (s *Store) AppendBid(sealed *bid.Sealed, coordinate []byte, key idindex.Key
 
 func (s *Store) appendPayload(id SegmentID, prefix, body []byte, hash network.Hash, key idindex.Key) (uint64, error) {
 	s.mutex.Lock()
-	extent, buffered := s.view.Extents[id], s.markDirty(id, len(body))
+	extent, buffered := s.view.Extents[id], s.markDirty(id)
 	if len(buffered.data) == 0 {
 		buffered.offset = extent.Size
 	}
@@ -90,9 +89,10 @@ func (s *Store) appendPayload(id SegmentID, prefix, body []byte, hash network.Ha
 	if len(buffered.data) >= writeSize {
 		wakeup.Signal(s.writeDue)
 	}
-	isFull := len(buffered.data) >= tailSize
+	s.bufferedBytes += recordHeaderSize + len(prefix) + len(body)
+	mustWrite := len(buffered.data) >= tailSize && !s.directory.IsFull() || s.bufferedBytes >= maxBufferedBytes
 	s.mutex.Unlock()
-	if isFull {
+	if mustWrite {
 		return extent.Sequence, s.writeTail(id, buffered)
 	}
 	return extent.Sequence, nil
@@ -153,23 +153,45 @@ func (s *Store) writeTail(id SegmentID, buffered *tail) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.bufferedBytes -= len(data)
 	buffered.offset += uint64(len(data))
 	buffered.data = buffered.data[:copy(buffered.data, buffered.data[len(data):])]
 	return nil
 }
 
+// writeRange writes data to a segment's file, for the next Sync to make durable.
 func (s *Store) writeRange(id SegmentID, offset uint64, data []byte) error {
-	return s.modifyFile(id, func(file vfs.File) error {
-		_, err := file.WriteAt(data, int64(offset))
-		return err
-	})
+	if id.Kind == KindBids && id.Round <= s.GetExpiredThrough() && s.directory.IsFull() {
+		return nil
+	}
+	file, err := s.directory.FS.OpenReadWrite(s.directory.Join(id.String()), datadir.CategoryBulk)
+	if err != nil {
+		return s.recordFailure(id, err)
+	}
+	hasErased, err := datadir.WriteOverDamage(file, data, int64(offset))
+	if err != nil {
+		return s.recordFailure(id, errors.Join(err, file.Close()))
+	}
+	isWritebackDue, err := s.unsynced.addFile(id, file, len(data))
+	if s.hasNewWrites.Store(true); isWritebackDue {
+		wakeup.Signal(s.writebackDue)
+	}
+	s.mutex.Lock()
+	if id.Kind == KindBids {
+		// If the round has expired meanwhile, its file has to be removed again.
+		s.removedThrough = min(s.removedThrough, id.Round-1)
+	}
+	if hasErased {
+		s.generation++ // A repair may have read that block from the page cache.
+	}
+	s.mutex.Unlock()
+	if hasErased {
+		_ = s.markDamaged(id, fmt.Errorf("write %s: offset %d: a block is unreadable", id, offset)) // It may have expired.
+	}
+	return s.recordFailure(id, err)
 }
 
-func (s *Store) modifyFile(id SegmentID, modify func(vfs.File) error) error {
-	file, err := s.directory.FS.OpenReadWrite(s.directory.Join(id.String()), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(modify(file), file.Close())
-	}
+func (s *Store) recordFailure(id SegmentID, err error) error {
 	if err != nil {
 		return s.directory.RecordFailure(fmt.Errorf("write %s: %w", id, err))
 	}
@@ -179,23 +201,10 @@ func (s *Store) modifyFile(id SegmentID, modify func(vfs.File) error) error {
 // writeBack syncs the segments that grow fast, which keeps the next Sync small. The others wait for that Sync,
 // or else bids that are spread over an hour of future rounds would each cost an fsync.
 func (s *Store) writeBack() error {
-	// The kernel reports a lost page to only one fsync, so Sync must not overtake this one's failure.
+	// Sync skips the files that this call has taken, so it must not overtake their fsyncs.
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
-	var ids []SegmentID
-	s.mutex.Lock()
-	for id, buffered := range s.tails {
-		if buffered.unsyncedBytes >= 2*writeSize {
-			ids, buffered.unsyncedBytes = append(ids, id), 0
-		}
-	}
-	s.mutex.Unlock()
-	for _, id := range ids {
-		if err := s.modifyFile(id, vfs.File.SyncData); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.syncSegments(s.unsynced.listSegments(2*writeSize), nil)
 }
 
 // Sync makes all earlier appends and repairs durable, and then the inventory that claims them.
@@ -208,15 +217,21 @@ func (s *Store) Sync() error {
 	}
 	s.mutex.Lock()
 	expiredThrough, tails := s.view.ExpiredThrough, maps.Clone(s.tails)
-	file := inventoryFile{s.removedThrough, max(expiredThrough, s.expiredBeforeOpen), s.held}
+	file := inventoryFile{s.removedThrough, max(expiredThrough, s.knownExpiredThrough), s.held}
 	for _, buffered := range tails {
-		buffered.isDirty, buffered.unsyncedBytes = false, 0
+		buffered.isDirty = false
 	}
 	s.mutex.Unlock()
 
 	encoded := file.encode()
-	if len(tails) > 0 || !slices.Equal(encoded, s.storedInventory) {
-		if err := s.syncSegments(tails); err != nil {
+	ids := slices.DeleteFunc(s.unsynced.listSegments(0), func(id SegmentID) bool { return tails[id] != nil })
+	ids = slices.AppendSeq(ids, maps.Keys(tails))
+	if len(ids) > 0 || s.hasNewWrites.Load() || !slices.Equal(encoded, s.storedInventory) {
+		if err := s.syncSegments(ids, tails); err != nil {
+			return err
+		}
+		s.hasNewWrites.Store(false)
+		if err := errors.Join(s.directory.SyncDirectory(bidsDirectory), s.directory.SyncDirectory(archiveDirectory)); err != nil {
 			return err
 		}
 		if err := s.directory.WriteFile(inventoryName, encoded); err != nil {
@@ -235,19 +250,19 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-func (s *Store) syncSegments(tails map[SegmentID]*tail) error {
+// syncSegments syncs the files of ids, each after writing its buffer if tails has one. It requires syncMutex.
+func (s *Store) syncSegments(ids []SegmentID, tails map[SegmentID]*tail) error {
 	var syncs errgroup.Group
 	syncs.SetLimit(syncConcurrency)
-	for id, buffered := range tails {
+	for _, id := range ids {
 		syncs.Go(func() error {
-			if err := s.writeTail(id, buffered); err != nil {
-				return err
+			if buffered := tails[id]; buffered != nil {
+				if err := s.writeTail(id, buffered); err != nil {
+					return err
+				}
 			}
-			return s.modifyFile(id, vfs.File.SyncData)
+			return s.recordFailure(id, s.unsynced.syncFile(id))
 		})
 	}
-	if err := syncs.Wait(); err != nil {
-		return err
-	}
-	return errors.Join(s.directory.SyncDirectory(bidsDirectory), s.directory.SyncDirectory(archiveDirectory))
+	return syncs.Wait()
 }

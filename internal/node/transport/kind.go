@@ -64,6 +64,9 @@ const (
 	KindFetchHistory
 )
 
+// KindFetchExpiry asks a gateway for its last expired round.
+const KindFetchExpiry Kind = 24
+
 // Triggers, the schedule and the DKG board: 32 to 63.
 const (
 	KindTicks Kind = 32 + iota
@@ -122,6 +125,7 @@ var kindSpecs = [256]kindSpec{
 	// The backfill of a gateway's history.
 	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 2},
 	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 2},
+	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 3},
 
 	// Triggers, the schedule and the DKG board.
 	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 2},

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
@@ -92,7 +90,7 @@ func (l *Log) addSpare(path string) {
 
 // writeZeros syncs small chunks, so that an append never queues behind a large one.
 func (l *Log) writeZeros(path string) error {
-	file, err := l.fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := l.fileSystem.Create(path, datadir.CategoryBulk)
 	if err != nil {
 		return err
 	}

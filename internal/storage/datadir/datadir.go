@@ -119,14 +119,18 @@ func (d *Directory) initialize() error {
 	return d.writeBinding(FormatVersion, damagedNames)
 }
 
+// IsFileSystemEntry reports whether name is one that file systems show in an otherwise empty directory.
+func IsFileSystemEntry(name string) bool {
+	return slices.Contains([]string{"lost+found", ".snapshot", ".snapshots", ".zfs"}, name)
+}
+
 // acquireLock checks the listing first, so that a mistyped path gains no lock file.
 func (d *Directory) acquireLock(allowEmpty bool) error {
 	names, err := d.FS.List(d.Path)
 	if err != nil {
 		return err
 	}
-	// The root of a new ext4 file system holds lost+found.
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	names = slices.DeleteFunc(names, IsFileSystemEntry)
 	initialized := slices.ContainsFunc(names, func(name string) bool {
 		return name == lockName || strings.HasPrefix(name, bindingNames[0])
 	})

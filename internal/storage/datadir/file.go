@@ -201,10 +201,15 @@ func (d *Directory) prepareDirectory(fullPath string) error {
 		return err
 	}
 	for _, name := range names {
-		if isTemporary(name) {
-			if err := d.FS.Remove(d.FS.PathJoin(fullPath, name)); err != nil {
-				return err
-			}
+		if !isTemporary(name) {
+			continue
+		}
+		temporaryPath := d.FS.PathJoin(fullPath, name)
+		if info, err := d.FS.Stat(temporaryPath); err == nil && info.IsDir() {
+			continue // It belongs to another program.
+		}
+		if err := d.FS.Remove(temporaryPath); err != nil {
+			return err
 		}
 	}
 	return SyncDirectory(d.FS, fullPath)

@@ -9,9 +9,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
 const spaceRetryInterval = 100 * time.Millisecond
+
+// CategoryBulk marks a file without which the node can still close and expire rounds. It gets nothing
+// from the reserve, and no space that is freed until the reserve is whole again.
+const CategoryBulk vfs.DiskWriteCategory = "bulk"
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
@@ -25,32 +31,56 @@ func (d *Directory) RetryWhileFull(ctx context.Context) {
 	context.AfterFunc(ctx, func() { d.space.isRetrying.Store(false) })
 }
 
-// IsFull reports whether a write is waiting for space.
-func (d *Directory) IsFull() bool { return d.space.waiterCount.Load() > 0 }
+// KeepReserve is RetryWhileFull for a directory with a reserve, which it fills until ctx ends.
+func (d *Directory) KeepReserve(ctx context.Context) error {
+	d.RetryWhileFull(ctx)
+	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, spaceRetryInterval) {
+		d.space.reserve.refillFiles()
+	}
+	return nil
+}
+
+// IsFull reports whether a write is waiting for space, or has taken space from the reserve.
+// Unlike the disk's usage, this also shows a quota.
+func (d *Directory) IsFull() bool {
+	return d.space.waiterCount.Load() > 0 || d.space.reserve.isDepleted.Load()
+}
 
 // retryingFS repeats the operations that can run out of space.
 type retryingFS struct {
 	vfs.FS
+	reserve     reserve
 	isRetrying  atomic.Bool
 	waiterCount atomic.Int64
 }
 
-func (r *retryingFS) retry(operation func() error) error {
+func (r *retryingFS) tryOperation(category vfs.DiskWriteCategory, operation func() error) error {
+	if category == CategoryBulk && r.reserve.isDepleted.Load() {
+		return syscall.ENOSPC
+	}
 	err := operation()
+	if category != CategoryBulk && isOutOfSpace(err) && len(r.reserve.volumes) > 0 {
+		return r.reserve.runWithSpace(operation)
+	}
+	return err
+}
+
+func (r *retryingFS) retryOperation(category vfs.DiskWriteCategory, operation func() error) error {
+	err := r.tryOperation(category, operation)
 	if !isOutOfSpace(err) {
 		return err
 	}
 	r.waiterCount.Add(1)
 	defer r.waiterCount.Add(-1)
-	for ; isOutOfSpace(err) && r.isRetrying.Load(); err = operation() {
+	for ; isOutOfSpace(err) && r.isRetrying.Load(); err = r.tryOperation(category, operation) {
 		time.Sleep(spaceRetryInterval)
 	}
 	return err
 }
 
-func (r *retryingFS) retryOpen(open func() (vfs.File, error)) (vfs.File, error) {
-	file := &retryingFile{fileSystem: r}
-	err := r.retry(func() (err error) {
+func (r *retryingFS) retryOpen(category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
+	file := &retryingFile{fileSystem: r, category: category}
+	err := r.retryOperation(category, func() (err error) {
 		file.File, err = open()
 		return err
 	})
@@ -61,27 +91,27 @@ func (r *retryingFS) retryOpen(open func() (vfs.File, error)) (vfs.File, error) 
 }
 
 func (r *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return r.retryOpen(func() (vfs.File, error) { return r.FS.Create(name, category) })
+	return r.retryOpen(category, func() (vfs.File, error) { return r.FS.Create(name, category) })
 }
 
 func (r *retryingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return r.retryOpen(func() (vfs.File, error) { return r.FS.OpenReadWrite(name, category, options...) })
+	return r.retryOpen(category, func() (vfs.File, error) { return r.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (r *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return r.retryOpen(func() (vfs.File, error) { return r.FS.ReuseForWrite(oldName, newName, category) })
+	return r.retryOpen(category, func() (vfs.File, error) { return r.FS.ReuseForWrite(oldName, newName, category) })
 }
 
 func (r *retryingFS) Rename(oldName, newName string) error {
-	return r.retry(func() error { return r.FS.Rename(oldName, newName) })
+	return r.retryOperation(vfs.WriteCategoryUnspecified, func() error { return r.FS.Rename(oldName, newName) })
 }
 
 func (r *retryingFS) Link(oldName, newName string) error {
-	return r.retry(func() error { return r.FS.Link(oldName, newName) })
+	return r.retryOperation(vfs.WriteCategoryUnspecified, func() error { return r.FS.Link(oldName, newName) })
 }
 
 func (r *retryingFS) MkdirAll(name string, mode os.FileMode) error {
-	return r.retry(func() error { return r.FS.MkdirAll(name, mode) })
+	return r.retryOperation(vfs.WriteCategoryUnspecified, func() error { return r.FS.MkdirAll(name, mode) })
 }
 
 func (r *retryingFS) Unwrap() vfs.FS { return r.FS }
@@ -89,11 +119,12 @@ func (r *retryingFS) Unwrap() vfs.FS { return r.FS }
 type retryingFile struct {
 	vfs.File
 	fileSystem *retryingFS
+	category   vfs.DiskWriteCategory
 }
 
 // Write continues after the part that fitted.
 func (f *retryingFile) Write(data []byte) (total int, err error) {
-	err = f.fileSystem.retry(func() error {
+	err = f.fileSystem.retryOperation(f.category, func() error {
 		count, err := f.File.Write(data[total:])
 		total += count
 		return err
@@ -102,7 +133,7 @@ func (f *retryingFile) Write(data []byte) (total int, err error) {
 }
 
 func (f *retryingFile) WriteAt(data []byte, offset int64) (count int, err error) {
-	err = f.fileSystem.retry(func() (err error) {
+	err = f.fileSystem.retryOperation(f.category, func() (err error) {
 		count, err = f.File.WriteAt(data, offset)
 		return err
 	})
@@ -110,5 +141,5 @@ func (f *retryingFile) WriteAt(data []byte, offset int64) (count int, err error)
 }
 
 func (f *retryingFile) Preallocate(offset, length int64) error {
-	return f.fileSystem.retry(func() error { return f.File.Preallocate(offset, length) })
+	return f.fileSystem.retryOperation(f.category, func() error { return f.File.Preallocate(offset, length) })
 }

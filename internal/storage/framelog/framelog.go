@@ -173,7 +173,7 @@ func (l *Log) modifyFile(name string, modify func(vfs.File) error) error {
 }
 
 func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
-	_, err := handle.WriteAt(f.encode(l.directory, name), int64(f.offset))
+	_, err := datadir.WriteOverDamage(handle, f.encode(l.directory, name), int64(f.offset))
 	return err
 }
 

@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
 // maxLinkSize exceeds a marker and the longest path.
@@ -45,7 +47,7 @@ func (o *overlay) addDirectory(directory string) error {
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			continue // A running process has removed it. Lock will report that process.
-		case err != nil || entry.Name() == "lost+found":
+		case err != nil || datadir.IsFileSystemEntry(entry.Name()):
 		case info.IsDir():
 			err = o.addDirectory(path)
 		default:

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -94,24 +95,13 @@ func (d *Directory) getCoveredSize(name string) (int64, error) {
 	}
 	defer parityFile.Close()
 	size, err := readCoveredSize(parityFile)
+	if errors.Is(err, syscall.EISDIR) {
+		return 0, nil // Another program has chosen this name.
+	}
 	if err == nil {
 		d.coveredSizes[name] = size
 	}
 	return size, err
-}
-
-// ProtectFiles writes the parity of every file that is new or has grown.
-func (d *Directory) ProtectFiles() error {
-	names, err := d.fileSystem.List(d.path)
-	for _, name := range names {
-		if name == temporaryName || strings.HasSuffix(name, Suffix) {
-			continue
-		}
-		if err := d.ProtectFile(name); err != nil {
-			return fmt.Errorf("write parity of %s: %w", name, err)
-		}
-	}
-	return err
 }
 
 // ProtectFile writes the parity of a file that is new or has grown.
@@ -239,9 +229,26 @@ func (d *Directory) writePages(name string, s *stripe, indexes []int) error {
 	}
 	for _, index := range indexes {
 		offset := int64(index) * pageSize
-		if _, err := file.WriteAt(s.pages[index][:min(pageSize, s.size-offset)], s.offset+offset); err != nil {
+		if err := writePage(file, s.pages[index][:min(pageSize, s.size-offset)], s.offset+offset); err != nil {
 			return errors.Join(err, file.Close())
 		}
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// writePage also replaces a file's unreadable last block. The kernel reads a block before it changes a
+// part of it, unless the file ends before that block. The parity restores a file that a crash leaves truncated.
+func writePage(file vfs.File, page []byte, offset int64) error {
+	_, err := file.WriteAt(page, offset)
+	if !errors.Is(err, syscall.EIO) || len(page) == pageSize {
+		return err
+	}
+	if info, statErr := file.Stat(); statErr != nil || info.Size() > offset+int64(len(page)) {
+		return datadir.ClassifyReadError(err) // The block also holds appended bytes that have no parity yet.
+	}
+	if err := syscall.Ftruncate(int(file.Fd()), offset); err != nil {
+		return fmt.Errorf("remove the unreadable block at offset %d: %w", offset, err)
+	}
+	_, err = file.WriteAt(page, offset)
+	return err
 }

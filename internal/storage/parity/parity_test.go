@@ -3,6 +3,7 @@ package parity
 import (
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -38,7 +39,7 @@ func createProtectedFile(t testing.TB, size int) (vfs.FS, []byte) {
 	disk, data := vfs.NewMem(), make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // Never fails.
 	writeFile(t, disk, "/file", data)
-	require.NoError(t, NewDirectory(disk, "/").ProtectFiles())
+	require.NoError(t, NewDirectory(disk, "/").ProtectFile("file"))
 	return disk, data
 }
 
@@ -104,7 +105,7 @@ func TestGrowthDoesNotPreserveEarlierDamage(t *testing.T) {
 	writeFile(t, disk, "/file", expected)
 	require.NoError(t, faultfs.FlipBit(disk, "/file", 10))
 	directory := NewDirectory(disk, "/")
-	require.NoError(t, directory.ProtectFiles())
+	require.NoError(t, directory.ProtectFile("file"))
 	require.NoError(t, faultfs.FlipBit(disk, "/file", 5003))
 	_, err := directory.RepairFile("file")
 	require.NoError(t, err)
@@ -153,4 +154,17 @@ func BenchmarkEncodeFile(b *testing.B) {
 	for b.Loop() {
 		require.NoError(b, encodeFile(io.Discard, file, size))
 	}
+}
+
+func TestUnreadableLastBlockIsRewritten(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	disk, expected := faultfs.NewPageCacheFS(vfs.Default, path), slices.Repeat([]byte{1}, pageSize+100)
+	writeFile(t, disk, path, expected)
+	directory := NewDirectory(disk, filepath.Dir(path))
+	require.NoError(t, directory.ProtectFile("file"))
+	disk.BreakBlock(pageSize)
+	_, err := directory.RepairFile("file")
+	require.NoError(t, err)
+	require.Equal(t, expected, readFile(t, disk, path))
+	require.True(t, disk.IsDurable())
 }

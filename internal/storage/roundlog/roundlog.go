@@ -207,7 +207,7 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 			encodeRecord(l.directory, buffer[getOffset(segment, round)-start:][:recordSize], &records[0])
 			records = records[1:]
 		}
-		if _, err := file.WriteAt(buffer, start); err != nil {
+		if _, err := datadir.WriteOverDamage(file, buffer, start); err != nil {
 			return err
 		}
 	}
@@ -224,7 +224,7 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 	header := encodeHeader(l.directory, segment, l.durable)
 	l.mutex.Unlock()
 	// The header becomes durable with the next fsync or the kernel's write-back.
-	_, err = file.WriteAt(header, 0)
+	_, err = datadir.WriteOverDamage(file, header, 0)
 	return err
 }
 

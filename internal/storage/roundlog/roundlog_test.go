@@ -389,3 +389,19 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestRoundsOfAnUnreadableBlockCanBeStoredAgain(t *testing.T) {
+	disk := faultfs.NewPageCacheFS(vfs.NewMem(), getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
+	log := openTestLog(t, disk)
+	require.NoError(t, storeRounds(log, 1, 3))
+	disk.BreakBlock(0)
+	disk.BreakBlock(getOffset(log.getSegment(1), 1))
+	_, err := log.ReadRange(1, 3)
+	require.NoError(t, err)
+	require.Empty(t, log.GetRanges())
+
+	require.NoError(t, storeRounds(log, 1, 3))
+	records, err := log.ReadRange(1, 3)
+	require.NoError(t, err)
+	require.Equal(t, makeRecords(1, 3), records)
+}

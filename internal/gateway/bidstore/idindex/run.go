@@ -222,7 +222,7 @@ type runWriter struct {
 func createRun(directory *datadir.Directory) (*runWriter, error) {
 	// The ID's range keeps every page ID from being 0, which marks an empty cache slot.
 	w := &runWriter{directory: directory, summary: runSummary{ID: rand.Uint64()>>1 + 1, FirstRound: math.MaxUint64}}
-	file, err := directory.FS.Create(directory.Join(w.summary.getName()), vfs.WriteCategoryUnspecified)
+	file, err := directory.FS.Create(directory.Join(w.summary.getName()), datadir.CategoryBulk)
 	if err != nil {
 		return nil, err
 	}

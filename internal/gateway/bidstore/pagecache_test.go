@@ -1,0 +1,68 @@
+package bidstore
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+)
+
+func openStoreWithPageCache(t *testing.T) (*Store, *faultfs.PageCacheFS) {
+	disk := faultfs.NewPageCacheFS(vfs.NewMem(), testID.String())
+	return openStore(t, disk), disk
+}
+
+func TestEveryUnreadableBlockIsRepairedInPlace(t *testing.T) {
+	const bidCount = 30
+	for offset := int64(0); offset < int64(bidCount*testRecordSize); offset += datadir.BlockSize {
+		for _, laterCount := range []int{0, 20} {
+			t.Run(fmt.Sprintf("offset %d, %d later bids", offset, laterCount), func(t *testing.T) {
+				s, disk := openStoreWithPageCache(t)
+				peer := openStore(t, vfs.NewMem())
+				require.NoError(t, appendBids(peer, 0, bidCount+laterCount))
+				require.NoError(t, appendBids(s, 0, bidCount))
+				require.NoError(t, s.Sync())
+
+				disk.BreakBlock(offset)
+				require.NoError(t, appendBids(s, bidCount, bidCount+laterCount))
+				require.NoError(t, s.Sync())
+				connectStore(s, new(int), peer)
+				requireBidCount(t, s, bidCount+laterCount)
+				require.NoError(t, s.Sync())
+				require.True(t, s.GetInventory().FindMissing(peer.view).IsEmpty())
+			})
+		}
+	}
+}
+
+func TestInventoryClaimsNothingThatAFailedFsyncLeftInThePageCache(t *testing.T) {
+	failed, disk := openStoreWithPageCache(t)
+	peer := openStore(t, vfs.NewMem())
+	require.NoError(t, appendBids(peer, 0, 3))
+	require.NoError(t, failed.Load(peer.view))
+	connectStore(failed, new(int), peer)
+	requireBidCount(t, failed, 3)
+	disk.FailWriteback()
+	require.Error(t, failed.Sync())
+	require.NoError(t, failed.directory.Close())
+
+	restarted := openStore(t, disk)
+	require.NoError(t, restarted.Load(peer.view))
+	require.NoError(t, restarted.Repair(t.Context(), testID, nil))
+	require.NoError(t, restarted.Sync())
+	require.True(t, restarted.GetInventory().FindMissing(peer.view).IsEmpty())
+	require.True(t, disk.IsDurable())
+}
+
+func TestFailedWritebackBeforeTheSyncIsNoticed(t *testing.T) {
+	s, disk := openStoreWithPageCache(t)
+	require.NoError(t, appendBids(s, 0, writeSize/testRecordSize+1))
+	require.NoError(t, s.writeLongTails())
+	disk.FailWriteback()
+	require.Error(t, s.Sync())
+	require.True(t, s.GetInventory().FindMissing(s.view).Contains(testID))
+}

@@ -1,0 +1,33 @@
+package datadir
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// WriteOverDamage is WriteAt for a file of checksummed records that may end in zeros.
+//
+// The kernel reads a block before it changes a part of it, so a write that starts or ends in an
+// unreadable block fails, however often it is repeated. Such a block is replaced with zeros first.
+// hasErased then tells the caller that the other records in that block are gone for certain.
+func WriteOverDamage(file vfs.File, data []byte, offset int64) (hasErased bool, err error) {
+	if _, err = file.WriteAt(data, offset); !errors.Is(err, syscall.EIO) {
+		return false, err
+	}
+	for _, edgeOffset := range []int64{offset, offset + int64(len(data)) - 1} {
+		blockOffset := edgeOffset / BlockSize * BlockSize
+		if _, readErr := file.ReadAt(make([]byte, BlockSize), blockOffset); !errors.Is(readErr, syscall.EIO) {
+			continue
+		}
+		hasErased = true
+		if _, err := file.WriteAt(make([]byte, BlockSize), blockOffset); err != nil {
+			return true, err
+		}
+	}
+	if hasErased {
+		_, err = file.WriteAt(data, offset)
+	}
+	return hasErased, err
+}

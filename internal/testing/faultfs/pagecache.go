@@ -1,0 +1,152 @@
+package faultfs
+
+import (
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const cacheBlockSize = 4 << 10
+
+type blockState int
+
+const (
+	blockDurable blockState = iota
+	blockDirty
+	// A block whose writeback has failed is readable, but no fsync writes it.
+	blockCachedOnly
+	blockUnreadable
+)
+
+// PageCacheFS models how Linux treats failing blocks, for one file.
+type PageCacheFS struct {
+	vfs.FS
+	suffix string
+
+	mutex     sync.Mutex
+	blocks    map[int64]blockState
+	openCount int
+	// hasUnreportedError makes the next fsync fail.
+	hasUnreportedError bool
+}
+
+// NewPageCacheFS models the file whose path ends in suffix.
+func NewPageCacheFS(inner vfs.FS, suffix string) *PageCacheFS {
+	return &PageCacheFS{FS: inner, suffix: suffix, blocks: map[int64]blockState{}}
+}
+
+// BreakBlock makes the block at offset unreadable until one write covers all of it.
+func (p *PageCacheFS) BreakBlock(offset int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.blocks[offset/cacheBlockSize] = blockUnreadable
+}
+
+// FailWriteback marks the dirty blocks clean without writing them. The kernel keeps the
+// error in the inode, which it may evict unless the file is open.
+func (p *PageCacheFS) FailWriteback() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cleanBlocks(blockCachedOnly)
+	p.hasUnreportedError = p.openCount > 0
+}
+
+func (p *PageCacheFS) cleanBlocks(result blockState) {
+	for index, state := range p.blocks {
+		if state == blockDirty {
+			p.blocks[index] = result
+		}
+	}
+}
+
+// IsDurable reports whether the disk holds everything that WriteAt has written.
+func (p *PageCacheFS) IsDurable() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, state := range p.blocks {
+		if state != blockDurable {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *PageCacheFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+	if err != nil || !strings.HasSuffix(name, p.suffix) {
+		return file, err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.openCount++
+	return cachedFile{file, p}, nil
+}
+
+// Open implements vfs.FS.
+func (p *PageCacheFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := p.FS.Open(name, options...)
+	return p.wrapFile(name, file, err)
+}
+
+// OpenReadWrite implements vfs.FS.
+func (p *PageCacheFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := p.FS.OpenReadWrite(name, category, options...)
+	return p.wrapFile(name, file, err)
+}
+
+type cachedFile struct {
+	vfs.File
+	cache *PageCacheFS
+}
+
+func (f cachedFile) Close() error {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	f.cache.openCount--
+	return f.File.Close()
+}
+
+func (f cachedFile) ReadAt(data []byte, offset int64) (int, error) {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	for index := offset / cacheBlockSize; index*cacheBlockSize < offset+int64(len(data)); index++ {
+		if f.cache.blocks[index] == blockUnreadable {
+			count, _ := f.File.ReadAt(data[:max(0, index*cacheBlockSize-offset)], offset)
+			return count, syscall.EIO
+		}
+	}
+	return f.File.ReadAt(data, offset)
+}
+
+// WriteAt follows ext4, which first reads a block that the write covers only partly.
+func (f cachedFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	end := offset + int64(len(data))
+	for index := offset / cacheBlockSize; index*cacheBlockSize < end; index++ {
+		isPartial := index*cacheBlockSize < offset || end < (index+1)*cacheBlockSize
+		if isPartial && f.cache.blocks[index] == blockUnreadable && index*cacheBlockSize < info.Size() {
+			return 0, syscall.EIO
+		}
+		f.cache.blocks[index] = blockDirty
+	}
+	return f.File.WriteAt(data, offset)
+}
+
+func (f cachedFile) Sync() error { return f.SyncData() }
+
+func (f cachedFile) SyncData() error {
+	f.cache.mutex.Lock()
+	defer f.cache.mutex.Unlock()
+	if f.cache.hasUnreportedError {
+		f.cache.hasUnreportedError = false
+		return syscall.EIO
+	}
+	f.cache.cleanBlocks(blockDurable)
+	return f.File.SyncData()
+}
