@@ -67,5 +67,14 @@ func verifyClaims(signed string, claims jwt.Claims, signer network.Identity, now
 	if errors.Is(err, jwt.ErrTokenInvalidAudience) {
 		return fmt.Errorf("%w: it was issued for another market, network or gateway", err)
 	}
+	if expiry, _ := claims.GetExpirationTime(); errors.Is(err, jwt.ErrTokenExpired) && expiry != nil {
+		return fmt.Errorf("%w: it expired at %s", err, describeExpiry(expiry.Time, now))
+	}
 	return err
+}
+
+// describeExpiry names the clocks too: an expiry comes from the issuer's clock, so a wrong one looks like an old token.
+func describeExpiry(expiry, now time.Time) string {
+	return fmt.Sprintf("%s, and the verifier's clock shows %s; if that is unexpected, check the clocks of the client and the issuer",
+		expiry.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 }

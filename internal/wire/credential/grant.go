@@ -127,7 +127,7 @@ func verifyGrant(signed string, root network.Identity, audience string, now time
 	grant, err := claims.readGrant()
 	// Unlike a token, a grant lasts far longer than any clock skew, so it gets no leeway.
 	if err == nil && now.After(grant.ExpiresAt) {
-		err = fmt.Errorf("credential %q expired at %s", grant.Name, grant.ExpiresAt.Format(time.RFC3339))
+		err = fmt.Errorf("credential %q expired at %s", grant.Name, describeExpiry(grant.ExpiresAt, now))
 	}
 	return grant, err
 }
@@ -150,7 +150,7 @@ func Authenticate(
 	}
 	expiry, err := verifyToken(bearer, root, marketID, gateway, now)
 	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
-		err = fmt.Errorf("the token expires at %s: %w", expiry.UTC().Format(time.RFC3339), ErrRootTokenTooLong)
+		err = fmt.Errorf("%w: this one expires at %s", ErrRootTokenTooLong, describeExpiry(expiry, now))
 	}
 	return Grant{Name: RootName, ID: ID(root), Issuer: root}, err
 }

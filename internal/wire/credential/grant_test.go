@@ -42,6 +42,20 @@ func TestDelegatedTokenHasOnlyItsScopesUntilItsGrantExpires(t *testing.T) {
 	require.ErrorContains(t, err, "expired")
 }
 
+func TestRefusalThatAWrongClockCanCauseNamesTheClock(t *testing.T) {
+	root, reader := Credential{Key: rootKey}, issueReader(t, rootKey, testNetworkID)
+	for bearer, clientSlowness := range map[string]time.Duration{
+		issueBearer(t, root, time.Minute):          time.Hour,
+		issueBearer(t, root, MaxRootTokenLifetime): -time.Hour,
+		issueBearer(t, reader, time.Minute):        30 * time.Minute,
+		issueBearer(t, reader, time.Hour):          61 * time.Minute,
+		issueBearer(t, reader, 3*time.Hour):        2 * time.Hour,
+	} {
+		_, err := authenticateAfter(bearer, clientSlowness)
+		require.ErrorContains(t, err, "check the clocks of the client", clientSlowness)
+	}
+}
+
 func TestAuthenticateRefuses(t *testing.T) {
 	reader := issueReader(t, rootKey, testNetworkID)
 	for name, bearer := range map[string]string{
