@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -52,7 +54,8 @@ func writePrivateOutput(command *cobra.Command, path string, write func(io.Write
 
 // addExportFlag adds --export-dir to "round stream". The result exports one round, if the flag is set.
 func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
-	directory := command.Flags().String("export-dir", "", "also write each round to `DIRECTORY`/round-N.jsonl, as \"round export\" does")
+	directory := command.Flags().String("export-dir", "",
+		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if *directory == "" {
 			return nil
@@ -66,9 +69,28 @@ func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) e
 		round := opened.Release.Round
 		// A stream has no timeout, but it must not hang in silence.
 		defer time.AfterFunc(defaultTimeout, func() { printNote(command, "waiting for the proof of round %d, to export it", round) }).Stop()
-		path := filepath.Join(*directory, fmt.Sprintf("round-%d.jsonl", round))
+		path := getExportPath(*directory, round)
+		if err := createDurableDirectory(filepath.Dir(path)); err != nil {
+			return err
+		}
 		return writePrivateOutput(command, path, func(output io.Writer) error { return s.client.ExportRound(s.ctx, output, opened) })
 	}
+}
+
+// roundsPerExportDirectory rounds take under three hours at one a second, so a year has about 3,200 directories.
+const roundsPerExportDirectory = 10_000
+
+func getExportPath(directory string, round network.Round) string {
+	firstRound := round - round%roundsPerExportDirectory
+	return filepath.Join(directory, fmt.Sprintf("%010d", firstRound), fmt.Sprintf("round-%d.jsonl", round))
+}
+
+// createDurableDirectory also syncs the parent of an existing path, because the process that created it may have crashed first.
+func createDurableDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return datadir.SyncDirectory(vfs.Default, filepath.Dir(path))
 }
 
 type auditOutput struct {
