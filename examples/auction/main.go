@@ -13,14 +13,15 @@ import (
 )
 
 type settings struct {
-	networkFile, keyFile, directory  string
-	firstRound, supply, reservePrice uint64
+	networkFile, market, keyFile, directory string
+	firstRound, supply, reservePrice        uint64
 }
 
 func main() {
 	var settings settings
 	flag.StringVar(&settings.networkFile, "network", "network.json", "the network file")
-	flag.StringVar(&settings.keyFile, "key", "exchange.key", "a key that may read bids")
+	flag.StringVar(&settings.keyFile, "key", "exchange.key", "a credential with the scope read-bids, or the root key")
+	flag.StringVar(&settings.market, "market", "", "the name of the market (default: the default market)")
 	flag.StringVar(&settings.directory, "dir", "settlements", "the directory of the cursor, the settlements and the evidence")
 	flag.Uint64Var(&settings.firstRound, "from", 0, "the first round, unless there is a cursor (default: the next one)")
 	flag.Uint64Var(&settings.supply, "supply", 100, "the units that each round sells")

@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/examples/auction/uniformprice"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -56,6 +60,40 @@ func TestServiceSettlesEachRoundOnceAcrossRestarts(t *testing.T) {
 		require.Equal(t, receipt.Round, settled.Round)
 		require.Equal(t, uniformprice.Result{Price: price, Fills: []uniformprice.Fill{fill}}, settled.Result)
 		require.False(t, settled.OpenedAt.Before(cluster.Genesis.GetTriggerTime(receipt.Round)))
-		require.FileExists(t, filepath.Join(options.directory, fmt.Sprintf("round-%d.jsonl", receipt.Round)))
+		require.FileExists(t, filepath.Join(options.directory, "0000000000", fmt.Sprintf("round-%d.jsonl", receipt.Round)))
 	}
+}
+
+func TestServiceVoidsAnIncompleteRoundAndGoesOn(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{RegistryCount: 1, GatewayCount: 3})
+	connection, _ := devnettest.Connect(t, cluster)
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte(`{"order":"a","quantity":25,"price":900}`))
+	require.NoError(t, err)
+	_, _, err = connection.CheckInclusion(ctx, receipt.Round, receipt.BidHash)
+	require.NoError(t, err)
+
+	gateways := cluster.GetNodes(network.RoleGateway)
+	gateways[1].Kill()
+	gateways[2].Kill()
+	for _, lost := range gateways[1:] {
+		require.NoError(t, errors.Join(os.RemoveAll(cluster.Join("nodes", lost.Name, "data")), lost.Start()))
+	}
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	wait.Until(t, func() error {
+		output, err := exec.CommandContext(ctx, executable, "admin", "recover", "--admin", gateways[0].AdminURL).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+
+	options := settings{
+		networkFile: cluster.Join(devnet.NetworkFileName), keyFile: cluster.Join(devnet.ExchangeKeyFileName),
+		directory: t.TempDir(), firstRound: uint64(receipt.Round) + 1, supply: 10,
+	}
+	first, second := runUntilSettlement(t, options), runUntilSettlement(t, options)
+	require.True(t, first.IsVoid && second.IsVoid)
+	require.Greater(t, second.Round, first.Round)
 }

@@ -20,10 +20,14 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const cursorFileName = "cursor.json"
+const (
+	cursorFileName     = "cursor.json"
+	roundsPerDirectory = 10_000
+)
 
 type cursor struct {
-	NetworkID network.Hash  `json:"network_id"`
+	// MarketID is the network ID for the default market.
+	MarketID  network.Hash  `json:"network_id"`
 	NextRound network.Round `json:"next_round"`
 }
 
@@ -45,16 +49,17 @@ type service struct {
 // settleRounds runs until ctx ends. The SDK handles node failures and key changes.
 func settleRounds(ctx context.Context, settings settings, output io.Writer) error {
 	genesis, genesisErr := network.LoadGenesis(settings.networkFile)
-	key, keyErr := client.LoadKey(settings.keyFile)
-	if err := errors.Join(genesisErr, keyErr, os.MkdirAll(settings.directory, 0o700)); err != nil {
+	credential, credentialErr := client.LoadCredential(settings.keyFile)
+	if err := errors.Join(genesisErr, credentialErr, os.MkdirAll(settings.directory, 0o700)); err != nil {
 		return err
 	}
-	tuvalo, err := client.New(genesis, client.Options{})
+	// After a recovery of the gateways a round may lack bids. The service voids such a round and goes on.
+	tuvalo, err := client.Connect(ctx, genesis, client.Options{Market: settings.market, AcceptIncomplete: true})
 	if err != nil {
 		return err
 	}
 	defer tuvalo.Close()
-	exchange, err := tuvalo.NewExchange(key)
+	exchange, err := tuvalo.NewExchangeWithCredential(credential)
 	if err != nil {
 		return err
 	}
@@ -64,7 +69,7 @@ func settleRounds(ctx context.Context, settings settings, output io.Writer) erro
 		return err
 	}
 	for opened, err := range exchange.OpenRounds(ctx, first) {
-		if err == nil && len(opened.Bids) > 0 {
+		if err == nil && (len(opened.Bids) > 0 || opened.Root.MayBeIncomplete) {
 			err = s.settleRound(ctx, opened, output)
 		}
 		if err != nil {
@@ -93,14 +98,14 @@ func (s *service) findFirstRound(ctx context.Context) (first network.Round, err 
 	if err := cmp.Or(err, json.Unmarshal(data, &saved)); err != nil {
 		return 0, fmt.Errorf("read %s: %w", path, err)
 	}
-	if saved.NetworkID != s.tuvalo.GetChain().ID {
-		return 0, fmt.Errorf("%s belongs to the network %s", path, saved.NetworkID)
+	if saved.MarketID != s.tuvalo.GetChain().MarketID {
+		return 0, fmt.Errorf("%s belongs to the network or market %s", path, saved.MarketID)
 	}
 	return saved.NextRound, nil
 }
 
 func (s *service) saveCursor(next network.Round) error {
-	return s.writeJSON(cursorFileName, cursor{s.tuvalo.GetChain().ID, next})
+	return s.writeJSON(cursorFileName, cursor{s.tuvalo.GetChain().MarketID, next})
 }
 
 // settleRound saves the round's evidence and audits it. The sale is computed from the audited
@@ -110,7 +115,11 @@ func (s *service) saveCursor(next network.Round) error {
 // could make a colluding trader's bid win or lose. A service that saves no evidence calls opened.RecomputeRound.
 func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, output io.Writer) error {
 	round := opened.Release.Round
-	exportName := fmt.Sprintf("round-%d.jsonl", round)
+	subdirectory := fmt.Sprintf("%010d", round-round%roundsPerDirectory)
+	if err := errors.Join(os.MkdirAll(filepath.Join(s.directory, subdirectory), 0o700), syncDirectory(s.directory)); err != nil {
+		return err
+	}
+	exportName := filepath.Join(subdirectory, fmt.Sprintf("round-%d.jsonl", round))
 	err := s.writeFile(exportName, func(file io.Writer) error { return s.tuvalo.ExportRound(ctx, file, opened) })
 	if err != nil {
 		return err
@@ -121,7 +130,7 @@ func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, o
 	}
 	defer export.Close()
 	var bids []uniformprice.Bid
-	audit, err := proof.AuditRound(ctx, s.tuvalo.GetChain().Genesis, export, func(audited proof.AuditedBid) error {
+	audit, err := proof.AuditMarketRound(ctx, s.tuvalo.GetChain(), export, func(audited proof.AuditedBid) error {
 		bids = append(bids, uniformprice.Bid{Trader: audited.Sealed.Trader, Payload: audited.Payload})
 		return nil
 	})
@@ -135,7 +144,7 @@ func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, o
 	if !settled.IsVoid {
 		settled.Result = uniformprice.Settle(bids, s.supply, s.reservePrice)
 	}
-	if err := s.writeJSON(fmt.Sprintf("settlement-%d.json", round), settled); err != nil {
+	if err := s.writeJSON(filepath.Join(subdirectory, fmt.Sprintf("settlement-%d.json", round)), settled); err != nil {
 		return err
 	}
 	return json.NewEncoder(output).Encode(settled)
@@ -147,7 +156,8 @@ func (s *service) writeJSON(name string, value any) error {
 
 // writeFile replaces a file atomically and durably, so that the cursor cannot outlive a settlement before it.
 func (s *service) writeFile(name string, write func(io.Writer) error) error {
-	file, err := renameio.TempFile(s.directory, filepath.Join(s.directory, name))
+	path := filepath.Join(s.directory, name)
+	file, err := renameio.TempFile(filepath.Dir(path), path)
 	if err != nil {
 		return err
 	}
@@ -157,7 +167,11 @@ func (s *service) writeFile(name string, write func(io.Writer) error) error {
 	if err := errors.Join(err, file.Cleanup()); err != nil {
 		return err
 	}
-	directory, err := os.Open(s.directory)
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
