@@ -35,6 +35,7 @@ import (
 // Size limits, in bytes.
 const (
 	MaxPayloadSize = 16384
+	MinSealedSize  = minSizeClass + overhead
 	MaxSealedSize  = MaxPayloadSize + overhead
 )
 

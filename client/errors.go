@@ -33,6 +33,8 @@ var (
 	ErrLowOnSpace     = fmt.Errorf("storage %w", ErrRateLimited)
 	ErrRoundFull      = errors.New("round full")
 	ErrMarketRetiring = errors.New("market retiring")
+	// ErrRoundShareUsed should not be retried, because retries would use up the trader's reserve for cancellations.
+	ErrRoundShareUsed = errors.New("share of the round used up")
 )
 
 var (
@@ -48,22 +50,23 @@ var (
 )
 
 var refusalReasons = map[tuvalov1.RefusalReason]error{
-	tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED:       ErrMalformed,
-	tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED:       ErrOversized,
-	tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE:   ErrBadSignature,
-	tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED:    ErrNotEnrolled,
-	tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:     ErrUnscheduled,
-	tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH:     ErrWrongEpoch,
-	tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE:        ErrTooLate,
-	tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT:     ErrIDConflict,
-	tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED:    ErrRateLimited,
-	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL:      ErrRoundFull,
-	tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING: ErrMarketRetiring,
+	tuvalov1.RefusalReason_REFUSAL_REASON_MALFORMED:        ErrMalformed,
+	tuvalov1.RefusalReason_REFUSAL_REASON_OVERSIZED:        ErrOversized,
+	tuvalov1.RefusalReason_REFUSAL_REASON_BAD_SIGNATURE:    ErrBadSignature,
+	tuvalov1.RefusalReason_REFUSAL_REASON_NOT_ENROLLED:     ErrNotEnrolled,
+	tuvalov1.RefusalReason_REFUSAL_REASON_UNSCHEDULED:      ErrUnscheduled,
+	tuvalov1.RefusalReason_REFUSAL_REASON_WRONG_EPOCH:      ErrWrongEpoch,
+	tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE:         ErrTooLate,
+	tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT:      ErrIDConflict,
+	tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED:     ErrRateLimited,
+	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL:       ErrRoundFull,
+	tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING:  ErrMarketRetiring,
+	tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED: ErrRoundShareUsed,
 }
 
 // RefusalError reports an explicit refusal. The call that returned it has stored nothing.
 type RefusalError struct {
-	// Reason is one of ErrMalformed to ErrMarketRetiring.
+	// Reason is one of ErrMalformed to ErrRoundShareUsed.
 	Reason  error
 	Message string
 	// LastScheduledRound is set for a round beyond the schedule.

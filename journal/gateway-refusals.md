@@ -35,3 +35,18 @@ What a replica can lack, and what the gateway does first:
   applied it yet. A refund is not exact with `rate.Limiter`. So a bid reserves a token while in flight, copies share the
   reservation, and the token is taken only when the log answers "stored as new".
 - Replicating the buckets would make the limit exact over all gateways, but puts a clock into the state machine. The limit is per gateway.
+
+## A used-up share of a round
+
+It was reported as `RATE_LIMITED`, so a client retried until the cutoff without any chance. The trader could not cancel either, because a
+cancellation is one more sealed bid, which no gateway can tell from an order.
+
+| Option | Verdict |
+|---|---|
+| Report `ROUND_FULL` | Clients take that as final for every copy of the bid. The share is per gateway, so a hedged copy could still be stored |
+| A fixed number of further bids | The flood that used up the share takes those too |
+| A flag with which a trader spends its reserve | Needs a new option in the API, both SDKs and the CLI, and helps no released client |
+| **A reason of its own, and a reserve of small bids that refills** | Chosen. A cancellation passes at most a second after the flood has stopped |
+
+The reserve ends after 12,000 bids, or a trader could fill a day-ahead round at one bid a second. On a devnet with one gateway, a trader
+with the rate 200 stored 740 bids of 16 KiB, was refused, and had its next small bid stored.

@@ -38,6 +38,7 @@ var refusalForms = map[bidlog.Verdict]struct {
 	bidlog.VerdictTooLate:        {label: "too_late", reason: tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE},
 	bidlog.VerdictIDConflict:     {label: "id_conflict", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ID_CONFLICT},
 	bidlog.VerdictMarketRetiring: {label: "market_retiring", reason: tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING},
+	bidlog.VerdictRoundShareUsed: {label: "round_share_used", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED},
 	bidlog.VerdictRoundFull:      {label: "round_full", reason: tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_FULL},
 	bidlog.VerdictExpired:        {label: "expired", reason: tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED},
 	bidlog.VerdictRateLimited:    {"rate_limited", tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.Limit_LIMIT_TRADER},

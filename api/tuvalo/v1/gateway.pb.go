@@ -27,7 +27,7 @@ type Limit int32
 
 const (
 	Limit_LIMIT_UNSPECIFIED Limit = 0
-	// The trader's bids per second, bytes per second or share of the round.
+	// The trader's bids per second or bytes per second.
 	Limit_LIMIT_TRADER Limit = 1
 	// The gateway is overloaded.
 	Limit_LIMIT_GATEWAY_LOAD Limit = 2
@@ -97,6 +97,8 @@ const (
 	RefusalReason_REFUSAL_REASON_EXPIRED RefusalReason = 11
 	// The market admits no new bids.
 	RefusalReason_REFUSAL_REASON_MARKET_RETIRING RefusalReason = 50
+	// The trader has used up its share of the round. Do not retry: the small reserve that remains is for cancellations.
+	RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED RefusalReason = 90
 )
 
 // Enum value maps for RefusalReason.
@@ -115,21 +117,23 @@ var (
 		10: "REFUSAL_REASON_ROUND_FULL",
 		11: "REFUSAL_REASON_EXPIRED",
 		50: "REFUSAL_REASON_MARKET_RETIRING",
+		90: "REFUSAL_REASON_ROUND_SHARE_USED",
 	}
 	RefusalReason_value = map[string]int32{
-		"REFUSAL_REASON_UNSPECIFIED":     0,
-		"REFUSAL_REASON_MALFORMED":       1,
-		"REFUSAL_REASON_OVERSIZED":       2,
-		"REFUSAL_REASON_BAD_SIGNATURE":   3,
-		"REFUSAL_REASON_NOT_ENROLLED":    4,
-		"REFUSAL_REASON_UNSCHEDULED":     5,
-		"REFUSAL_REASON_WRONG_EPOCH":     6,
-		"REFUSAL_REASON_TOO_LATE":        7,
-		"REFUSAL_REASON_ID_CONFLICT":     8,
-		"REFUSAL_REASON_RATE_LIMITED":    9,
-		"REFUSAL_REASON_ROUND_FULL":      10,
-		"REFUSAL_REASON_EXPIRED":         11,
-		"REFUSAL_REASON_MARKET_RETIRING": 50,
+		"REFUSAL_REASON_UNSPECIFIED":      0,
+		"REFUSAL_REASON_MALFORMED":        1,
+		"REFUSAL_REASON_OVERSIZED":        2,
+		"REFUSAL_REASON_BAD_SIGNATURE":    3,
+		"REFUSAL_REASON_NOT_ENROLLED":     4,
+		"REFUSAL_REASON_UNSCHEDULED":      5,
+		"REFUSAL_REASON_WRONG_EPOCH":      6,
+		"REFUSAL_REASON_TOO_LATE":         7,
+		"REFUSAL_REASON_ID_CONFLICT":      8,
+		"REFUSAL_REASON_RATE_LIMITED":     9,
+		"REFUSAL_REASON_ROUND_FULL":       10,
+		"REFUSAL_REASON_EXPIRED":          11,
+		"REFUSAL_REASON_MARKET_RETIRING":  50,
+		"REFUSAL_REASON_ROUND_SHARE_USED": 90,
 	}
 )
 
@@ -2410,7 +2414,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11LIMIT_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fLIMIT_TRADER\x10\x01\x12\x16\n" +
 	"\x12LIMIT_GATEWAY_LOAD\x10\x02\x12\x14\n" +
-	"\x10LIMIT_DISK_SPACE\x10\x03*\xab\x03\n" +
+	"\x10LIMIT_DISK_SPACE\x10\x03*\xd0\x03\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18REFUSAL_REASON_MALFORMED\x10\x01\x12\x1c\n" +
@@ -2425,7 +2429,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x19REFUSAL_REASON_ROUND_FULL\x10\n" +
 	"\x12\x1a\n" +
 	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12\"\n" +
-	"\x1eREFUSAL_REASON_MARKET_RETIRING\x1022\xc0\x02\n" +
+	"\x1eREFUSAL_REASON_MARKET_RETIRING\x102\x12#\n" +
+	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z2\xc0\x02\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +

@@ -141,8 +141,9 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 	}
 
 	space := b.GetSpace()
-	reserved, limited := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
+	reserved, limited, excess := b.limiter.reserveBudgets(outcomes, space.BytesPerSecond/float64(b.DefaultBidsPerSecond), time.Now())
 	b.refuseUnlessStored(ctx, limited, bidlog.VerdictRateLimited)
+	b.refuseUnlessStored(ctx, excess, bidlog.VerdictRoundShareUsed)
 	b.storeBids(ctx, b.selectWithSpace(ctx, b.selectTimely(ctx, reserved), space))
 }
 

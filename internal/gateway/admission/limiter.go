@@ -15,10 +15,6 @@ import (
 const (
 	// sustainedBytesPerBid, times a trader's bid rate, is its byte rate. A burst may consist of the largest bids.
 	sustainedBytesPerBid = 1 << 10
-	// One round takes roundShareSeconds of a trader's sustained bytes, and at least minRoundShare. Rounds are open
-	// for about an hour, in which a trader could otherwise fill one alone.
-	roundShareSeconds = 60
-	minRoundShare     = 12_000 * minBidWeight
 	// limiterPruneInterval is how often closed rounds and the budgets of idle traders are dropped.
 	limiterPruneInterval = 20 * time.Second
 )
@@ -38,17 +34,19 @@ type limiter struct {
 type budget struct {
 	bids, bytes                  *rate.Limiter
 	reservedCount, reservedBytes int
-	// roundWeights includes the reservations.
-	roundWeights map[network.Round]int
+	rounds                       map[network.Round]*roundShare
 }
 
 func newLimiter() *limiter {
 	return &limiter{budgets: map[network.Identity]*budget{}, inFlight: map[network.Hash]int{}}
 }
 
-// reserveBudgets splits outcomes by whether their traders' budgets allow them, and explains the limited ones.
+// reserveBudgets splits outcomes by whether their traders' budgets allow them, and explains the others: limited
+// bids exceed a rate, and excess bids their trader's share of the round.
 // Unless it is 0, maxBytesPerBid lowers sustainedBytesPerBid. The caller must pass reserved to settleBudgets.
-func (l *limiter) reserveBudgets(outcomes []*Outcome, maxBytesPerBid float64, now time.Time) (reserved, limited []*Outcome) {
+func (l *limiter) reserveBudgets(
+	outcomes []*Outcome, maxBytesPerBid float64, now time.Time,
+) (reserved, limited, excess []*Outcome) {
 	if maxBytesPerBid == 0 || maxBytesPerBid > sustainedBytesPerBid {
 		maxBytesPerBid = sustainedBytesPerBid
 	}
@@ -58,11 +56,16 @@ func (l *limiter) reserveBudgets(outcomes []*Outcome, maxBytesPerBid float64, no
 	for _, outcome := range outcomes {
 		current := l.budgets[outcome.Sealed.Trader]
 		if current == nil {
-			current = &budget{roundWeights: map[network.Round]int{}}
+			current = &budget{rounds: map[network.Round]*roundShare{}}
 			l.budgets[outcome.Sealed.Trader] = current
 		}
 		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid, now)
 		if l.inFlight[outcome.Hash] == 0 {
+			if share := current.getRoundShare(outcome); !share.hasRoom(outcome, current.getShareWeight(), now) {
+				share.openReserve()
+				outcome.Explanation, excess = share.explainRefusal(outcome, current.getShareWeight()), append(excess, outcome)
+				continue
+			}
 			if limit := current.findExceededLimit(outcome, now); limit != "" {
 				outcome.Explanation = fmt.Sprintf("trader %s exceeds its limit of %s", outcome.Sealed.Trader, limit)
 				limited = append(limited, outcome)
@@ -73,7 +76,7 @@ func (l *limiter) reserveBudgets(outcomes []*Outcome, maxBytesPerBid float64, no
 		l.inFlight[outcome.Hash]++
 		reserved = append(reserved, outcome)
 	}
-	return reserved, limited
+	return reserved, limited, excess
 }
 
 func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64, now time.Time) {
@@ -88,22 +91,33 @@ func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64, now time.Time)
 
 // findExceededLimit describes the limit that outcome would exceed, or returns "".
 func (b *budget) findExceededLimit(outcome *Outcome, now time.Time) string {
-	roundShare := max(b.bids.Burst()*sustainedBytesPerBid*roundShareSeconds, minRoundShare)
 	switch {
 	case b.bids.TokensAt(now) < float64(b.reservedCount+1):
 		return fmt.Sprintf("%d bids per second", b.bids.Burst())
 	case b.bytes.TokensAt(now) < float64(b.reservedBytes+len(outcome.Sealed.Bytes())):
 		return fmt.Sprintf("%.0f bytes per second, which follows from its bid rate and the free disk space", b.bytes.Limit())
-	case b.roundWeights[outcome.Sealed.Round]+getWeight(outcome) > roundShare:
-		return fmt.Sprintf("%d bytes in one round, where a bid counts as at least %d", roundShare, minBidWeight)
 	}
 	return ""
+}
+
+func (b *budget) getShareWeight() int {
+	return max(b.bids.Burst()*sustainedBytesPerBid*roundShareSeconds, minRoundShare)
+}
+
+// getRoundShare creates the entry of outcome's round if there is none.
+func (b *budget) getRoundShare(outcome *Outcome) *roundShare {
+	share := b.rounds[outcome.Sealed.Round]
+	if share == nil {
+		share = &roundShare{}
+		b.rounds[outcome.Sealed.Round] = share
+	}
+	return share
 }
 
 func (b *budget) addReservations(outcome *Outcome, count int) {
 	b.reservedCount += count
 	b.reservedBytes += count * len(outcome.Sealed.Bytes())
-	b.roundWeights[outcome.Sealed.Round] += count * getWeight(outcome)
+	b.getRoundShare(outcome).inFlightWeight += count * getWeight(outcome)
 }
 
 // settleBudgets ends the reservations, and charges those of them that were stored as new.
@@ -114,7 +128,7 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 		current := l.budgets[outcome.Sealed.Trader]
 		current.bids.ReserveN(now, 1)
 		current.bytes.ReserveN(now, len(outcome.Sealed.Bytes()))
-		current.roundWeights[outcome.Sealed.Round] += getWeight(outcome)
+		current.getRoundShare(outcome).chargeBid(outcome, current.getShareWeight(), now)
 	}
 	for _, outcome := range reserved {
 		if l.inFlight[outcome.Hash]--; l.inFlight[outcome.Hash] == 0 {
@@ -126,8 +140,10 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 		l.prunedAt = now
 		isFull := func(bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) }
 		maps.DeleteFunc(l.budgets, func(_ network.Identity, idle *budget) bool {
-			maps.DeleteFunc(idle.roundWeights, func(round network.Round, weight int) bool { return round <= closedThrough || weight == 0 })
-			return idle.reservedCount == 0 && len(idle.roundWeights) == 0 && isFull(idle.bids) && isFull(idle.bytes)
+			maps.DeleteFunc(idle.rounds, func(round network.Round, share *roundShare) bool {
+				return round <= closedThrough || share.storedWeight+share.inFlightWeight == 0
+			})
+			return idle.reservedCount == 0 && len(idle.rounds) == 0 && isFull(idle.bids) && isFull(idle.bytes)
 		})
 	}
 }

@@ -35,6 +35,7 @@ const (
 	VerdictOverloaded
 	VerdictLowOnSpace
 	VerdictMarketRetiring
+	VerdictRoundShareUsed
 )
 
 // IsStored reports whether the bid is in the log.

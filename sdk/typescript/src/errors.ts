@@ -12,6 +12,7 @@ export type RefusalReason =
   | "id_conflict"
   | "rate_limited"
   | "round_full"
+  | "round_share_used"
   | "market_retiring"
   | "expired"
   | "unspecified";
