@@ -1,0 +1,127 @@
+// Package backlogbench_test times the end of an outage, which it shortens by moving the nodes' clocks forward.
+//
+//	make build && go test ./internal/testing/backlogbench -bench . -benchtime 1x -node-binary $PWD/bin/tuvalo-bench -rounds 3600
+package backlogbench_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+var (
+	nodeBinary    = flag.String("node-binary", "", "the absolute path of the tuvalo-bench that runs the nodes")
+	directory     = flag.String("directory", "", "keep the devnet in this directory")
+	roundCount    = flag.Int("rounds", 600, "the rounds that the outage lasts")
+	stepRounds    = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
+	epochDuration = flag.Duration("epoch-duration", time.Hour, "")
+	warmUp        = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead")
+)
+
+// stepInterval lets the registry extend the schedule once for each step.
+const stepInterval = 100 * time.Millisecond
+
+func readCPUMillis(b *testing.B, nodes ...*devnet.Node) (times []float64) {
+	for _, node := range nodes {
+		process, err := procfs.NewProc(node.GetPID())
+		require.NoError(b, err)
+		stat, err := process.Stat()
+		require.NoError(b, err)
+		times = append(times, 1000*stat.CPUTime())
+	}
+	return times
+}
+
+// startCPUTimers returns a function that returns the CPU time of each of nodes since this call, in ascending order.
+func startCPUTimers(b *testing.B, nodes []*devnet.Node) func() []float64 {
+	before := readCPUMillis(b, nodes...)
+	return func() []float64 {
+		times := readCPUMillis(b, nodes...)
+		for i := range times {
+			times[i] -= before[i]
+		}
+		return slices.Sorted(slices.Values(times))
+	}
+}
+
+func setClockOffset(b *testing.B, nodes []*devnet.Node, offset time.Duration) {
+	for _, node := range nodes {
+		require.NoError(b, faultnode.WriteFaults(node.Config, faultnode.Faults{ClockOffset: offset}))
+	}
+	for _, node := range nodes {
+		_ = node.Signal(faultnode.ReloadSignal) // A stopped node reads the file when it starts.
+	}
+}
+
+// BenchmarkBacklog runs 43 of 64 keypers. All times count from the start of the process of the 43rd.
+func BenchmarkBacklog(b *testing.B) {
+	if *nodeBinary == "" {
+		b.Skip("needs -node-binary")
+	}
+	ctx := devnettest.NewContext(b)
+	cluster := devnettest.Open(b, devnet.Options{
+		Directory: *directory, KeyperCount: 64, RegistryCount: 5, GatewayCount: 5,
+		Period: time.Second, EpochDuration: *epochDuration, Command: []string{*nodeBinary},
+	})
+	keypers := cluster.GetNodes(network.RoleKeyper)[:cluster.Genesis.Roster.Threshold]
+	returning, replicas := keypers[0], cluster.GetNodes(network.RoleRegistry, network.RoleGateway)
+	setClockOffset(b, slices.Concat(replicas, keypers), 0)
+	for _, node := range slices.Concat(replicas, keypers) {
+		require.NoError(b, node.Start())
+	}
+	require.NoError(b, cluster.WriteManifest())
+	connection, _ := devnettest.Connect(b, cluster)
+	latest, err := connection.GetLatestRelease(ctx)
+	require.NoError(b, err)
+	first := latest.Round + network.Round(*warmUp/time.Second) + 1
+	_, err = connection.GetProof(ctx, first-1)
+	require.NoError(b, err)
+
+	returning.Kill()
+	last, watchResult := first+network.Round(*roundCount)-1, make(chan error, 1)
+	go func() {
+		for release, err := range connection.WatchReleases(ctx, first) {
+			if err != nil || release.Round == last {
+				watchResult <- err
+				return
+			}
+		}
+	}()
+	for skipped := 0; skipped < *roundCount; time.Sleep(stepInterval) {
+		skipped = min(skipped+*stepRounds, *roundCount)
+		setClockOffset(b, replicas, time.Duration(skipped)*time.Second)
+	}
+	// The nodes come to rest, as in a real outage. The watch would prefetch these entries by its own clock.
+	time.Sleep(5 * time.Second)
+	for round := first; round <= last; round++ {
+		_, err := connection.GetScheduleEntry(ctx, round)
+		require.NoError(b, err)
+	}
+
+	readKeypers, readGateways := startCPUTimers(b, keypers[1:]), startCPUTimers(b, cluster.GetNodes(network.RoleGateway))
+	start := time.Now()
+	report := func(stage string) {
+		b.ReportMetric(float64(time.Since(start).Milliseconds()), stage+"-ms")
+		b.ReportMetric(readCPUMillis(b, returning)[0], stage+"-returning-keyper-cpu-ms")
+		b.ReportMetric(readKeypers()[len(keypers)/2], stage+"-median-keyper-cpu-ms")
+		b.ReportMetric(slices.Max(readGateways()), stage+"-busiest-gateway-cpu-ms")
+	}
+	require.NoError(b, returning.Start())
+	require.NoError(b, <-watchResult)
+	report("releases")
+	// Proofs are archived oldest first, so a sample shows when all are complete.
+	for round := first + (last-first)%100; round <= last; round += 100 {
+		_, err := connection.GetProof(ctx, round)
+		require.NoError(b, err)
+	}
+	report("proofs")
+}
