@@ -1,6 +1,8 @@
 package curve
 
 import (
+	"slices"
+
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 
@@ -24,12 +26,6 @@ const (
 // twistConstant is b in the equation y² = x³ + b of G2.
 var twistConstant = bls12381.E2{A0: fp.NewElement(4), A1: fp.NewElement(4)}
 
-// HashInput is the arguments of HashToG2.
-type HashInput struct {
-	Message []byte
-	Tag     string
-}
-
 func selectKernel(batchSize int) *kernel.Kernel {
 	if batchSize < minKernelBatch || len(kernel.Supported) == 0 {
 		return nil
@@ -37,48 +33,46 @@ func selectKernel(batchSize int) *kernel.Kernel {
 	return kernel.Supported[0]
 }
 
-// HashAllToG2 returns HashToG2 of each input.
-func HashAllToG2(inputs []HashInput) ([]bls12381.G2Affine, error) {
-	return hashAllToG2(selectKernel(len(inputs)), inputs)
+// invertAll inverts the nonzero values with one field inversion.
+func invertAll(values []bls12381.E2) {
+	prefixes := make([]bls12381.E2, len(values))
+	var product bls12381.E2
+	product.SetOne()
+	for i := range values {
+		if prefixes[i] = product; !values[i].IsZero() {
+			product.Mul(&product, &values[i])
+		}
+	}
+	product.Inverse(&product)
+	for i, value := range slices.Backward(values) {
+		if !value.IsZero() {
+			values[i].Mul(&prefixes[i], &product)
+			product.Mul(&product, &value)
+		}
+	}
 }
 
-func hashAllToG2(vector *kernel.Kernel, inputs []HashInput) (points []bls12381.G2Affine, err error) {
-	points = make([]bls12381.G2Affine, len(inputs))
-	if vector == nil {
-		for i := 0; i < len(inputs) && err == nil; i++ {
-			points[i], err = HashToG2(inputs[i].Message, inputs[i].Tag)
-		}
-		return points, err
+// convertAllToAffine converts points, which may be the identity, with one field inversion.
+func convertAllToAffine(points []bls12381.G2Jac) []bls12381.G2Affine {
+	inverses, converted := make([]bls12381.E2, len(points)), make([]bls12381.G2Affine, len(points))
+	for i := range points {
+		inverses[i] = points[i].Z
 	}
-	var us, xs, ySquares []bls12381.E2
-	for _, input := range inputs {
-		pair, err := hashToField(input.Message, input.Tag)
-		if err != nil {
-			return nil, err
-		}
-		for _, u := range pair {
-			x, ySquared := mapToAbscissa(&u)
-			us, xs, ySquares = append(us, u), append(xs, x), append(ySquares, ySquared)
-		}
+	invertAll(inverses)
+	for i := range points {
+		var power bls12381.E2
+		converted[i].X.Mul(&points[i].X, power.Square(&inverses[i]))
+		converted[i].Y.Mul(&points[i].Y, power.Mul(&power, &inverses[i]))
 	}
-	sums := make([]bls12381.G2Jac, len(inputs))
-	for i, y := range computeSquareRoots(vector, ySquares) {
-		sums[i/2].AddMixed(finishMapping(&us[i], xs[i], y))
-	}
+	return converted
+}
 
-	// RFC 9380, appendix G.3, with m = −ψ: the result is z²·P + z·P − P + m(z·P + P) + m(m(2·P)).
-	products := vector.MultiplyG2BySeed(sums)
-	for i, result := range vector.MultiplyG2BySeed(products) {
-		if result.Z.IsZero() {
-			result.ClearCofactor(&sums[i])
-		} else {
-			var image bls12381.G2Jac
-			applyParameterMap(image.Double(&sums[i])).AddAssign(&products[i]).AddAssign(&sums[i])
-			result.AddAssign(&products[i]).SubAssign(&sums[i]).AddAssign(applyParameterMap(&image))
-		}
-		points[i].FromJacobian(&result)
+func convertAllToJacobian(points []bls12381.G2Affine) []bls12381.G2Jac {
+	converted := make([]bls12381.G2Jac, len(points))
+	for i := range points {
+		converted[i].FromAffine(&points[i])
 	}
-	return points, nil
+	return converted
 }
 
 // ParseAllG2 returns ParseG2 of each encoding, or the first error.
@@ -109,18 +103,35 @@ func decompressPoints(vector *kernel.Kernel, encodings [][96]byte, points []bls1
 			x.A1.SetBytesCanonical(encoded[:fp.Bytes]) == nil && x.A0.SetBytesCanonical(encoded[fp.Bytes:]) == nil
 		ySquares[i].Square(x).Mul(&ySquares[i], x).Add(&ySquares[i], &twistConstant)
 	}
-	candidates := make([]bls12381.G2Jac, len(encodings))
 	for i, y := range computeSquareRoots(vector, ySquares) {
 		if y.LexicographicallyLargest() != (encodings[i][0]&largestYFlag != 0) {
 			y.Neg(&y)
 		}
 		points[i].Y = y
-		candidates[i].FromAffine(&points[i])
+	}
+	for i, isMember := range checkSubgroup(vector, points) {
+		isValid[i] = isValid[i] && points[i].IsOnCurve() && isMember
+	}
+}
+
+// CheckSubgroup reports for each point of the curve whether it is in the subgroup and not the identity.
+func CheckSubgroup(points []bls12381.G2Affine) []bool {
+	return checkSubgroup(selectKernel(len(points)), points)
+}
+
+func checkSubgroup(vector *kernel.Kernel, points []bls12381.G2Affine) []bool {
+	isMember, candidates := make([]bool, len(points)), convertAllToJacobian(points)
+	if vector == nil {
+		for i := range points {
+			isMember[i] = !points[i].IsInfinity() && candidates[i].IsInSubGroup()
+		}
+		return isMember
 	}
 	// A point of the curve is in the subgroup exactly if z·P = −ψ(P) (Scott, "A note on group membership tests").
 	for i, product := range vector.MultiplyG2BySeed(candidates) {
-		isValid[i] = isValid[i] && points[i].IsOnCurve() && !product.Z.IsZero() && product.Equal(applyParameterMap(&candidates[i]))
+		isMember[i] = !product.Z.IsZero() && product.Equal(applyParameterMap(&candidates[i]))
 	}
+	return isMember
 }
 
 // applyParameterMap sets point to −ψ(point) and returns it.
@@ -131,21 +142,52 @@ func applyParameterMap(point *bls12381.G2Jac) *bls12381.G2Jac {
 	return point
 }
 
+func computeNorm(value *bls12381.E2) (norm fp.Element) {
+	return *norm.Square(&value.A0).Add(&norm, new(fp.Element).Square(&value.A1))
+}
+
+// raiseToQuarterOrder returns each value to the power (p−3)/4.
+func raiseToQuarterOrder(vector *kernel.Kernel, values []fp.Element) []fp.Element {
+	if vector != nil {
+		return vector.RaiseToQuarterOrder(values)
+	}
+	powers := make([]fp.Element, len(values))
+	for i := range values {
+		powers[i].ExpBySqrtPm3o4(values[i])
+	}
+	return powers
+}
+
+// computeNormRoots returns a square root of each value's norm or, if the value is no square, of the norm's negative.
+func computeNormRoots(vector *kernel.Kernel, values []bls12381.E2) []fp.Element {
+	norms := make([]fp.Element, len(values))
+	for i := range values {
+		norms[i] = computeNorm(&values[i])
+	}
+	roots := raiseToQuarterOrder(vector, norms)
+	for i := range roots {
+		roots[i].Mul(&roots[i], &norms[i])
+	}
+	return roots
+}
+
 // computeSquareRoots returns a square root of each value that has one, and any element for the others.
+func computeSquareRoots(vector *kernel.Kernel, values []bls12381.E2) []bls12381.E2 {
+	return finishSquareRoots(vector, values, computeNormRoots(vector, values))
+}
+
+// finishSquareRoots is computeSquareRoots, given a square root of each norm.
 //
 // For a + b·u, let h = a + √(a² + b²) and w = (2h)^((p−3)/4). Then (h·w + b·w·u)² is the value or
 // its negative, and in the second case a multiplication by u gives the root.
-func computeSquareRoots(vector *kernel.Kernel, values []bls12381.E2) []bls12381.E2 {
-	norms, doubles, roots := make([]fp.Element, len(values)), make([]fp.Element, len(values)), make([]bls12381.E2, len(values))
+func finishSquareRoots(vector *kernel.Kernel, values []bls12381.E2, normRoots []fp.Element) []bls12381.E2 {
+	doubles, roots := make([]fp.Element, len(values)), make([]bls12381.E2, len(values))
 	for i := range values {
-		norms[i].Square(&values[i].A0).Add(&norms[i], new(fp.Element).Square(&values[i].A1))
-	}
-	for i, power := range vector.RaiseToQuarterOrder(norms) {
-		roots[i].A0.Mul(&power, &norms[i]).Add(&roots[i].A0, &values[i].A0)
+		roots[i].A0.Add(&normRoots[i], &values[i].A0)
 		roots[i].A1 = values[i].A1
 		doubles[i].Double(&roots[i].A0)
 	}
-	for i, power := range vector.RaiseToQuarterOrder(doubles) {
+	for i, power := range raiseToQuarterOrder(vector, doubles) {
 		root := roots[i].MulByElement(&roots[i], &power)
 		if *new(bls12381.E2).Square(root) != values[i] {
 			root.Mul(root, &bls12381.E2{A1: fp.One()})

@@ -3,6 +3,7 @@ package curve
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -21,6 +22,11 @@ func buildBatch(t testing.TB, size int) (inputs []HashInput, points []bls12381.G
 		inputs, points, encodings = append(inputs, input), append(points, point), append(encodings, point.Bytes())
 	}
 	return inputs, points, encodings
+}
+
+func hashAllToG2(vector *kernel.Kernel, inputs []HashInput) ([]bls12381.G2Affine, error) {
+	points, err := mapAllToCurve(vector, inputs)
+	return clearCofactors(vector, points), err
 }
 
 func listKernels() []*kernel.Kernel { return append([]*kernel.Kernel{nil}, kernel.Supported...) }
@@ -76,7 +82,8 @@ func FuzzParseAllG2(f *testing.F) {
 }
 
 func BenchmarkBatchOf64(b *testing.B) {
-	inputs, _, encodings := buildBatch(b, 64)
+	inputs, points, encodings := buildBatch(b, 64)
+	digits := slices.Repeat([][4]wideDigit{blindDigits(new(DecomposeSecret(new(NewScalar()))), drawMasks())}, len(points))
 	for _, vector := range listKernels() {
 		name := "scalar"
 		if vector != nil {
@@ -85,6 +92,16 @@ func BenchmarkBatchOf64(b *testing.B) {
 		b.Run("hash/"+name, func(b *testing.B) {
 			for b.Loop() {
 				_, _ = hashAllToG2(vector, inputs)
+			}
+		})
+		b.Run("sign/"+name, func(b *testing.B) {
+			for b.Loop() {
+				multiplyAllDigits(vector, points, digits)
+			}
+		})
+		b.Run("map/"+name, func(b *testing.B) {
+			for b.Loop() {
+				_, _ = mapAllToCurve(vector, inputs)
 			}
 		})
 		b.Run("parse/"+name, func(b *testing.B) {

@@ -17,9 +17,9 @@ func FuzzHashToG2(f *testing.F) {
 	}
 	f.Add([]byte{}, string(make([]byte, 256)))
 	f.Fuzz(func(t *testing.T, message []byte, tag string) {
-		actual, err := HashToG2(message, tag)
+		actual, err := hashAllToG2(nil, []HashInput{{message, tag}})
 		expected, expectedErr := bls12381.HashToG2(message, []byte(tag))
-		if actual != expected || (err == nil) != (expectedErr == nil) {
+		if (err == nil) != (expectedErr == nil) || err == nil && actual[0] != expected {
 			t.Fatalf("got %v, %v; expected %v, %v", actual, err, expected, expectedErr)
 		}
 	})
@@ -32,11 +32,13 @@ func TestMapMatchesTheReferenceOnSmallElements(t *testing.T) {
 			var u bls12381.E2
 			u.A0.SetInt64(realPart)
 			u.A1.SetInt64(imaginaryPart)
-			x, ySquared := mapToAbscissa(&u)
-			actual, expected := *finishMapping(&u, x, *new(bls12381.E2).Sqrt(&ySquared)), bls12381.MapToCurve2(&u)
+			expected := bls12381.MapToCurve2(&u)
 			hash_to_curve.G2Isogeny(&expected.X, &expected.Y)
-			if actual != expected {
-				t.Errorf("u = %v: got %v, expected %v", &u, &actual, &expected)
+			for _, vector := range listKernels() {
+				image := applyIsogeny(&mapToIsogenousCurve(vector, []bls12381.E2{u})[0])
+				if actual := new(bls12381.G2Affine).FromJacobian(&image); *actual != expected {
+					t.Errorf("u = %v: got %v, expected %v", &u, actual, &expected)
+				}
 			}
 		}
 	}

@@ -31,6 +31,12 @@ func TestBlindedMultiplicationMatchesTheReference(t *testing.T) {
 		if actual := multiplyDigits(&point, blindDigits(&digits, masks)); actual != expected {
 			t.Fatalf("with the drawn masks: got %v, expected %v", &actual, &expected)
 		}
+		for _, vector := range listKernels() {
+			lanes := [][4]wideDigit{blindDigits(&digits, drawMasks()), blindDigits(&digits, masks)}
+			if actual := multiplyAllDigits(vector, []bls12381.G2Affine{point, point}, lanes); actual[0] != expected || actual[1] != expected {
+				t.Fatalf("in lanes: got %v, expected %v", actual, &expected)
+			}
+		}
 		if actual := MultiplySecretG2(&point, new(DecomposeSecret(secret))); actual != expected {
 			t.Fatalf("with random masks: got %v, expected %v", &actual, &expected)
 		}
@@ -49,7 +55,7 @@ func TestBlindedColumnsAreUniformForEverySecret(t *testing.T) {
 		var counts [columnCount][valueCount]int
 		for range sampleCount {
 			for position, value := range recodeDigits(blindDigits(&secret, [4]uint32{random.Uint32(), random.Uint32(), random.Uint32(), random.Uint32()})) {
-				counts[position][2*value.tableIndex+value.isNegative]++
+				counts[position][2*value.TableIndex+value.IsNegative]++
 			}
 		}
 		// The highest columns are not uniform, but they follow the masks alone. The tolerance is about six standard deviations.

@@ -14,11 +14,7 @@ import (
 // position are summed first, in affine coordinates, where independent additions
 // share one inversion and cost about half as much as Jacobian ones.
 func SumMultiples(points []bls12381.G2Affine, scalars []big.Int) (sum bls12381.G2Jac) {
-	length := 0
-	for i := range scalars {
-		length = max(length, scalars[i].BitLen()+1)
-	}
-	window := uint(4)
+	length, window := getDigitCount(scalars), uint(4)
 	if length > 130 {
 		window = 5
 	}
@@ -53,6 +49,14 @@ func SumMultiples(points []bls12381.G2Affine, scalars []big.Int) (sum bls12381.G
 		}
 	}
 	return sum
+}
+
+// getDigitCount bounds the length of the scalars' non-adjacent forms.
+func getDigitCount(scalars []big.Int) (count int) {
+	for i := range scalars {
+		count = max(count, scalars[i].BitLen()+1)
+	}
+	return count
 }
 
 // addition is a pending sum += addend whose slope is rise / run.

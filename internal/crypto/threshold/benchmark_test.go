@@ -3,6 +3,7 @@ package threshold
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc"
@@ -20,6 +21,13 @@ func BenchmarkCombine(b *testing.B) {
 		b.Run(fmt.Sprintf("%d-of-%d", size[1], size[0]), func(b *testing.B) {
 			for b.Loop() {
 				if _, err := s.committee.Combine(indexes, shares); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		b.Run(fmt.Sprintf("%d-of-%d-batch-8", size[1], size[0]), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := s.committee.CombineAll(indexes, slices.Repeat([][]Share{shares}, 8)); err != nil {
 					b.Fatal(err)
 				}
 			}

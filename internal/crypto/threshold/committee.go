@@ -1,10 +1,9 @@
 package threshold
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"math/big"
+	"slices"
 	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -44,29 +43,46 @@ func (c *Committee) GetThreshold() int { return c.threshold }
 // Combine interpolates exactly a threshold of shares, where shares[i] is that of
 // keyper indexes[i]. The result is right only if Verify accepts it.
 func (c *Committee) Combine(indexes []network.KeyperIndex, shares []Share) (Signature, error) {
-	if len(indexes) != c.threshold || len(shares) != c.threshold {
-		return Signature{}, fmt.Errorf("%d shares with %d indexes, expected %d of each", len(shares), len(indexes), c.threshold)
+	signatures, err := c.CombineAll(indexes, [][]Share{shares})
+	if err != nil {
+		return Signature{}, err
 	}
+	return signatures[0], nil
+}
+
+// CombineAll is Combine for the shares of the same keypers on several messages, and fails
+// if any combination does. A batch is faster than single calls.
+func (c *Committee) CombineAll(indexes []network.KeyperIndex, shareLists [][]Share) ([]Signature, error) {
 	seen := make([]bool, len(c.verificationKeys))
-	points := make([]bls12381.G2Affine, len(shares))
-	for i, index := range indexes {
+	for _, index := range indexes {
 		if int(index) >= len(seen) || seen[index] {
-			return Signature{}, fmt.Errorf("keyper index %d is repeated or not below the committee size %d", index, len(seen))
+			return nil, fmt.Errorf("keyper index %d is repeated or not below the committee size %d", index, len(seen))
 		}
 		seen[index] = true
-		var err error
-		if points[i], err = curve.ParseUncompressedG2((*[ShareSize]byte)(&shares[i])); err != nil {
-			return Signature{}, fmt.Errorf("%w of keyper %d: %w", ErrInvalidShare, index, err)
+	}
+	lists := make([][]bls12381.G2Affine, len(shareLists))
+	for position, shares := range shareLists {
+		if len(indexes) != c.threshold || len(shares) != c.threshold {
+			return nil, fmt.Errorf("%d shares with %d indexes, expected %d of each", len(shares), len(indexes), c.threshold)
+		}
+		lists[position] = make([]bls12381.G2Affine, len(shares))
+		for i := range shares {
+			var err error
+			if lists[position][i], err = curve.ParseUncompressedG2((*[ShareSize]byte)(&shares[i])); err != nil {
+				return nil, fmt.Errorf("%w of keyper %d: %w", ErrInvalidShare, indexes[i], err)
+			}
 		}
 	}
 	weights, scale := computeLagrangeWeights(indexes)
-	sum := curve.SumMultiples(points, weights)
-	if sum.Z.IsZero() || !sum.IsInSubGroup() {
-		return Signature{}, fmt.Errorf("%w: the combined point is the identity or outside the subgroup", ErrInvalidShare)
+	sums := curve.SumAllMultiples(lists, weights)
+	if slices.Contains(curve.CheckSubgroup(sums), false) {
+		return nil, fmt.Errorf("%w: the combined point is the identity or outside the subgroup", ErrInvalidShare)
 	}
-	var signature Signature
-	signature.point.FromJacobian(sum.ScalarMultiplication(&sum, scale))
-	return signature, nil
+	signatures := make([]Signature, len(sums))
+	for i, point := range curve.MultiplyAllG2(sums, scale) {
+		signatures[i].point = point
+	}
+	return signatures, nil
 }
 
 // Verify reports whether signature is the epoch's signature on message.
@@ -96,25 +112,17 @@ func (c *Committee) VerifyBatch(messages []*Message, signatures []Signature) boo
 	if len(messages) == 0 {
 		return true
 	}
-	weights := make([]big.Int, len(messages))
 	messagePoints, signaturePoints := make([]bls12381.G2Affine, len(messages)), make([]bls12381.G2Affine, len(messages))
 	for i := range messages {
-		var weight [8]byte
-		_, _ = rand.Read(weight[:]) // Read never returns an error.
-		weights[i].SetBytes(weight[:])
-		messagePoints[i], signaturePoints[i] = messages[i].point, signatures[i].point
+		messagePoints[i], signaturePoints[i] = messages[i].mapped, signatures[i].point
 	}
-	// Only the ratios of the weights must be unpredictable.
-	weights[0].SetInt64(1)
-	messageSum, signatureSum := curve.SumMultiples(messagePoints, weights), curve.SumMultiples(signaturePoints, weights)
-	var message Message
-	message.point.FromJacobian(&messageSum)
-	return VerifyPoint(&c.publicKey, &message, new(bls12381.G2Affine).FromJacobian(&signatureSum))
+	messageSum, signatureSum := curve.SumRandomMultiples(messagePoints, signaturePoints)
+	return VerifyPoint(&c.publicKey, &Message{mapped: messageSum}, &signatureSum)
 }
 
 // VerifyPoint reports whether e(key, message) = e(G1, signature), for subgroup points.
 func VerifyPoint(key *bls12381.G1Affine, message *Message, signature *bls12381.G2Affine) bool {
 	_, _, generator, _ := bls12381.Generators()
-	valid, err := bls12381.PairingCheck([]bls12381.G1Affine{*key, *generator.Neg(&generator)}, []bls12381.G2Affine{message.point, *signature})
+	valid, err := bls12381.PairingCheck([]bls12381.G1Affine{*key, *generator.Neg(&generator)}, []bls12381.G2Affine{message.GetPoint(), *signature})
 	return err == nil && valid
 }

@@ -27,7 +27,7 @@ func TestHashToCurveMatchesRFC9380(t *testing.T) {
 		t.Fatalf("read %d vectors, expected 5 (error %v)", len(vectors.Cases), err)
 	}
 	for _, vector := range vectors.Cases {
-		if actual := hex.EncodeToString(HashAll(Preimage{Message: []byte(vector.Message), Tag: vectors.Tag})[0].point.Marshal()); actual != vector.Point {
+		if actual := hex.EncodeToString(new(HashAll(Preimage{Message: []byte(vector.Message), Tag: vectors.Tag})[0].GetPoint()).Marshal()); actual != vector.Point {
 			t.Errorf("message %.20q hashes to %s, expected %s", vector.Message, actual, vector.Point)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -33,8 +34,12 @@ const (
 	SecretShareSize = curve.ScalarSize
 )
 
-// Message is a value hashed to G2. It is immutable.
-type Message struct{ point bls12381.G2Affine }
+// Message is a value hashed to G2. It is safe for concurrent use.
+type Message struct {
+	// mapped is the hash before its cofactor is cleared, which is all that VerifyBatch needs.
+	mapped bls12381.G2Affine
+	point  atomic.Pointer[bls12381.G2Affine]
+}
 
 // Preimage is a message before it is hashed.
 type Preimage = curve.HashInput
@@ -57,19 +62,51 @@ func HashRound(round network.Round) *Message { return HashAll(NewRoundPreimage(r
 func HashRelease(digest network.Hash) *Message { return HashAll(NewReleasePreimage(digest))[0] }
 
 // HashAll hashes each preimage. A batch is faster than single calls.
-func HashAll(preimages ...Preimage) (messages []*Message) {
-	points, err := curve.HashAllToG2(preimages)
+func HashAll(preimages ...Preimage) []*Message {
+	messages := HashAllLazily(preimages...)
+	getPoints(messages)
+	return messages
+}
+
+// HashAllLazily is HashAll, but leaves the half of the work that VerifyBatch does not need to a message's first other use.
+func HashAllLazily(preimages ...Preimage) []*Message {
+	if len(preimages) == 0 {
+		return nil
+	}
+	points, err := curve.MapAllToCurve(preimages)
 	if err != nil {
 		panic(err) // Hashing fails only for a tag of more than 255 bytes.
 	}
-	for _, point := range points {
-		messages = append(messages, &Message{point: point})
+	messages := make([]*Message, len(points))
+	for i := range points {
+		messages[i] = &Message{mapped: points[i]}
 	}
 	return messages
 }
 
 // GetPoint returns the hashed point.
-func (m *Message) GetPoint() bls12381.G2Affine { return m.point }
+func (m *Message) GetPoint() bls12381.G2Affine { return getPoints([]*Message{m})[0] }
+
+// getPoints finishes the hashes of messages in one batch.
+func getPoints(messages []*Message) []bls12381.G2Affine {
+	var unfinished []*Message
+	points := make([]bls12381.G2Affine, 0, len(messages))
+	for _, message := range messages {
+		if message.point.Load() == nil {
+			unfinished, points = append(unfinished, message), append(points, message.mapped)
+		}
+	}
+	if len(unfinished) > 0 {
+		for i, point := range curve.ClearCofactors(points) {
+			unfinished[i].point.Store(&point)
+		}
+	}
+	points = points[:0]
+	for _, message := range messages {
+		points = append(points, *message.point.Load())
+	}
+	return points
+}
 
 // Share is one keyper's partial signature, a key share or a signature share, as
 // an uncompressed G2 point that has not necessarily been validated.
@@ -115,8 +152,17 @@ func (s *SecretShare) ComputeVerificationKey() network.G1 {
 // Sign returns the keyper's share of the signature on message. The result is
 // deterministic, although the computation is blinded.
 func (s *SecretShare) Sign(message *Message) Share {
-	point := curve.MultiplySecretG2(&message.point, s.digits)
+	point := curve.MultiplySecretG2(new(message.GetPoint()), s.digits)
 	return point.RawBytes()
+}
+
+// SignAll is Sign for each message. A batch is faster than single calls.
+func (s *SecretShare) SignAll(messages []*Message) []Share {
+	shares := make([]Share, len(messages))
+	for i, point := range curve.MultiplyAllSecretG2(getPoints(messages), s.digits) {
+		shares[i] = point.RawBytes()
+	}
+	return shares
 }
 
 // Signature is a point of the G2 subgroup: a round key or a release's signature.

@@ -12,6 +12,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr/polynomial"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -74,7 +75,7 @@ func TestAnyThresholdCombinesToTheSameSignature(t *testing.T) {
 func (s *sharing) signRounds(count int) (messages []*Message, signatures []Signature) {
 	for round := range network.Round(count) {
 		message := HashRound(round + 1)
-		messages, signatures = append(messages, message), append(signatures, Signature{curve.MultiplySecretG2(&message.point, s.secret.digits)})
+		messages, signatures = append(messages, message), append(signatures, Signature{curve.MultiplySecretG2(new(message.GetPoint()), s.secret.digits)})
 	}
 	return messages, signatures
 }
@@ -157,6 +158,40 @@ func TestBatchRefusesErrorsThatCancel(t *testing.T) {
 			t.Errorf("accepted signatures %d and %d swapped", i, other)
 		}
 	}
+}
+
+// A large batch is summed in stripes that share their weights, so errors must cancel neither within nor across those.
+func TestLargeBatchRefusesEverySwap(t *testing.T) {
+	s := newSharing(t, 1, 1)
+	messages, signatures := s.signRounds(35)
+	require.True(t, s.committee.VerifyBatch(messages, signatures))
+	for _, i := range []int{0, 5, 33} {
+		for other := range signatures {
+			changed := slices.Clone(signatures)
+			changed[i], changed[other] = changed[other], changed[i]
+			require.Equal(t, i == other, s.committee.VerifyBatch(messages, changed), "signatures %d and %d", i, other)
+		}
+	}
+}
+
+func TestBatchesEqualSingleCalls(t *testing.T) {
+	s, indexes := newSharing(t, 7, 5), []network.KeyperIndex{6, 0, 2, 3, 5}
+	messages, expected := s.signRounds(11)
+	shareLists := make([][]Share, len(messages))
+	for _, index := range indexes {
+		for i, share := range s.shares[index].SignAll(messages) {
+			require.Equal(t, s.shares[index].Sign(messages[i]), share)
+			shareLists[i] = append(shareLists[i], share)
+		}
+	}
+	actual, err := s.committee.CombineAll(indexes, shareLists)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+
+	outside := bls12381.GeneratePointNotInG2(bls12381.E2{A0: fp.NewElement(5)})
+	shareLists[9][1] = new(bls12381.G2Affine).FromJacobian(&outside).RawBytes()
+	_, err = s.committee.CombineAll(indexes, shareLists)
+	require.ErrorIs(t, err, ErrInvalidShare)
 }
 
 func TestSecretShareIsNeverPrinted(t *testing.T) {

@@ -75,6 +75,18 @@ func (*scratchAVX2) negate(z *elementAVX2) {
 	}
 }
 
+// blend copies x to z in the lanes of mask, with the same instructions and addresses for any mask.
+func (*scratchAVX2) blend(z, x *elementAVX2, mask *laneMask) {
+	selected := archsimd.LoadInt64x4Array((*[4]int64)(mask[:])).AsUint64x4()
+	for i := range z {
+		kept := archsimd.LoadFloat64x4Array(&z[i]).AsUint64x4()
+		difference := archsimd.LoadFloat64x4Array(&x[i]).AsUint64x4().Xor(kept)
+		kept.Xor(difference.And(selected)).AsFloat64x4().StoreArray(&z[i])
+	}
+}
+
+func (s *scratchAVX2) clearScratch() { *s = scratchAVX2{} }
+
 // multiplyWideAVX2 sets z0 to (x0)·(x1).
 func multiplyWideAVX2(z0 *wideAVX2, x0 *elementAVX2, x1 *elementAVX2) {
 	f := floatConstantsAVX2
@@ -11936,6 +11948,51 @@ func (s *scratchAVX2) addPoint2(point, other *[3][2]elementAVX2) {
 	reduceWideAVX2(&s.elements[0], &s.wides[4], &s.wides[6])
 	reduceWideAVX2(&s.elements[1], &s.wides[5], &s.wides[4])
 	multiplyWide2AVX2(&s.wides[4], &s.wides[5], &s.elements[0], &s.elements[1], &s.elements[8], &s.elements[6], &s.wides[6])
+	addWideAVX2V21(&s.wides[6], &s.wides[0], &s.wides[2])
+	addWideAVX2V21(&s.wides[0], &s.wides[1], &s.wides[3])
+	reduceWideAVX2(&point[1][0], &s.wides[6], &s.wides[1])
+	reduceWideAVX2(&point[1][1], &s.wides[0], &s.wides[1])
+	reduceWideAVX2(&point[2][0], &s.wides[4], &s.wides[0])
+	reduceWideAVX2(&point[2][1], &s.wides[5], &s.wides[0])
+}
+
+// addAffinePoint2 is addPoint2 for an other with Z = 1.
+func (s *scratchAVX2) addAffinePoint2(point *[3][2]elementAVX2, other *[2][2]elementAVX2) {
+	squareWide2AVX2(&s.wides[0], &s.wides[1], &point[2][0], &point[2][1])
+	reduceWideAVX2(&s.elements[0], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[1], &s.wides[1], &s.wides[0])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &other[0][0], &other[0][1], &s.elements[0], &s.elements[1], &s.wides[2])
+	reduceWideAVX2(&s.elements[2], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[3], &s.wides[1], &s.wides[0])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[0], &s.elements[1], &point[2][0], &point[2][1], &s.wides[2])
+	reduceWideAVX2(&s.elements[0], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[1], &s.wides[1], &s.wides[0])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &other[1][0], &other[1][1], &s.elements[0], &s.elements[1], &s.wides[2])
+	reduceWideAVX2(&s.elements[0], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[1], &s.wides[1], &s.wides[0])
+	normalizeAVX2V5(&s.elements[4], &s.elements[2], &point[0][0])
+	normalizeAVX2V5(&s.elements[2], &s.elements[3], &point[0][1])
+	normalizeAVX2V5(&s.elements[3], &s.elements[0], &point[1][0])
+	normalizeAVX2V5(&s.elements[0], &s.elements[1], &point[1][1])
+	squareWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[4], &s.elements[2])
+	reduceWideAVX2(&s.elements[1], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[5], &s.wides[1], &s.wides[0])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[1], &s.elements[5], &s.elements[4], &s.elements[2], &s.wides[2])
+	reduceWideAVX2(&s.elements[6], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[7], &s.wides[1], &s.wides[0])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[1], &s.elements[5], &point[0][0], &point[0][1], &s.wides[2])
+	reduceWideAVX2(&s.elements[1], &s.wides[0], &s.wides[2])
+	reduceWideAVX2(&s.elements[5], &s.wides[1], &s.wides[0])
+	squareWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[3], &s.elements[0])
+	addWideAVX2V33(&s.wides[2], &s.wides[0], &s.elements[1], &s.elements[6])
+	addWideAVX2V33(&s.wides[0], &s.wides[1], &s.elements[5], &s.elements[7])
+	reduceWideAVX2(&point[0][0], &s.wides[2], &s.wides[1])
+	reduceWideAVX2(&point[0][1], &s.wides[0], &s.wides[1])
+	normalizeAVX2V5(&s.elements[8], &s.elements[1], &point[0][0])
+	normalizeAVX2V5(&s.elements[1], &s.elements[5], &point[0][1])
+	multiplyWide2AVX2(&s.wides[0], &s.wides[1], &s.elements[3], &s.elements[0], &s.elements[8], &s.elements[1], &s.wides[2])
+	multiplyWide2AVX2(&s.wides[2], &s.wides[3], &point[1][0], &point[1][1], &s.elements[6], &s.elements[7], &s.wides[4])
+	multiplyWide2AVX2(&s.wides[4], &s.wides[5], &point[2][0], &point[2][1], &s.elements[4], &s.elements[2], &s.wides[6])
 	addWideAVX2V21(&s.wides[6], &s.wides[0], &s.wides[2])
 	addWideAVX2V21(&s.wides[0], &s.wides[1], &s.wides[3])
 	reduceWideAVX2(&point[1][0], &s.wides[6], &s.wides[1])

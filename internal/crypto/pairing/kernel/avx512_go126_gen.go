@@ -72,6 +72,18 @@ func (*scratchAVX512) negate(z *elementAVX512) {
 	}
 }
 
+// blend copies x to z in the lanes of mask, with the same instructions and addresses for any mask.
+func (*scratchAVX512) blend(z, x *elementAVX512, mask *laneMask) {
+	selected := archsimd.LoadInt64x8((*[8]int64)(mask[:])).AsUint64x8()
+	for i := range z {
+		kept := archsimd.LoadInt64x8(&z[i]).AsUint64x8()
+		difference := archsimd.LoadInt64x8(&x[i]).AsUint64x8().Xor(kept)
+		kept.Xor(difference.And(selected)).AsInt64x8().Store(&z[i])
+	}
+}
+
+func (s *scratchAVX512) clearScratch() { *s = scratchAVX512{} }
+
 // multiplyWideAVX512 sets z0 to (x0)·(x1).
 func multiplyWideAVX512(z0 *wideAVX512, x0 *elementAVX512, x1 *elementAVX512) {
 	f := floatConstantsAVX512
@@ -9970,6 +9982,51 @@ func (s *scratchAVX512) addPoint2(point, other *[3][2]elementAVX512) {
 	reduceWideAVX512(&s.elements[0], &s.wides[4])
 	reduceWideAVX512(&s.elements[1], &s.wides[5])
 	multiplyWide2AVX512(&s.wides[4], &s.wides[5], &s.elements[0], &s.elements[1], &s.elements[8], &s.elements[6])
+	addWideAVX512V21(&s.wides[6], &s.wides[0], &s.wides[2])
+	addWideAVX512V21(&s.wides[0], &s.wides[1], &s.wides[3])
+	reduceWideAVX512(&point[1][0], &s.wides[6])
+	reduceWideAVX512(&point[1][1], &s.wides[0])
+	reduceWideAVX512(&point[2][0], &s.wides[4])
+	reduceWideAVX512(&point[2][1], &s.wides[5])
+}
+
+// addAffinePoint2 is addPoint2 for an other with Z = 1.
+func (s *scratchAVX512) addAffinePoint2(point *[3][2]elementAVX512, other *[2][2]elementAVX512) {
+	squareWide2AVX512(&s.wides[0], &s.wides[1], &point[2][0], &point[2][1])
+	reduceWideAVX512(&s.elements[0], &s.wides[0])
+	reduceWideAVX512(&s.elements[1], &s.wides[1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &other[0][0], &other[0][1], &s.elements[0], &s.elements[1])
+	reduceWideAVX512(&s.elements[2], &s.wides[0])
+	reduceWideAVX512(&s.elements[3], &s.wides[1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[0], &s.elements[1], &point[2][0], &point[2][1])
+	reduceWideAVX512(&s.elements[0], &s.wides[0])
+	reduceWideAVX512(&s.elements[1], &s.wides[1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &other[1][0], &other[1][1], &s.elements[0], &s.elements[1])
+	reduceWideAVX512(&s.elements[0], &s.wides[0])
+	reduceWideAVX512(&s.elements[1], &s.wides[1])
+	normalizeAVX512V5(&s.elements[4], &s.elements[2], &point[0][0])
+	normalizeAVX512V5(&s.elements[2], &s.elements[3], &point[0][1])
+	normalizeAVX512V5(&s.elements[3], &s.elements[0], &point[1][0])
+	normalizeAVX512V5(&s.elements[0], &s.elements[1], &point[1][1])
+	squareWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[4], &s.elements[2])
+	reduceWideAVX512(&s.elements[1], &s.wides[0])
+	reduceWideAVX512(&s.elements[5], &s.wides[1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[1], &s.elements[5], &s.elements[4], &s.elements[2])
+	reduceWideAVX512(&s.elements[6], &s.wides[0])
+	reduceWideAVX512(&s.elements[7], &s.wides[1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[1], &s.elements[5], &point[0][0], &point[0][1])
+	reduceWideAVX512(&s.elements[1], &s.wides[0])
+	reduceWideAVX512(&s.elements[5], &s.wides[1])
+	squareWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[3], &s.elements[0])
+	addWideAVX512V33(&s.wides[2], &s.wides[0], &s.elements[1], &s.elements[6])
+	addWideAVX512V33(&s.wides[0], &s.wides[1], &s.elements[5], &s.elements[7])
+	reduceWideAVX512(&point[0][0], &s.wides[2])
+	reduceWideAVX512(&point[0][1], &s.wides[0])
+	normalizeAVX512V5(&s.elements[8], &s.elements[1], &point[0][0])
+	normalizeAVX512V5(&s.elements[1], &s.elements[5], &point[0][1])
+	multiplyWide2AVX512(&s.wides[0], &s.wides[1], &s.elements[3], &s.elements[0], &s.elements[8], &s.elements[1])
+	multiplyWide2AVX512(&s.wides[2], &s.wides[3], &point[1][0], &point[1][1], &s.elements[6], &s.elements[7])
+	multiplyWide2AVX512(&s.wides[4], &s.wides[5], &point[2][0], &point[2][1], &s.elements[4], &s.elements[2])
 	addWideAVX512V21(&s.wides[6], &s.wides[0], &s.wides[2])
 	addWideAVX512V21(&s.wides[0], &s.wides[1], &s.wides[3])
 	reduceWideAVX512(&point[1][0], &s.wides[6])

@@ -43,10 +43,6 @@ type decoderState[E any] struct {
 	oddPowers   [1 << (windowBits - 1)]E
 	point, base [3]E // Jacobian coordinates
 	temporary   E
-
-	// The same over Fp2.
-	point2, base2 [3][2]E
-	temporary2    [2]E
 }
 
 type decoder[E any] struct {

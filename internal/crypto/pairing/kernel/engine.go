@@ -49,6 +49,9 @@ func (e *engine[E]) register() {
 	}
 	pairers := sync.Pool{New: func() any { return e.newPairer() }}
 	decoders := sync.Pool{New: func() any { return e.newDecoder() }}
+	multipliers := sync.Pool{New: func() any {
+		return &multiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, multiplierState: new(multiplierState[E])}
+	}}
 	Supported = append(Supported, &Kernel{
 		Name:      e.name,
 		LaneCount: e.laneCount,
@@ -63,9 +66,19 @@ func (e *engine[E]) register() {
 			return d.raiseToQuarterOrder(values)
 		},
 		MultiplyG2BySeed: func(points []bls12381.G2Jac) []bls12381.G2Jac {
-			d := decoders.Get().(*decoder[E])
-			defer decoders.Put(d)
-			return d.multiplyG2BySeed(points)
+			m := multipliers.Get().(*multiplier[E])
+			defer multipliers.Put(m)
+			return m.multiplyG2BySeed(points)
+		},
+		SumG2Multiples: func(terms [][]bls12381.G2Affine, digits [][]int8) []bls12381.G2Jac {
+			m := multipliers.Get().(*multiplier[E])
+			defer multipliers.Put(m)
+			return m.sumG2Multiples(terms, digits)
+		},
+		RunLadders: func(ladders []Ladder) []bls12381.G2Jac {
+			m := multipliers.Get().(*multiplier[E])
+			defer multipliers.Put(m)
+			return m.runLadders(ladders)
 		},
 		PrepareLines: func(table *LineTable) PairFunc {
 			lines := e.convertLines(table)

@@ -15,6 +15,9 @@ type fp12[E any] = [6][2]E
 // scalars holds the lanes of an element as gnark-crypto does.
 type scalars = [maxLaneCount]fp.Element
 
+// laneMask has -1 for each selected lane, and 0 for the others.
+type laneMask = [maxLaneCount]int64
+
 // arithmetic is the generated code for one instruction set, where E holds one reduced field element in
 // each lane. The generated files describe the methods. It is not safe for concurrent use.
 type arithmetic[E any] interface {
@@ -23,6 +26,8 @@ type arithmetic[E any] interface {
 	broadcast(z *E, x *limbs)
 	set(z, x *E)
 	negate(z *E)
+	blend(z, x *E, mask *laneMask)
+	clearScratch()
 	multiply(z, x, y *E)
 	square(z, x *E)
 	multiply2(z, x, y *[2]E)
@@ -38,6 +43,7 @@ type arithmetic[E any] interface {
 	addPoint(point, other *[3]E)
 	doublePoint2(point *[3][2]E, temporary *[2]E)
 	addPoint2(point, other *[3][2]E)
+	addAffinePoint2(point *[3][2]E, other *[2][2]E)
 }
 
 // field adds the operations that need no generated code.

@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"math/big"
+	"simd/archsimd"
 	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -26,32 +27,123 @@ func (d *decoder[E]) raiseToQuarterOrder(values []fp.Element) (powers []fp.Eleme
 	return powers
 }
 
+// Each lane has a point of the twist, whose coordinates are in Fp2.
+type (
+	affinePoints[E any]   = [2][2]E
+	jacobianPoints[E any] = [3][2]E
+)
+
+// multiplierState holds one G2 multiplication in each lane. Like pairerState, it is aligned to a cache line.
+type multiplierState[E any] struct {
+	sum, addend jacobianPoints[E]
+	entry       affinePoints[E]
+	table       [LadderTableSize]affinePoints[E]
+	temporary   [2]E
+	mask        laneMask
+}
+
+type multiplier[E any] struct {
+	field[E]
+	*multiplierState[E]
+	// oddMultiples grows to the largest number of terms that sumG2Multiples has had.
+	oddMultiples [][1 << (DigitWidth - 2)]jacobianPoints[E]
+}
+
 func listCoordinates(point *bls12381.G2Jac) [6]*fp.Element {
 	return [6]*fp.Element{&point.X.A0, &point.X.A1, &point.Y.A0, &point.Y.A1, &point.Z.A0, &point.Z.A1}
 }
 
-// multiplyG2BySeed implements Kernel.MultiplyG2BySeed.
-func (d *decoder[E]) multiplyG2BySeed(points []bls12381.G2Jac) []bls12381.G2Jac {
-	products := slices.Clone(points)
-	for batch := range slices.Chunk(products, d.laneCount) {
-		for i := range 6 {
-			for lane := range batch {
-				d.setLane(&d.base2[i/2][i%2], lane, listCoordinates(&batch[lane])[i])
-			}
-			d.set(&d.point2[i/2][i%2], &d.base2[i/2][i%2])
-		}
-		for step := stepCount - 1; step >= 0; step-- {
-			d.doublePoint2(&d.point2, &d.temporary2)
-			if seedBits[step] == 1 {
-				d.addPoint2(&d.point2, &d.base2)
-			}
-		}
-		for i := range 6 {
-			lanes := d.getLanes(&d.point2[i/2][i%2])
-			for lane := range batch {
-				*listCoordinates(&batch[lane])[i] = lanes[lane]
-			}
+func (m *multiplier[E]) loadAffine(target *affinePoints[E], points []bls12381.G2Affine) {
+	archsimd.ClearAVXUpperBits()
+	for lane := range points {
+		for i, coordinate := range [...]*bls12381.E2{&points[lane].X, &points[lane].Y} {
+			m.setLane(&target[i][0], lane, &coordinate.A0)
+			m.setLane(&target[i][1], lane, &coordinate.A1)
 		}
 	}
+}
+
+func (m *multiplier[E]) setFromAffine(target *jacobianPoints[E], source *affinePoints[E]) {
+	for i := range 4 {
+		m.set(&target[i/2][i%2], &source[i/2][i%2])
+	}
+	m.broadcast(&target[2][0], &m.oneLimbs)
+	m.broadcast(&target[2][1], &zeroLimbs)
+}
+
+func (m *multiplier[E]) setPoints(target, source *jacobianPoints[E]) {
+	for i := range 6 {
+		m.set(&target[i/2][i%2], &source[i/2][i%2])
+	}
+}
+
+func (m *multiplier[E]) storePoints(source *jacobianPoints[E], laneCount int) []bls12381.G2Jac {
+	points := make([]bls12381.G2Jac, laneCount)
+	for i := range 6 {
+		lanes := m.getLanes(&source[i/2][i%2])
+		for lane := range points {
+			*listCoordinates(&points[lane])[i] = lanes[lane]
+		}
+	}
+	return points
+}
+
+// multiplyG2BySeed implements Kernel.MultiplyG2BySeed.
+func (m *multiplier[E]) multiplyG2BySeed(points []bls12381.G2Jac) []bls12381.G2Jac {
+	products := make([]bls12381.G2Jac, 0, len(points))
+	for batch := range slices.Chunk(points, m.laneCount) {
+		for lane := range batch {
+			for i, coordinate := range listCoordinates(&batch[lane]) {
+				m.setLane(&m.addend[i/2][i%2], lane, coordinate)
+			}
+		}
+		m.setPoints(&m.sum, &m.addend)
+		for step := stepCount - 1; step >= 0; step-- {
+			m.doublePoint2(&m.sum, &m.temporary)
+			if seedBits[step] == 1 {
+				m.addPoint2(&m.sum, &m.addend)
+			}
+		}
+		products = append(products, m.storePoints(&m.sum, len(batch))...)
+	}
 	return products
+}
+
+// sumG2Multiples implements Kernel.SumG2Multiples with Straus's method.
+func (m *multiplier[E]) sumG2Multiples(terms [][]bls12381.G2Affine, digits [][]int8) []bls12381.G2Jac {
+	m.oddMultiples = slices.Grow(m.oddMultiples[:0], len(terms))[:len(terms)]
+	for i := range terms {
+		multiples := &m.oddMultiples[i]
+		m.loadAffine(&m.entry, terms[i])
+		m.setFromAffine(&multiples[0], &m.entry)
+		m.setPoints(&m.addend, &multiples[0])
+		m.doublePoint2(&m.addend, &m.temporary)
+		for j := 1; j < len(multiples); j++ {
+			m.setPoints(&multiples[j], &multiples[j-1])
+			m.addPoint2(&multiples[j], &m.addend)
+		}
+	}
+	m.sum = jacobianPoints[E]{}
+	isEmpty := true // The addition formula cannot start from the identity.
+	for position := len(digits[0]) - 1; position >= 0; position-- {
+		m.doublePoint2(&m.sum, &m.temporary)
+		for i := range terms {
+			digit := digits[i][position]
+			if digit == 0 {
+				continue
+			}
+			m.setPoints(&m.addend, &m.oddMultiples[i][max(digit, -digit)/2])
+			if digit < 0 {
+				m.negate(&m.addend[1][0])
+				m.negate(&m.addend[1][1])
+			}
+			if isEmpty {
+				m.setPoints(&m.sum, &m.addend)
+			} else {
+				m.addPoint2(&m.sum, &m.addend)
+			}
+			isEmpty = false
+		}
+	}
+	return m.storePoints(&m.sum, len(terms[0]))
 }

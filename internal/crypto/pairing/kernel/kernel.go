@@ -1,4 +1,4 @@
-// Package kernel computes BLS12-381 pairings, G1 decompression and parts of G2 hashing on the 64-bit lanes of AVX-512 or
+// Package kernel computes BLS12-381 pairings, G1 decompression and G2 multiplications on the 64-bit lanes of AVX-512 or
 // AVX2, one point per lane. It needs GOEXPERIMENT=simd, amd64 and Go 1.26 or 1.27, and has no kernels otherwise.
 //
 // The algorithms are written once, on generated field arithmetic that differs by instruction set. With
@@ -7,8 +7,9 @@
 // an element has eight signed 49-bit limbs in floats, and two FMAs split each limb product exactly.
 //
 // Every element outside the generated code is reduced: its limbs are balanced, and its value is between
-// -p and p. The generator proves that each function keeps this invariant. Nothing here is constant
-// time, so all inputs must be public.
+// -p and p. The generator proves that each function keeps this invariant.
+//
+// All inputs must be public, except the columns of RunLadders. No branch and no address depends on those.
 package kernel
 
 import (
@@ -24,6 +25,22 @@ type LineTable = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
 // PairFunc sets results[i] to the pairing of points[i] with a fixed G2 point. It returns the indexes that
 // it could not compute because of a division by zero, which occurs if either point is the identity.
 type PairFunc func(points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int)
+
+const (
+	// DigitWidth is the window of the non-adjacent forms that SumG2Multiples takes.
+	DigitWidth = 4
+	// LadderTableSize is the number of points from which a Column selects.
+	LadderTableSize = 8
+)
+
+// Column stands for adding or subtracting one table entry. IsNegative is 0 or 1.
+type Column struct{ TableIndex, IsNegative uint8 }
+
+// Ladder describes the sum of ±2ⁱ·Table[Columns[i].TableIndex]. No point of Table may be the identity.
+type Ladder struct {
+	Table   [LadderTableSize]bls12381.G2Affine
+	Columns []Column
+}
 
 // Kernel is the code for one instruction set. Its functions are safe for concurrent use.
 type Kernel struct {
@@ -42,6 +59,14 @@ type Kernel struct {
 	// MultiplyG2BySeed returns each point of the twist times the absolute value of the curve's seed. The result
 	// has Z = 0 if an addition was exceptional, which only the identity and points of small order cause.
 	MultiplyG2BySeed func(points []bls12381.G2Jac) []bls12381.G2Jac
+
+	// SumG2Multiples returns, for each of up to LaneCount lanes, the sum of scalar i times terms[i][lane]. digits[i] is the
+	// non-adjacent form of scalar i, least significant first, and all have one length. No term may be the identity.
+	// A result has Z = 0 if an addition was exceptional, which related terms can cause.
+	SumG2Multiples func(terms [][]bls12381.G2Affine, digits [][]int8) []bls12381.G2Jac
+
+	// RunLadders returns the sums of up to LaneCount ladders of one length, with Z = 0 if an addition was exceptional.
+	RunLadders func(ladders []Ladder) []bls12381.G2Jac
 
 	// PrepareLines returns the pairing with the G2 point of table.
 	PrepareLines func(table *LineTable) PairFunc

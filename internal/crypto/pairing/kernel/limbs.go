@@ -18,6 +18,8 @@ const (
 // limbs holds one reduced field element, least significant limb first.
 type limbs [maxLimbCount]int64
 
+var zeroLimbs limbs
+
 // layout is the form that field elements have on one instruction set: x·2^radixBits mod p, in signed limbs.
 type layout struct {
 	laneCount     int

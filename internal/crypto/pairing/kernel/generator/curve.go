@@ -33,21 +33,31 @@ func (c coordinateField) defineDoublePoint(f *formula) {
 	f.reduceInto(p.y, subtract(c.multiply(f, slope, second[2*degree:]), scale(2, c.square(f, ySquared))))
 }
 
+// rescale returns X·z² and Y·z³.
+func (c coordinateField) rescale(f *formula, p jacobianPoint, z vector) jacobianPoint {
+	zSquared := f.reduce(c.square(f, z))
+	x := f.reduce(c.multiply(f, p.x, zSquared))
+	return jacobianPoint{x: x, y: f.reduce(c.multiply(f, p.y, f.reduce(c.multiply(f, zSquared, z))))}
+}
+
+// addScaled sets result to the sum of two points whose X and Y refer to the same Z, which getZ computes.
+func (c coordinateField) addScaled(f *formula, result, first, second jacobianPoint, getZ func() vector) {
+	run, rise := f.normalize(subtract(second.x, first.x)), f.normalize(subtract(second.y, first.y))
+	runSquared := f.reduce(c.square(f, run))
+	runCubed, scaledX := f.reduce(c.multiply(f, runSquared, run)), f.reduce(c.multiply(f, runSquared, first.x))
+	x3 := f.reduceInto(result.x, subtract(c.square(f, rise), add(runCubed, scale(2, scaledX))))
+	f.reduceInto(join(result.y, result.z), join(
+		subtract(c.multiply(f, rise, subtract(scaledX, x3)), c.multiply(f, first.y, runCubed)), c.multiply(f, getZ(), run)))
+}
+
 func (c coordinateField) defineAddPoint(f *formula) {
 	point, other := c.getPoint(f, "point"), c.getPoint(f, "other")
-	multiply := func(x, y vector) vector { return f.reduce(c.multiply(f, x, y)) }
-	// rescale returns X·Z² and Y·Z³ for the X and Y of p and the Z of q.
-	rescale := func(p, q jacobianPoint) (x, y vector) {
-		zSquared := f.reduce(c.square(f, q.z))
-		return multiply(p.x, zSquared), multiply(p.y, multiply(zSquared, q.z))
-	}
-	x1, y1 := rescale(point, other)
-	x2, y2 := rescale(other, point)
-	run, rise := f.normalize(subtract(x2, x1)), f.normalize(subtract(y2, y1))
-	runSquared := f.reduce(c.square(f, run))
-	runCubed, scaledX := multiply(runSquared, run), multiply(runSquared, x1)
-	x3 := f.reduceInto(point.x, subtract(c.square(f, rise), add(runCubed, scale(2, scaledX))))
-	f.reduceInto(join(point.y, point.z), join(
-		subtract(c.multiply(f, rise, subtract(scaledX, x3)), c.multiply(f, y1, runCubed)),
-		c.multiply(f, multiply(point.z, other.z), run)))
+	c.addScaled(f, point, c.rescale(f, point, other.z), c.rescale(f, other, point.z),
+		func() vector { return f.reduce(c.multiply(f, point.z, other.z)) })
+}
+
+func (c coordinateField) defineAddAffinePoint(f *formula) {
+	point, other := c.getPoint(f, "point"), f.getParameter("other", append([]int{2}, c.dimensions...)...)
+	affine := jacobianPoint{x: other[:len(other)/2], y: other[len(other)/2:]}
+	c.addScaled(f, point, point, c.rescale(f, affine, point.z), func() vector { return point.z })
 }

@@ -71,6 +71,18 @@ func (*scratch{{.Name}}) negate(z *element{{.Name}}) {
 	}
 }
 
+// blend copies x to z in the lanes of mask, with the same instructions and addresses for any mask.
+func (*scratch{{.Name}}) blend(z, x *element{{.Name}}, mask *laneMask) {
+	selected := archsimd.LoadInt64x{{.LaneCount}}((*[{{.LaneCount}}]int64)(mask[:])).AsUint64x{{.LaneCount}}()
+	for i := range z {
+		kept := archsimd.Load{{.VectorType}}(&z[i]).AsUint64x{{.LaneCount}}()
+		difference := archsimd.Load{{.VectorType}}(&x[i]).AsUint64x{{.LaneCount}}().Xor(kept)
+		kept.Xor(difference.And(selected)).As{{.VectorType}}().Store(&z[i])
+	}
+}
+
+func (s *scratch{{.Name}}) clearScratch() { *s = scratch{{.Name}}{} }
+
 {{range .Functions}}{{.}}
 {{end}}`))
 

@@ -43,6 +43,7 @@ var definitions = []definition{
 	{"addPoint", "point, other *[3]element", "adds other to point. Z becomes zero if the two are equal or opposite", baseField.defineAddPoint},
 	{"doublePoint2", "point *[3][2]element, temporary *[2]element", "is doublePoint over Fp2", quadraticField.defineDoublePoint},
 	{"addPoint2", "point, other *[3][2]element", "is addPoint over Fp2", quadraticField.defineAddPoint},
+	{"addAffinePoint2", "point *[3][2]element, other *[2][2]element", "is addPoint2 for an other with Z = 1", quadraticField.defineAddAffinePoint},
 }
 
 // program collects the parts of the generated file.
