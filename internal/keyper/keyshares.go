@@ -70,10 +70,10 @@ func openKeyShares(runtime *node.Runtime, source *registrysync.Follower) (*keySh
 
 // LoadKeyShares implements release.Secrets. Every share that it returns was read
 // from the store, which demands a verified trigger and returns only synced shares.
-func (k *keyShares) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*release.Share {
+func (k *keyShares) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRounds release.HashRoundsFunc) []*release.Share {
 	var err error
-	if hashRound != nil {
-		err = k.computeShares(entries[0].Assignment.Epoch, first, len(entries), hashRound, k.computedOnDemand)
+	if hashRounds != nil {
+		err = k.computeShares(entries[0].Assignment.Epoch, first, len(entries), hashRounds, k.computedOnDemand)
 	}
 	due, _ := k.follower.GetTrigger()
 	shares := make([]*release.Share, len(entries))
@@ -96,19 +96,22 @@ func (k *keyShares) LoadKeyShares(entries []*network.ScheduleEntry, first networ
 
 // computeShares saves the missing key shares among count rounds from first, with
 // one fsync for each run of them. Without the secret share it does nothing.
-func (k *keyShares) computeShares(epoch network.Epoch, first network.Round, count int, hashRound func(network.Round) *threshold.Message, computed prometheus.Counter) error {
+func (k *keyShares) computeShares(epoch network.Epoch, first network.Round, count int, hashRounds release.HashRoundsFunc, computed prometheus.Counter) error {
 	secret, found := k.GetSecretShare(epoch)
 	for round, end := first, first+network.Round(count); found && round < end; round++ {
-		var shares [][]byte
-		for ; round < end && !k.store.Has(epoch, round); round++ {
-			share := secret.Sign(hashRound(round))
-			shares = append(shares, share[:])
+		runFirst := round
+		for round < end && !k.store.Has(epoch, round) {
+			round++
 		}
-		if len(shares) == 0 {
+		if round == runFirst {
 			continue
 		}
+		var shares [][]byte
+		for _, share := range secret.SignAll(hashRounds(runFirst, int(round-runFirst))) {
+			shares = append(shares, share[:])
+		}
 		computed.Add(float64(len(shares)))
-		if err := k.store.SaveBatch(epoch, round-network.Round(len(shares)), shares); err != nil {
+		if err := k.store.SaveBatch(epoch, runFirst, shares); err != nil {
 			return err
 		}
 	}
@@ -190,5 +193,5 @@ func (k *keyShares) computeAhead(ctx context.Context, leadRounds network.Round) 
 	if first == due+1 {
 		count = min(count, urgentBatchRounds)
 	}
-	return true, k.computeShares(entry.Assignment.Epoch, first, count, threshold.HashRound, k.computedAhead)
+	return true, k.computeShares(entry.Assignment.Epoch, first, count, threshold.HashRounds, k.computedAhead)
 }

@@ -58,6 +58,15 @@ func NewReleasePreimage(digest network.Hash) Preimage {
 // HashRound hashes NewRoundPreimage(round).
 func HashRound(round network.Round) *Message { return HashAll(NewRoundPreimage(round))[0] }
 
+// HashRounds is HashRound for count rounds from first, in one batch.
+func HashRounds(first network.Round, count int) []*Message {
+	preimages := make([]Preimage, count)
+	for i := range preimages {
+		preimages[i] = NewRoundPreimage(first + network.Round(i))
+	}
+	return HashAll(preimages...)
+}
+
 // HashRelease hashes NewReleasePreimage(digest).
 func HashRelease(digest network.Hash) *Message { return HashAll(NewReleasePreimage(digest))[0] }
 

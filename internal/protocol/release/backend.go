@@ -17,8 +17,14 @@ type Backend interface {
 	// NewStatement returns the statement whose threshold signature is the key of
 	// round or, if key is not nil, the signature of its release.
 	NewStatement(epoch *network.VerifiedEpoch, round network.Round, key *network.G2) Statement
-	// Prepare does the work on statements that needs no share, in one batch. Calling it is optional.
-	Prepare(statements ...Statement)
+	// Prepare does the work on statement that needs no share. Calling it is optional.
+	Prepare(statement Statement)
+	// Sign returns the node's signature share of each statement, or nil for each if it lacks the secret share.
+	// All statements belong to one epoch. The machine calls it only for releases, never for round keys.
+	Sign(statements []Statement) []*Share
+	// Combine interpolates a threshold of shares for each statement, where shares[i][j] is that of
+	// keyper indexes[j], and reports whether all results verify. All statements belong to one epoch.
+	Combine(statements []Statement, indexes []network.KeyperIndex, shares [][]*Share) (values []network.G2, valid bool)
 	// Verify reports whether each value is the threshold signature of its
 	// statement. All statements belong to one epoch.
 	Verify(statements []Statement, values []network.G2) bool
@@ -31,13 +37,8 @@ type Backend interface {
 
 // Statement is one message that a committee signs.
 type Statement interface {
-	// Sign returns the node's signature share, or nil if it lacks the secret share.
-	// The machine calls it only for releases, never for round keys.
-	Sign() *Share
 	// VerifyShare reports whether share is the share of keyper index.
 	VerifyShare(index network.KeyperIndex, share *Share) bool
-	// Combine interpolates a threshold of shares and verifies the result.
-	Combine(indexes []network.KeyperIndex, shares []*Share) (value network.G2, valid bool)
 }
 
 // Job is work that the machine hands to its driver. The driver calls Run once,

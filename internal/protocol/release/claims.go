@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	maxClaimBatch = 64
+	maxClaimBatch = 256
 	// partialBatchInterval separates the smaller batches of a large backlog.
 	partialBatchInterval = 100 * time.Millisecond
 	// claimPenalty is how long a peer's combined values are ignored after an
@@ -82,7 +82,7 @@ func (m *Machine) verifyClaims(now time.Time, stage Stage) {
 		if len(state.claims) == 0 || state.verifyingClaim || state.getStage() != stage {
 			continue
 		}
-		if len(batch) == maxClaimBatch || (len(batch) > 0 && batch[0].entry.Epoch.Hash != state.entry.Epoch.Hash) {
+		if len(batch) == maxClaimBatch || (len(batch) > 0 && !batch[0].hasSameEpoch(state)) {
 			m.startClaimBatch(batch)
 			batch = nil
 		}

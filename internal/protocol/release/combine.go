@@ -1,6 +1,7 @@
 package release
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -13,6 +14,9 @@ const (
 	// combineRetryDelay applies if valid shares combine to an invalid value,
 	// which only an inconsistent epoch record or a hardware fault can cause.
 	combineRetryDelay = time.Second
+	// maxCombineBatch fills the lanes of the vector kernel twice. A round waits up to combineBatchDelay for others.
+	maxCombineBatch   = 16
+	combineBatchDelay = 50 * time.Millisecond
 )
 
 // selection is a set of shares that a job owns.
@@ -54,14 +58,67 @@ func (m *Machine) applyVerdicts(state *roundState, stage Stage, s selection) (fo
 	return foundInvalid
 }
 
+// combination is a threshold of shares for one stage of a round, and a job's result for them.
+type combination struct {
+	selection
+	state     *roundState
+	stage     Stage
+	statement Statement
+
+	value            network.G2
+	isTried, isValid bool
+}
+
 // combineShares combines a threshold of shares and verifies only the result.
-// Shares are checked singly after that has failed, and from then on a member
-// that sent an invalid one is used only when the others do not suffice.
 func (m *Machine) combineShares(now time.Time, state *roundState) {
+	if selected := m.selectShares(now, state); selected != nil {
+		m.startCombine([]*combination{selected})
+	}
+}
+
+func (s *roundState) isOwnBacklogRound() bool { return s.divided && s.rank == 0 }
+
+// combineOwnRounds combines the node's part of a backlog, in batches of rounds that have the same signers.
+func (m *Machine) combineOwnRounds(now time.Time) {
+	var batches [][]*combination
+	var awaitsShares [stageCount]bool
+	for _, state := range m.rounds {
+		if !state.isOwnBacklogRound() {
+			continue
+		}
+		selected, stage := m.selectShares(now, state), state.getStage()
+		if selected == nil {
+			// A round that has just fallen due must not hold up the last batch of those before it.
+			awaitsShares[stage] = awaitsShares[stage] || !state.stages[stage].combining && !state.isPushed(now)
+			continue
+		}
+		index := slices.IndexFunc(batches, func(batch []*combination) bool {
+			return batch[0].state.hasSameEpoch(state) && slices.Equal(batch[0].indexes, selected.indexes)
+		})
+		if index < 0 {
+			index, batches = len(batches), append(batches, nil)
+		}
+		if batches[index] = append(batches[index], selected); len(batches[index]) == maxCombineBatch {
+			m.startCombine(batches[index])
+			batches = slices.Delete(batches, index, index+1)
+		}
+	}
+	for _, batch := range batches {
+		oldest := batch[0]
+		readyAt := oldest.state.stages[oldest.stage].combineAt
+		if m.hasIdleWorker() && (!awaitsShares[oldest.stage] || m.isDue(now, readyAt.Add(combineBatchDelay))) {
+			m.startCombine(batch)
+		}
+	}
+}
+
+// selectShares returns the shares that a job may combine now, or nil. Shares are checked singly after a combination
+// has failed, and from then on a member that sent an invalid one is used only when the others do not suffice.
+func (m *Machine) selectShares(now time.Time, state *roundState) *combination {
 	stage := state.getStage()
 	progress, threshold := &state.stages[stage], state.committee.threshold
 	if progress.usableCount < threshold || progress.combining || !m.mayCombine(now, state, progress) || !m.hasIdleWorker() {
-		return
+		return nil
 	}
 	var trusted, suspects selection
 	for index, candidate := range progress.slots {
@@ -74,8 +131,7 @@ func (m *Machine) combineShares(now time.Time, state *roundState) {
 		}
 	}
 	if len(trusted.indexes) == threshold {
-		m.startCombine(state, stage, trusted)
-		return
+		return &combination{selection: trusted, state: state, stage: stage, statement: progress.statement}
 	}
 	if progress.checkAt.IsZero() {
 		progress.checkAt = now.Add(suspectDelay)
@@ -88,32 +144,58 @@ func (m *Machine) combineShares(now time.Time, state *roundState) {
 			m.applyVerdicts(state, stage, suspects)
 		})
 	}
+	return nil
 }
 
-func (m *Machine) startCombine(state *roundState, stage Stage, selected selection) {
-	progress := &state.stages[stage]
-	progress.combining = true
-	statement := progress.statement
-	var value network.G2
-	var isValid bool
-	m.startJob(func() {
-		if value, isValid = statement.Combine(selected.indexes, selected.shares); !isValid {
-			selected.checkShares(statement)
-		}
-	}, func(now time.Time) {
-		progress.combining = false
-		m.recordProgress(now, state)
-		switch {
-		case !isValid:
-			if !m.applyVerdicts(state, stage, selected) {
-				progress.combineAt = now.Add(combineRetryDelay)
-			}
-		case stage == StageKey:
-			m.announceValue(state, Value{Round: state.round, Stage: stage, Key: value})
-			m.setKey(now, state, value)
+// combineAll combines batch at once. If that fails, it combines singly up to the first failure and checks those shares.
+// The rest stay untried, so that a liar in every round costs one such check.
+func combineAll(backend Backend, batch []*combination) {
+	statements, shares := make([]Statement, len(batch)), make([][]*Share, len(batch))
+	for index, c := range batch {
+		statements[index], shares[index] = c.statement, c.shares
+	}
+	values, isValid := backend.Combine(statements, batch[0].indexes, shares)
+	for index, c := range batch {
+		switch c.isTried = true; {
+		case isValid:
+			c.value, c.isValid = values[index], true
+		case len(batch) > 1:
+			combineAll(backend, batch[index:index+1])
 		default:
-			m.announceValue(state, Value{Round: state.round, Stage: stage, Key: *state.key, Signature: value})
-			m.finishRound(state.newRelease(*state.key, value))
+			c.checkShares(c.statement)
+		}
+		if !c.isValid {
+			return
+		}
+	}
+}
+
+func (m *Machine) startCombine(batch []*combination) {
+	for _, c := range batch {
+		c.state.stages[c.stage].combining = true
+	}
+	m.startJob(func() { combineAll(m.config.Backend, batch) }, func(now time.Time) {
+		for _, c := range batch {
+			if c.state.stages[c.stage].combining = false; c.isTried {
+				m.applyCombination(now, c)
+			}
 		}
 	})
+}
+
+func (m *Machine) applyCombination(now time.Time, c *combination) {
+	state := c.state
+	m.recordProgress(now, state)
+	switch {
+	case !c.isValid:
+		if !m.applyVerdicts(state, c.stage, c.selection) {
+			state.stages[c.stage].combineAt = now.Add(combineRetryDelay)
+		}
+	case c.stage == StageKey:
+		m.announceValue(state, Value{Round: state.round, Stage: c.stage, Key: c.value})
+		m.setKey(now, state, c.value)
+	default:
+		m.announceValue(state, Value{Round: state.round, Stage: c.stage, Key: *state.key, Signature: c.value})
+		m.finishRound(state.newRelease(*state.key, c.value))
+	}
 }

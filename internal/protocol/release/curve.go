@@ -14,10 +14,13 @@ const maxCachedCommittees = 16
 // Secrets supplies a keyper's own shares. Its methods are called concurrently.
 type Secrets interface {
 	GetSecretShare(epoch network.Epoch) (*threshold.SecretShare, bool)
-	// LoadKeyShares is Backend.LoadKeyShares. hashRound is nil if
-	// nothing may be computed, and otherwise replaces threshold.HashRound.
-	LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*Share
+	// LoadKeyShares is Backend.LoadKeyShares. hashRounds is nil if
+	// nothing may be computed, and otherwise replaces threshold.HashRounds.
+	LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRounds HashRoundsFunc) []*Share
 }
+
+// HashRoundsFunc returns the messages of count rounds from first.
+type HashRoundsFunc = func(first network.Round, count int) []*threshold.Message
 
 // OperationCounts counts the curve operations of a CurveBackend.
 type OperationCounts struct {
@@ -85,7 +88,7 @@ func (b *CurveBackend) hashStatements(statements ...Statement) []*threshold.Mess
 		}
 	}
 	b.Counts.Hash.Add(uint64(len(missing)))
-	for i, message := range threshold.HashAll(preimages...) {
+	for i, message := range threshold.HashAllLazily(preimages...) {
 		messages[missing[i]] = message
 		statements[missing[i]].(*curveStatement).message.Store(message)
 	}
@@ -97,66 +100,71 @@ func (b *CurveBackend) LoadKeyShares(entries []*network.ScheduleEntry, first net
 	if !compute {
 		return b.secrets.LoadKeyShares(entries, first, nil)
 	}
-	return b.secrets.LoadKeyShares(entries, first, func(round network.Round) *threshold.Message {
-		return b.hashStatements(statements[round-first:]...)[0]
+	return b.secrets.LoadKeyShares(entries, first, func(round network.Round, count int) []*threshold.Message {
+		return b.hashStatements(statements[round-first:][:count]...)
 	})
 }
 
 // Verify implements Backend.
 func (b *CurveBackend) Verify(statements []Statement, values []network.G2) bool {
+	signatures, err := threshold.ParseSignatures(values)
+	return err == nil && b.verifySignatures(statements, signatures)
+}
+
+func (b *CurveBackend) verifySignatures(statements []Statement, signatures []threshold.Signature) bool {
 	committee, err := statements[0].(*curveStatement).getCommittee()
 	if err != nil {
 		return false
 	}
-	b.Counts.Verify.Add(uint64(len(values)))
-	signatures, err := threshold.ParseSignatures(values)
-	if err != nil {
-		return false
-	}
+	b.Counts.Verify.Add(uint64(len(signatures)))
 	messages := b.hashStatements(statements...)
-	if len(values) == 1 {
+	if len(signatures) == 1 {
 		return committee.Verify(messages[0], signatures[0])
 	}
 	return committee.VerifyBatch(messages, signatures)
 }
 
 // Prepare implements Backend.
-func (b *CurveBackend) Prepare(statements ...Statement) {
-	b.hashStatements(statements...)
-	_, _ = statements[0].(*curveStatement).getCommittee() // The methods that need the committee report its error.
+func (b *CurveBackend) Prepare(statement Statement) {
+	b.hashStatements(statement)[0].GetPoint()
+	_, _ = statement.(*curveStatement).getCommittee() // The methods that need the committee report its error.
 }
 
-func (s *curveStatement) getMessage() *threshold.Message { return s.backend.hashStatements(s)[0] }
-
-func (s *curveStatement) Sign() *Share {
-	secret, found := s.backend.secrets.GetSecretShare(s.epoch)
-	if !found {
-		return nil
+// Sign implements Backend.
+func (b *CurveBackend) Sign(statements []Statement) []*Share {
+	shares := make([]*Share, len(statements))
+	if secret, found := b.secrets.GetSecretShare(statements[0].(*curveStatement).epoch); found {
+		b.Counts.Sign.Add(uint64(len(statements)))
+		for index, share := range secret.SignAll(b.hashStatements(statements...)) {
+			shares[index] = &share
+		}
 	}
-	s.backend.Counts.Sign.Add(1)
-	return new(secret.Sign(s.getMessage()))
+	return shares
+}
+
+// Combine implements Backend.
+func (b *CurveBackend) Combine(statements []Statement, indexes []network.KeyperIndex, shares [][]*Share) ([]network.G2, bool) {
+	committee, err := statements[0].(*curveStatement).getCommittee()
+	if err != nil {
+		return nil, false
+	}
+	shareLists, values := make([][]Share, len(shares)), make([]network.G2, len(shares))
+	for position := range shares {
+		shareLists[position] = make([]Share, len(shares[position]))
+		for index, share := range shares[position] {
+			shareLists[position][index] = *share
+		}
+	}
+	b.Counts.Combine.Add(uint64(len(statements)))
+	signatures, err := committee.CombineAll(indexes, shareLists)
+	for position := range signatures {
+		values[position] = signatures[position].Bytes()
+	}
+	return values, err == nil && b.verifySignatures(statements, signatures)
 }
 
 func (s *curveStatement) VerifyShare(index network.KeyperIndex, share *Share) bool {
 	s.backend.Counts.VerifyShare.Add(1)
 	committee, err := s.getCommittee()
-	return err == nil && committee.VerifyShare(s.getMessage(), index, *share)
-}
-
-func (s *curveStatement) Combine(indexes []network.KeyperIndex, shares []*Share) (network.G2, bool) {
-	committee, err := s.getCommittee()
-	if err != nil {
-		return network.G2{}, false
-	}
-	values := make([]Share, len(shares))
-	for index, share := range shares {
-		values[index] = *share
-	}
-	s.backend.Counts.Combine.Add(1)
-	signature, err := committee.Combine(indexes, values)
-	if err != nil {
-		return network.G2{}, false
-	}
-	s.backend.Counts.Verify.Add(1)
-	return signature.Bytes(), committee.Verify(s.getMessage(), signature)
+	return err == nil && committee.VerifyShare(s.backend.hashStatements(s)[0], index, *share)
 }

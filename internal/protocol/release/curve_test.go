@@ -25,11 +25,11 @@ func TestCurveBackendAcceptsOnlyRightValues(t *testing.T) {
 	expected, other := epoch.ComputeRelease(7), epoch.ComputeRelease(8)
 	statements := []release.Statement{backend.NewStatement(epoch.Verified, 7, nil), backend.NewStatement(epoch.Verified, 7, &expected.Key)}
 	indexes, shares := signRound(epoch, 7)
-	if key, valid := statements[0].Combine(indexes, shares); !valid || key != expected.Key || !statements[0].VerifyShare(indexes[0], shares[0]) {
+	if key, valid := backend.Combine(statements[:1], indexes, [][]*release.Share{shares}); !valid || key[0] != expected.Key || !statements[0].VerifyShare(indexes[0], shares[0]) {
 		t.Fatalf("combined %s, valid %t, expected %s", key, valid, expected.Key)
 	}
 	for name, share := range map[string]*release.Share{"another keyper's": shares[1], "off the curve": {1}, "identity": {0x40}} {
-		if _, valid := statements[0].Combine(indexes, []*release.Share{share, shares[1], shares[2]}); valid || statements[0].VerifyShare(indexes[0], share) {
+		if _, valid := backend.Combine(statements[:1], indexes, [][]*release.Share{{share, shares[1], shares[2]}}); valid || statements[0].VerifyShare(indexes[0], share) {
 			t.Errorf("accepted a share that is %s", name)
 		}
 	}
@@ -60,7 +60,7 @@ func BenchmarkOperations(b *testing.B) {
 	}{
 		{"hash", func() { threshold.HashRound(1) }},
 		{"sign", func() { epoch.SecretShares[0].Sign(message) }},
-		{"combine_and_verify", func() { statements[0].Combine(indexes, shares) }},
+		{"combine_and_verify", func() { backend.Combine(statements[:1], indexes, [][]*release.Share{shares}) }},
 		{"verify_1", func() { backend.Verify(statements[:1], keys[:1]) }},
 		{"verify_2", func() { backend.Verify(statements[:2], keys[:2]) }},
 		{"verify_32", func() { backend.Verify(statements, keys) }},

@@ -32,7 +32,9 @@ const (
 	headWindow = 32
 	// backlogWindow bounds the unfinished rounds that are worked on at once, the
 	// other rounds whose messages are kept, and the releases kept for answers.
-	backlogWindow = 1024
+	backlogWindow = 4096
+	// maxIdleRounds bounds the old rounds that stay in memory while nobody works on them, as in an outage.
+	maxIdleRounds = 1024
 	// maxLiveStep is the largest advance of the trigger that counts as live
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
@@ -237,11 +239,7 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.flushHeartbeats(now)
 	m.scanBacklog(now)
 	// The workers go first to what other nodes wait for.
-	for _, state := range m.rounds {
-		if state.divided && state.rank == 0 {
-			m.combineShares(now, state)
-		}
-	}
+	m.combineOwnRounds(now)
 	m.loadKeyShares(now)
 	m.signKeys(now)
 	m.verifyClaims(now, StageKey)
@@ -252,7 +250,9 @@ func (m *Machine) Flush(now time.Time) Output {
 		if state.round > m.trigger {
 			break
 		}
-		m.combineShares(now, state)
+		if !state.isOwnBacklogRound() {
+			m.combineShares(now, state)
+		}
 		m.pushToSkipped(now, state)
 		m.requestShares(now, state, queue.addRound(state))
 	}

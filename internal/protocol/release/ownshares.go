@@ -8,9 +8,9 @@ import (
 
 const (
 	// maxLoadBatch bounds the key shares of one job, which share one fsync.
-	maxLoadBatch = 64
+	maxLoadBatch = 512
 	// The shares of one job go to each requester in one message.
-	maxSignBatch = 64
+	maxSignBatch = 256
 	// ownShareRetryDelay is the pause of a member that lacks its secret share.
 	ownShareRetryDelay = 200 * time.Millisecond
 )
@@ -35,7 +35,7 @@ func (m *Machine) loadKeyShares(now time.Time) {
 		}
 		batch := []*roundState{first}
 		for _, next := range m.rounds[index+1 : min(index+maxLoadBatch, len(m.rounds))] {
-			if next.round != batch[len(batch)-1].round+1 || next.entry.Epoch.Hash != first.entry.Epoch.Hash || next.confirmed != first.confirmed || !needsLoad(next) {
+			if next.round != batch[len(batch)-1].round+1 || !next.hasSameEpoch(first) || next.confirmed != first.confirmed || !needsLoad(next) {
 				break
 			}
 			batch = append(batch, next)
@@ -73,25 +73,18 @@ func (m *Machine) signKeys(now time.Time) {
 	var statements []Statement
 	startBatch := func() {
 		signed := statements
-		m.produceShares(batch, StageSignature, ownShareRetryDelay, func() []*Share {
-			m.config.Backend.Prepare(signed...)
-			shares := make([]*Share, len(signed))
-			for index, statement := range signed {
-				shares[index] = statement.Sign()
-			}
-			return shares
-		})
+		m.produceShares(batch, StageSignature, ownShareRetryDelay, func() []*Share { return m.config.Backend.Sign(signed) })
 		batch, statements = nil, nil
 	}
 	for _, state := range m.rounds {
+		if len(batch) == maxSignBatch || len(batch) > 0 && !batch[0].hasSameEpoch(state) {
+			startBatch()
+		}
 		if state.round > m.signableThrough || !m.hasIdleWorker() {
 			break
 		}
 		if state.key != nil && m.needsOwnShare(now, state, StageSignature) {
 			batch, statements = append(batch, state), append(statements, state.stages[StageSignature].statement)
-		}
-		if len(batch) == maxSignBatch {
-			startBatch()
 		}
 	}
 	if len(batch) > 0 {

@@ -27,7 +27,7 @@ const (
 	// backlog window needs six items per round.
 	itemsPerSecond = 16 * backlogWindow
 	// messageCost is what a message counts in addition to its items.
-	messageCost = 8
+	messageCost = 32
 
 	// backlogValueInterval lets the values of a large backlog accumulate for each keyper. One message for
 	// each would cost the receiver more than their verification. It must stay below stallDelay.

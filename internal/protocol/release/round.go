@@ -118,6 +118,10 @@ func (s *roundState) getStage() Stage {
 	return StageSignature
 }
 
+func (s *roundState) hasSameEpoch(other *roundState) bool {
+	return s.entry.Epoch.Hash == other.entry.Epoch.Hash
+}
+
 // hasClaims reports whether a peer's combined value is about to be verified.
 func (s *roundState) hasClaims() bool { return len(s.claims) > 0 || s.verifyingClaim }
 
@@ -191,7 +195,8 @@ func (m *Machine) evictRounds() {
 			return state.finished
 		}
 		keptCount++
-		state.finished = keptCount > backlogWindow
+		isRequested := len(state.stages[StageKey].requesters) > 0
+		state.finished = keptCount > backlogWindow || keptCount > maxIdleRounds && !isRequested
 		return state.finished
 	})
 }

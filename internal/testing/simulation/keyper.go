@@ -63,8 +63,8 @@ func (k *epochKeys) GetSecretShare(epoch network.Epoch) (*threshold.SecretShare,
 }
 
 // LoadKeyShares implements release.Secrets. The model decides which shares are saved.
-func (k *epochKeys) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRound func(network.Round) *threshold.Message) []*release.Share {
-	shares := k.releaser.Model.LoadKeyShares(entries, first, make([]release.Statement, len(entries)), hashRound != nil)
+func (k *epochKeys) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, hashRounds release.HashRoundsFunc) []*release.Share {
+	shares := k.releaser.Model.LoadKeyShares(entries, first, make([]release.Statement, len(entries)), hashRounds != nil)
 	for index := range shares {
 		if shares[index] != nil {
 			secret := k.checker.secretShares[epochOfNode{entries[index].Assignment.Epoch, k.node}]

@@ -93,14 +93,18 @@ func (m *Model) LoadKeyShares(entries []*network.ScheduleEntry, first network.Ro
 func (m *Model) hasSecret(epoch network.Epoch) bool { return m.HasSecret == nil || m.HasSecret(epoch) }
 
 // Prepare implements release.Backend.
-func (m *Model) Prepare(...release.Statement) {}
+func (m *Model) Prepare(release.Statement) {}
 
-func (s *statement) Sign() *release.Share {
-	if !s.model.hasSecret(s.epoch.Record.Epoch) {
-		return nil
+// Sign implements release.Backend.
+func (m *Model) Sign(statements []release.Statement) []*release.Share {
+	shares, epoch := make([]*release.Share, len(statements)), statements[0].(*statement).epoch.Record.Epoch
+	for index := range statements {
+		if signed := statements[index].(*statement); signed.epoch.Record.Epoch == epoch && m.hasSecret(epoch) {
+			m.Counts.Sign++
+			shares[index] = computeShare(signed.result, m.Self)
+		}
 	}
-	s.model.Counts.Sign++
-	return computeShare(s.result, s.model.Self)
+	return shares
 }
 
 func (s *statement) isShareOf(index network.KeyperIndex, share *release.Share) bool {
@@ -112,14 +116,20 @@ func (s *statement) VerifyShare(index network.KeyperIndex, share *release.Share)
 	return s.isShareOf(index, share)
 }
 
-func (s *statement) Combine(indexes []network.KeyperIndex, shares []*release.Share) (network.G2, bool) {
-	s.model.Counts.Combine++
+// Combine implements release.Backend.
+func (m *Model) Combine(statements []release.Statement, indexes []network.KeyperIndex, shares [][]*release.Share,
+) (values []network.G2, valid bool) {
+	m.Counts.Combine += len(statements)
 	signers := map[network.KeyperIndex]bool{}
-	for position, index := range indexes {
-		if !s.isShareOf(index, shares[position]) {
-			return network.G2{}, false
+	for i := range statements {
+		combined := statements[i].(*statement)
+		for position, index := range indexes {
+			if !combined.isShareOf(index, shares[i][position]) {
+				return nil, false
+			}
+			signers[index] = true
 		}
-		signers[index] = true
+		values = append(values, combined.result)
 	}
-	return s.result, len(signers) == s.epoch.Roster.Threshold
+	return values, len(signers) == statements[0].(*statement).epoch.Roster.Threshold
 }
