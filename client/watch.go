@@ -24,8 +24,8 @@ import (
 
 const (
 	maxQueuedBatches = 32
-	// chunkSize releases share one pairing check, which is a tenth of their cost.
-	chunkSize = 6
+	// chunkSize releases share one pairing check, which is a fifth of their cost, and fill the vector kernel.
+	chunkSize = 64
 	// maxPrefetchedRounds keeps the prefetched schedule entries within the cache.
 	maxPrefetchedRounds = 900
 )
@@ -221,8 +221,8 @@ func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBa
 	var verifiers errgroup.Group
 	verifiers.SetLimit(runtime.GOMAXPROCS(0))
 	for source := findBatch(batches, next); source != nil && entry != nil; source, entry = findBatch(batches, next), c.schedule.FindEntry(next) {
-		releases, assigned := source.releases[next-source.releases[0].Round:], entry
-		chunk := &releaseChunk{source: source, releases: releases[:min(network.Round(len(releases)), chunkSize, entry.Assignment.LastRound+1-next)]}
+		releases, assigned := source.releases[next-source.releases[0].Round:], c.joinExtensions(entry, next+chunkSize-1)
+		chunk := &releaseChunk{source: source, releases: releases[:min(network.Round(len(releases)), chunkSize, assigned.Assignment.LastRound+1-next)]}
 		chunks, next = append(chunks, chunk), next+network.Round(len(chunk.releases))
 		verify := func() error {
 			chunk.err = proof.VerifyReleases(c.GetChain(), assigned, chunk.releases)
@@ -236,6 +236,20 @@ func (c *Client) verifyChunks(entry *network.ScheduleEntry, batches []*releaseBa
 	}
 	_ = verifiers.Wait() // The errors are in the chunks.
 	return chunks
+}
+
+// joinExtensions returns entry with the rounds of the cached entries that extend its epoch, until it covers last.
+// An outage with short epochs has an entry for every few rounds, which need not each cost a pairing check.
+func (c *Client) joinExtensions(entry *network.ScheduleEntry, last network.Round) *network.ScheduleEntry {
+	joined := *entry
+	for assignment := &joined.Assignment; assignment.LastRound < last; {
+		extension := c.schedule.FindEntry(assignment.LastRound + 1)
+		if extension == nil || extension.Epoch.Hash != entry.Epoch.Hash {
+			break
+		}
+		assignment.LastRound = extension.Assignment.LastRound
+	}
+	return &joined
 }
 
 // maintainStream keeps one stream open, at a node that has no other stream of this watch.

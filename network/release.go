@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/eddsa"
 )
 
 // Release is a round key with its threshold signature. Package proof verifies it.
@@ -51,8 +52,15 @@ func (a *Attestation) Verify(networkID Hash, committee *Roster, release *Release
 		committee.Keypers[a.Keyper].Identity.Verify(computeAttestationDigest(networkID, release, a.HeldAtMillis), a.Signature)
 }
 
-// VerifyCofactorless is Verify under the rule of Identity.VerifyCofactorless, for a gateway that archives the attestation.
-func (a *Attestation) VerifyCofactorless(networkID Hash, committee *Roster, release *Release) bool {
-	message := computeAttestationDigest(networkID, release, a.HeldAtMillis)
-	return int(a.Keyper) < len(committee.Keypers) && committee.Keypers[a.Keyper].Identity.VerifyCofactorless(message, a.Signature)
+// VerifyAttestations returns the result of Verify for each attestations[i] of releases[i].
+// If all are valid, it takes half of the time for one release, and a quarter for several.
+func VerifyAttestations(networkID Hash, committee *Roster, releases []*Release, attestations []Attestation) []bool {
+	claims := make([]eddsa.Claim, len(attestations))
+	for i, a := range attestations {
+		claims[i] = eddsa.Claim{Digest: computeAttestationDigest(networkID, releases[i], a.HeldAtMillis), Signature: a.Signature}
+		if int(a.Keyper) < len(committee.Keypers) { // No signature is valid under the zero key.
+			claims[i].PublicKey = committee.Keypers[a.Keyper].Identity
+		}
+	}
+	return eddsa.VerifyBatch(claims)
 }

@@ -72,7 +72,10 @@ func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Rost
 	var names []string
 	var times []time.Time
 	seen := make([]bool, len(committee.Keypers))
-	for _, attestation := range slices.Concat(p.Attestations, p.LaterAttestations) {
+	attestations := slices.Concat(p.Attestations, p.LaterAttestations)
+	releases := slices.Repeat([]*network.Release{&p.Release}, len(attestations))
+	isValid := network.VerifyAttestations(chain.ID, committee, releases, attestations)
+	for i, attestation := range attestations {
 		if int(attestation.Keyper) >= len(seen) {
 			return nil, fmt.Errorf("round %d: keyper index %d is not below the committee size %d", round, attestation.Keyper, len(seen))
 		}
@@ -80,7 +83,7 @@ func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Rost
 		if seen[attestation.Keyper] {
 			return nil, fmt.Errorf("round %d: %s attested twice", round, name)
 		}
-		if !attestation.Verify(chain.ID, committee, &p.Release) {
+		if !isValid[i] {
 			return nil, fmt.Errorf("round %d: invalid attestation of %s", round, name)
 		}
 		seen[attestation.Keyper] = true

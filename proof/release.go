@@ -25,29 +25,29 @@ func VerifyReleases(chain *network.Chain, entry *network.ScheduleEntry, releases
 	if err != nil {
 		return err
 	}
-	var messages []*threshold.Message
-	var signatures []threshold.Signature
-	fieldNames := [...]string{"key", "signature"}
+	var preimages []threshold.Preimage
+	var values []network.G2
 	for _, release := range releases {
 		if assignment := &entry.Assignment; !assignment.Contains(release.Round) || release.Epoch != assignment.Epoch {
 			return fmt.Errorf("round %d of epoch %d is not in the assignment of rounds %d to %d to epoch %d",
 				release.Round, release.Epoch, assignment.FirstRound, assignment.LastRound, assignment.Epoch)
 		}
-		for i, encoded := range [...]network.G2{release.Key, release.Signature} {
-			signature, err := threshold.ParseSignature(encoded)
-			if err != nil {
-				return fmt.Errorf("round %d: %s: %w", release.Round, fieldNames[i], err)
-			}
-			signatures = append(signatures, signature)
-		}
-		messages = append(messages, threshold.HashRound(release.Round), threshold.HashRelease(chain.ComputeReleaseDigest(release.Epoch, release.Round, release.Key)))
+		digest := chain.ComputeReleaseDigest(release.Epoch, release.Round, release.Key)
+		preimages = append(preimages, threshold.NewRoundPreimage(release.Round), threshold.NewReleasePreimage(digest))
+		values = append(values, release.Key, release.Signature)
 	}
-	if committee.VerifyBatch(messages, signatures) {
+	messages := threshold.HashAllLazily(preimages...)
+	if signatures, err := threshold.ParseSignatures(values); err == nil && committee.VerifyBatch(messages, signatures) {
 		return nil
 	}
 	for i := range messages {
-		if release := &releases[i/2]; !committee.Verify(messages[i], signatures[i]) {
-			return fmt.Errorf("round %d: %s does not verify under the public key of epoch %d", release.Round, fieldNames[i%2], release.Epoch)
+		release, fieldName := &releases[i/2], [...]string{"key", "signature"}[i%2]
+		signature, err := threshold.ParseSignature(values[i])
+		if err != nil {
+			return fmt.Errorf("round %d: %s: %w", release.Round, fieldName, err)
+		}
+		if !committee.Verify(messages[i], signature) {
+			return fmt.Errorf("round %d: %s does not verify under the public key of epoch %d", release.Round, fieldName, release.Epoch)
 		}
 	}
 	return nil

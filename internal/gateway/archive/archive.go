@@ -19,10 +19,10 @@ import (
 const (
 	// commitInterval batches a round's attestations and keeps their verification away from its opening.
 	commitInterval = 100 * time.Millisecond
-	// maxInboxRounds bounds one keyper's unverified attestations.
-	maxInboxRounds = 1024
+	// maxInboxRounds bounds one keyper's unverified attestations. It holds the backlog of an hour.
+	maxInboxRounds = 4096
 	// maxLeadRounds is how far beyond the local releases an attestation is kept.
-	maxLeadRounds = 1024
+	maxLeadRounds = maxInboxRounds
 	// releaseTimeout bounds the wait for a release or schedule entry that the node has to fetch.
 	releaseTimeout = 100 * time.Millisecond
 	callTimeout    = 3 * time.Second

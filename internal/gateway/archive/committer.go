@@ -17,6 +17,9 @@ import (
 // commits for its proofs, which fit into a second also between regions.
 const maxCommandAttestations = 4096
 
+// The attestations of maxBatchRounds rounds share the work on their keys, and their tables still fit a core's cache.
+const maxBatchRounds = 16
+
 // pendingRound holds the unverified attestations of one round that the archive lacks.
 type pendingRound struct {
 	release   network.Release
@@ -25,6 +28,8 @@ type pendingRound struct {
 	queued []network.Attestation
 	// validCount counts the attestations that are archived or verified.
 	validCount int
+	// verified waits for the next command.
+	verified []bidlog.RoundAttestation
 }
 
 // verifier checks the attestations of one pass over the inbox.
@@ -109,35 +114,53 @@ func (a *Archive) commitRounds(ctx context.Context, v *verifier, rounds []*pendi
 	return commits.Wait()
 }
 
-func (v *verifier) verifyRounds(rounds []*pendingRound, getTarget func(*network.Roster) int) []bidlog.RoundAttestation {
-	verified := make([][]bidlog.RoundAttestation, len(rounds))
+func (v *verifier) verifyRounds(rounds []*pendingRound, getTarget func(*network.Roster) int) (verified []bidlog.RoundAttestation) {
 	var workers errgroup.Group
 	// Half of the Ps stay free for acknowledgements.
 	workers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
-	for i, pending := range rounds {
+	for rest := rounds; len(rest) > 0; {
+		count := 1
+		for count < min(len(rest), maxBatchRounds) && rest[count].committee.Version == rest[0].committee.Version {
+			count++
+		}
+		batch := rest[:count]
 		workers.Go(func() error {
-			verified[i] = v.verifyRound(pending, getTarget(pending.committee))
+			for !v.verifyBatch(batch, getTarget(batch[0].committee)) {
+			}
 			return nil
 		})
+		rest = rest[count:]
 	}
 	_ = workers.Wait() // No task returns an error.
-	return slices.Concat(verified...)
+	for _, pending := range rounds {
+		verified, pending.verified = append(verified, pending.verified...), nil
+	}
+	return verified
 }
 
-// verifyRound takes attestations from the round's queue until it has targetCount valid ones.
-func (v *verifier) verifyRound(pending *pendingRound, targetCount int) (verified []bidlog.RoundAttestation) {
-	for ; len(pending.queued) > 0 && pending.validCount < targetCount; pending.queued = pending.queued[1:] {
-		attestation := pending.queued[0]
-		keyper := pending.committee.Keypers[attestation.Keyper].Identity
-		if _, isRejected := v.rejected.Load(keyper); isRejected {
-			continue
+// verifyBatch takes from the queues of rounds, which have one committee, what each needs for
+// targetCount valid attestations. It reports whether all that it took were valid.
+func (v *verifier) verifyBatch(rounds []*pendingRound, targetCount int) bool {
+	committee := rounds[0].committee
+	var owners []*pendingRound
+	var releases []*network.Release
+	var attestations []network.Attestation
+	for _, pending := range rounds {
+		for count := pending.validCount; len(pending.queued) > 0 && count < targetCount; pending.queued = pending.queued[1:] {
+			if _, isRejected := v.rejected.Load(committee.Keypers[pending.queued[0].Keyper].Identity); !isRejected {
+				owners, releases = append(owners, pending), append(releases, &pending.release)
+				attestations, count = append(attestations, pending.queued[0]), count+1
+			}
 		}
-		if !attestation.VerifyCofactorless(v.networkID, pending.committee, &pending.release) {
-			v.rejected.Store(keyper, true)
+	}
+	isValid := network.VerifyAttestations(v.networkID, committee, releases, attestations)
+	for i, pending := range owners {
+		if !isValid[i] {
+			v.rejected.Store(committee.Keypers[attestations[i].Keyper].Identity, true)
 			continue
 		}
 		pending.validCount++
-		verified = append(verified, bidlog.RoundAttestation{Round: pending.release.Round, Attestation: attestation})
+		pending.verified = append(pending.verified, bidlog.RoundAttestation{Round: pending.release.Round, Attestation: attestations[i]})
 	}
-	return verified
+	return !slices.Contains(isValid, false)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -34,9 +35,9 @@ type keyperPuller struct {
 	// completeThrough is the round through which the archive has no hole.
 	completeThrough network.Round
 	// sweepFrom moves past a hole that the keyper cannot fill, so that later ones are filled.
-	sweepFrom network.Round
-	backoff   time.Duration
-	retryAt   time.Time
+	sweepFrom    network.Round
+	failureCount int
+	retryAt      time.Time
 	// refilled holds the salvaged rounds that have no hole any more.
 	refilled roundset.Set
 }
@@ -125,11 +126,11 @@ func (a *Archive) pullHoles(ctx context.Context, puller *keyperPuller, limit net
 	first := max(before+1, stored+1, firstScheduled)
 	oldestHole, err := a.pullWindow(ctx, puller.identity, first, limit)
 	if puller.completeThrough = oldestHole - 1; puller.completeThrough > before {
-		puller.backoff = 0
+		puller.failureCount = 0
 		return err
 	}
-	puller.backoff = min(max(2*puller.backoff, pullInterval), maxPullBackoff)
-	puller.retryAt = time.Now().Add(puller.backoff/2 + rand.N(puller.backoff/2))
+	puller.retryAt = time.Now().Add(backoff.Policy{Min: pullInterval, Max: maxPullBackoff}.DrawDelay(puller.failureCount, rand.Int64N))
+	puller.failureCount++
 	if err != nil || limit < first+windowRounds {
 		return err
 	}
