@@ -25,8 +25,10 @@ const (
 	minLeadRounds = 16
 	batchRounds   = 16
 	// One more batch per leadGrowthInterval extends the lead to maxLeadRounds, as far as the schedule allows.
-	// A keyper that returns after ten minutes at the default period then has its backlog's key shares on disk.
-	maxLeadRounds      = 640
+	// A keyper that returns after an hour at the default period then has its backlog's key shares on disk.
+	maxLeadRounds = 4096
+	// Such a batch has no deadline, and is growthFactor times as large.
+	growthFactor       = 4
 	leadGrowthInterval = time.Second
 	// urgentBatchRounds applies if the very next round lacks its key share, as after a start.
 	urgentBatchRounds = 4
@@ -46,6 +48,8 @@ type keyShares struct {
 	follower *registrysync.Follower
 	period   time.Duration
 	store    *keystore.KeyShareStore
+	// Every coming round up to savedThrough has its key share, so a trigger need not look at those. Only run uses it.
+	savedThrough network.Round
 	// failures carries a job's storage error to run, which stops the node with it.
 	failures                        chan error
 	computedAhead, computedOnDemand prometheus.Counter
@@ -161,7 +165,8 @@ func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-ch
 func (k *keyShares) findMissing(due, leadRounds network.Round) (*network.ScheduleEntry, network.Round) {
 	first, _ := k.follower.GetScheduledRange()
 	first = max(first, due+1)
-	for round, end := first, first+leadRounds; round < end; {
+	k.savedThrough = max(k.savedThrough, first-1)
+	for round, end := k.savedThrough+1, first+leadRounds; round < end; {
 		entry, err := k.follower.GetEntry(round)
 		if err != nil {
 			break
@@ -170,6 +175,8 @@ func (k *keyShares) findMissing(due, leadRounds network.Round) (*network.Schedul
 		for ; round < end && entry.Assignment.Contains(round); round++ {
 			if hasSecret && !k.store.Has(entry.Assignment.Epoch, round) {
 				return entry, round
+			} else if hasSecret && round == k.savedThrough+1 {
+				k.savedThrough = round
 			}
 		}
 	}
@@ -189,9 +196,12 @@ func (k *keyShares) computeAhead(ctx context.Context, leadRounds network.Round) 
 	if entry == nil {
 		return false, nil
 	}
-	count := min(batchRounds+rand.IntN(batchRounds), int(entry.Assignment.LastRound-first)+1)
+	count := batchRounds + rand.IntN(batchRounds)
 	if first == due+1 {
-		count = min(count, urgentBatchRounds)
+		count = urgentBatchRounds
+	} else if first > due+minLeadRounds {
+		count *= growthFactor
 	}
+	count = min(count, int(entry.Assignment.LastRound-first)+1)
 	return true, k.computeShares(entry.Assignment.Epoch, first, count, threshold.HashRounds, k.computedAhead)
 }
