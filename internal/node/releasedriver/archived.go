@@ -34,11 +34,11 @@ func (r *Releaser) HandleArchiveChecks(check func(context.Context, network.Round
 }
 
 func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (network.Round, error) {
-	round, _, err := r.parseRangeRequest(payload, 1)
+	round, _, err := r.calls.parseRangeRequest(payload, 1)
 	if err != nil {
 		return 0, err
 	}
-	return round, r.chargeBudget(from, archiveCheckRounds)
+	return round, r.calls.chargeBudget(from, archiveCheckRounds)
 }
 
 // CheckArchived returns nil if a gateway of the default market confirms that it has archived every

@@ -14,10 +14,12 @@ import (
 func TestOnlyTheKeysOfABacklogYieldToIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		releaser, start := &Releaser{}, time.Now()
-		keys := map[network.Round]network.G2{9: {}, 10: {}}
+		for _, round := range []network.Round{9, 10} {
+			releaser.earlyKeys.Store(round, network.G2{})
+		}
 		for _, releasedThrough := range []network.Round{9, 500} {
-			releaser.view.Store(&view{releasedThrough: releasedThrough, keys: keys})
-			releaser.recordBacklogProgress(start)
+			releaser.view.Store(&view{releasedThrough: releasedThrough})
+			releaser.recordBacklogProgress(start, releasedThrough)
 		}
 		for index, expected := range []time.Duration{0, backlogYieldTime} {
 			_, err := releaser.WaitKey(t.Context(), network.Round(9+index))

@@ -66,9 +66,9 @@ func (r *Releaser) update(apply func(now time.Time)) {
 	}
 	r.store.enqueue(output.Records, output.Shares)
 	if output.BacklogAdvanced {
-		r.recordBacklogProgress(now)
+		r.recordBacklogProgress(now, r.GetReleasedThrough())
 	}
-	r.publish(output.Keys)
+	r.publish(output.Keys, output.Records)
 	for _, envelope := range output.Messages {
 		if !r.config.Mesh.Send(envelope.To, transport.KindRelease, envelope.Message.Encode()) {
 			r.metrics.droppedMessages.Inc()

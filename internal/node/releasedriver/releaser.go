@@ -24,6 +24,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -36,13 +37,12 @@ type Releaser struct {
 	metrics  *metrics
 	reports  reportLog
 	view     atomic.Pointer[view]
-	// busyUntil is in the future while a large backlog is advancing.
-	busyUntil atomic.Pointer[time.Time]
-	// backlogStart is the first round that was not released when that backlog began to advance.
-	backlogStart atomic.Uint64
-
-	attestations attestationState
-	syncServer   syncServer
+	// earlyKeys maps each unfinished network.Round whose key is verified to that network.G2.
+	earlyKeys sync.Map
+	calls     *rangeCalls
+	writer    *writer
+	attestationReceiver
+	backlogGate
 
 	mutex   sync.Mutex
 	machine *release.Machine
@@ -59,15 +59,16 @@ type Releaser struct {
 // New opens the node's logs and registers its handlers and tasks.
 func New(config Config) (*Releaser, error) {
 	source := config.Follower
+	releases, loggedShares, err := openStore(config)
+	if err != nil {
+		return nil, err
+	}
 	r := &Releaser{
+		store:    releases,
 		config:   config,
 		follower: source,
 		backend:  release.NewCurveBackend(config.Chain, config.Secrets),
 		timer:    time.NewTimer(time.Hour),
-	}
-	loggedShares, err := r.openStore()
-	if err != nil {
-		return nil, err
 	}
 	r.machine = release.New(release.Config{
 		Self: config.Self, Genesis: config.Chain.Genesis, Backend: r.backend, Held: r.store.getDurable(),
@@ -100,18 +101,45 @@ func New(config Config) (*Releaser, error) {
 	config.Mesh.Handle(transport.KindRelease, r.receiveMessage)
 	config.Mesh.HandleConnect(r.updateConnection)
 	config.Mesh.HandleDisconnect(r.updateConnection)
+	r.registerMetrics()
+	r.calls = &rangeCalls{mesh: config.Mesh, genesis: config.Chain.Genesis, metrics: r.metrics}
+	r.attestationReceiver = attestationReceiver{calls: r.calls, reports: &r.reports}
+	r.writer = &writer{
+		store: releases, log: config.Log, metrics: r.metrics, getReleasedThrough: r.GetReleasedThrough,
+		attester: &attester{key: config.AttestationKey, networkID: config.Chain.ID, follower: source, store: releases},
+	}
 	if config.Role == network.RoleKeyper {
 		config.Mesh.PaceDials(r.isNetworkReleasing)
-		config.Go("release timestamps", r.runTimestamper)
+		r.registerAttestations()
+	} else {
+		config.Mesh.Handle(transport.KindAttestations, r.receiveAttestations)
 	}
-	r.registerMetrics()
 	r.registerSync()
-	r.registerAttestations()
 	r.registerService()
 	config.OnStatus(r.fillStatus)
 	changes := source.Subscribe()
 	config.Go("release", func(ctx context.Context) error { return r.run(ctx, changes) })
-	config.Go("round log writer", r.runWriter)
+	config.Go("round log writer", r.writer.run)
 	config.Go("round log scrubber", r.runScrubber)
 	return r, nil
+}
+
+// registerAttestations makes a keyper date its releases, and push and serve its attestations.
+func (r *Releaser) registerAttestations() {
+	config, encode := r.config, r.writer.attester.encodeAttestations
+	clock := &timestamper{store: r.store, follower: r.follower, log: config.Log, getServed: func() roundset.Set {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		return r.machine.GetServed()
+	}}
+	config.Go("release timestamps", clock.run)
+	r.writer.sender = &attestationSender{mesh: config.Mesh, follower: r.follower, encode: encode, wake: make(chan struct{}, 1)}
+	config.Go("attestation pusher", r.writer.sender.run)
+	config.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+		first, count, err := r.calls.admitRangeRequest(from, payload, MaxAttestationBatch)
+		if err != nil {
+			return nil, err
+		}
+		return encode(first, count)
+	})
 }

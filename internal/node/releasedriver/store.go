@@ -21,7 +21,7 @@ import (
 const (
 	// Range sync pauses above syncPauseRecords unsaved releases. Live rounds do
 	// not wait for the disk, so above maxUnsavedRecords the node stops.
-	syncPauseRecords  = 4096
+	syncPauseRecords  = 8192
 	maxUnsavedRecords = 1 << 16
 	// maxQueuedShares bounds the shares that wait for the share log. More are dropped.
 	maxQueuedShares = 1 << 14
@@ -39,10 +39,6 @@ type store struct {
 	shares *sharelog.Log
 	// wake signals the writer.
 	wake chan struct{}
-	// isDeferring is true if the last pass left releases unsaved. The writer owns it.
-	isDeferring bool
-	// unattested holds the rounds that were saved without a time and are not pushed yet. The writer owns it.
-	unattested roundset.Set
 	// needsTimestamp signals the timestamper. isClockUnavailable is true if its last query failed.
 	needsTimestamp     chan struct{}
 	isClockUnavailable atomic.Bool
@@ -55,24 +51,24 @@ type store struct {
 }
 
 // openStore opens both logs and returns the logged shares.
-func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
-	r.store = &store{
+func openStore(config Config) (s *store, loggedShares []release.LoggedShare, err error) {
+	s = &store{
 		wake: make(chan struct{}, 1), needsTimestamp: make(chan struct{}, 1), unsaved: map[network.Round]roundlog.Record{},
 	}
-	if r.store.rounds, err = roundlog.Open(r.config.Data); err != nil {
-		return nil, err
+	if s.rounds, err = roundlog.Open(config.Data); err != nil {
+		return nil, nil, err
 	}
-	r.config.OnClose(r.store.rounds.Close)
-	if damaged := r.store.rounds.GetRecovery().Damaged; len(damaged) > 0 {
-		r.config.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
+	config.OnClose(s.rounds.Close)
+	if damaged := s.rounds.GetRecovery().Damaged; len(damaged) > 0 {
+		config.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
 	}
-	r.config.LogDamage("a round log header is damaged and was rewritten", r.store.rounds.GetRecovery().Headers...)
+	config.LogDamage("a round log header is damaged and was rewritten", s.rounds.GetRecovery().Headers...)
 	var entries []sharelog.Entry
-	if r.store.shares, entries, err = sharelog.Open(r.config.Data); err != nil {
-		return nil, err
+	if s.shares, entries, err = sharelog.Open(config.Data); err != nil {
+		return nil, nil, err
 	}
-	r.config.OnClose(r.store.shares.Close)
-	r.config.LogDamage("the share log is damaged; peers will send the shares again", r.store.shares.GetDamage()...)
+	config.OnClose(s.shares.Close)
+	config.LogDamage("the share log is damaged; peers will send the shares again", s.shares.GetDamage()...)
 	for _, entry := range entries {
 		if len(entry.Share) == len(release.Share{}) {
 			share := release.RoundShare{
@@ -83,7 +79,7 @@ func (r *Releaser) openStore() (loggedShares []release.LoggedShare, err error) {
 			loggedShares = append(loggedShares, release.LoggedShare{RoundShare: share, Epoch: entry.Epoch, Keyper: entry.Keyper})
 		}
 	}
-	return loggedShares, nil
+	return s, loggedShares, nil
 }
 
 func (s *store) getDurable() roundset.Set { return s.rounds.GetRanges() }
@@ -156,99 +152,6 @@ func (r *Releaser) reportDamage() {
 			r.machine.HandleDamage(lost)
 		}
 	})
-}
-
-// runWriter saves whatever has accumulated with one fsync per log. A failed
-// write stops the node.
-func (r *Releaser) runWriter(ctx context.Context) error {
-	for ctx.Err() == nil {
-		// During an outage no further release wakes the writer.
-		var retry <-chan time.Time
-		if r.store.isDeferring {
-			retry = time.After(deferredRetryInterval)
-		}
-		select {
-		case <-r.store.wake:
-		case <-retry:
-		case <-ctx.Done():
-		}
-		releasedThrough := r.GetReleasedThrough()
-		if err := r.saveRecords(ctx.Err() == nil && !r.store.isClockUnavailable.Load()); err != nil {
-			return err
-		}
-		r.queueLateAttestations()
-		if err := r.store.saveShares(releasedThrough); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// saveRecords saves the unsaved releases. With waitsForTimestamp, it leaves those that still lack the time to attest.
-func (r *Releaser) saveRecords(waitsForTimestamp bool) error {
-	r.store.mutex.RLock()
-	pending := slices.Collect(maps.Values(r.store.unsaved))
-	r.store.mutex.RUnlock()
-	if len(pending) == 0 {
-		return nil
-	}
-	// Releases behind a gap get no time, and range sync must not pause for them: it may have to fill that gap.
-	waitsForTimestamp = waitsForTimestamp && len(pending) <= syncPauseRecords
-	var records []roundlog.Record
-	var attested, unattested []network.Round
-	var entryError error
-	for _, record := range pending {
-		keyper, isMember, err := r.findOwnIndex(record.Release.Round)
-		if err != nil {
-			// The entry has left the cache and is being fetched again. The release
-			// stays in memory until the next pass, so that its attestation is saved with it.
-			entryError = err
-			continue
-		}
-		switch {
-		case !isMember:
-		case record.HeldAtMillis == 0 && waitsForTimestamp:
-			continue
-		case record.HeldAtMillis == 0:
-			unattested = append(unattested, record.Release.Round)
-		default:
-			record.Attestation = network.Attest(
-				r.config.AttestationKey,
-				keyper,
-				r.config.Chain.ID,
-				&record.Release,
-				record.HeldAtMillis,
-			).Signature
-			attested = append(attested, record.Release.Round)
-		}
-		records = append(records, record)
-	}
-	if entryError != nil && !r.store.isDeferring {
-		r.config.Log.Warn(
-			"releases stay unsaved until their schedule entries are fetched",
-			"release_count",
-			len(pending)-len(records),
-			"error",
-			entryError,
-		)
-	}
-	r.store.isDeferring = entryError != nil
-	if err := r.store.rounds.Put(records...); err != nil {
-		return err
-	}
-	if err := r.store.rounds.Sync(); err != nil {
-		return err
-	}
-	r.store.mutex.Lock()
-	for _, record := range records {
-		delete(r.store.unsaved, record.Release.Round)
-	}
-	r.store.mutex.Unlock()
-	r.store.unattested = r.store.unattested.Union(roundset.CollectRounds(unattested))
-	r.metrics.savedReleases.Add(float64(len(records)))
-	r.metrics.savedAttestations.Add(float64(len(attested)))
-	r.queueAttestations(roundset.CollectRounds(attested))
-	return nil
 }
 
 func (s *store) saveShares(finishedThrough network.Round) error {

@@ -67,12 +67,12 @@ func TestReleaseWithoutItsScheduleEntryIsLoggedAndSavedLater(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	writerResult := make(chan error, 1)
-	go func() { writerResult <- r.runWriter(ctx) }()
+	go func() { writerResult <- r.writer.run(ctx) }()
 	defer func() { cancel(); require.NoError(t, <-writerResult) }()
 	waitUntilSaved := func(round network.Round) {
 		for !r.store.getDurable().Contains(round) {
 			select {
-			case <-r.attestations.wake:
+			case <-r.writer.sender.wake:
 			case <-ctx.Done():
 				t.Fatalf("round %d was not saved", round)
 			}

@@ -2,12 +2,8 @@ package releasedriver
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -15,32 +11,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// A peer may read this much per second, about 4,000 rounds. The budget is per
-	// peer, so that no peer can exhaust another's.
-	syncBytesPerSecond = 1 << 20
-	// A request is charged syncBytesPerRound for each round and for itself.
-	syncBytesPerRound = 256
 	// diskPollInterval is the pause of range sync while the writer is behind.
 	diskPollInterval = 20 * time.Millisecond
 )
-
-var errSyncBudget = errors.New("range sync budget is exhausted")
-
-type syncServer struct {
-	// budgets maps a network.Identity to its *rate.Limiter.
-	budgets sync.Map
-}
 
 func (r *Releaser) registerSync() {
 	r.config.Mesh.HandleCall(
 		transport.KindFetchReleases,
 		func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
-			first, count, err := r.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
+			first, count, err := r.calls.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
 			if err != nil {
 				return nil, err
 			}
@@ -53,69 +36,6 @@ func (r *Releaser) registerSync() {
 			return response, err
 		},
 	)
-}
-
-// admitRangeRequest parses a RoundRangeRequest and charges it to the peer's budget.
-func (r *Releaser) admitRangeRequest(
-	from network.Identity,
-	payload []byte,
-	maxCount uint32,
-) (first network.Round, count int, err error) {
-	if first, count, err = r.parseRangeRequest(payload, maxCount); err == nil {
-		err = r.chargeBudget(from, count)
-	}
-	return first, count, err
-}
-
-func (r *Releaser) parseRangeRequest(payload []byte, maxCount uint32) (first network.Round, count int, err error) {
-	var request peerpb.RoundRangeRequest
-	if err := protolimit.Unmarshal(payload, &request); err != nil {
-		return 0, 0, err
-	}
-	first, count = network.Round(request.FirstRound), int(request.Count)
-	if err := r.config.Chain.Genesis.CheckRound(first); err != nil {
-		return 0, 0, err
-	}
-	if request.Count == 0 || request.Count > maxCount {
-		return 0, 0, fmt.Errorf("count is %d, expected 1 to %d", request.Count, maxCount)
-	}
-	return first, count, nil
-}
-
-// chargeBudget charges a request that costs as much as reading count rounds.
-func (r *Releaser) chargeBudget(from network.Identity, count int) error {
-	budget, _ := r.syncServer.budgets.LoadOrStore(from, rate.NewLimiter(syncBytesPerSecond, syncBytesPerSecond))
-	if !budget.(*rate.Limiter).AllowN(time.Now(), (count+1)*syncBytesPerRound) {
-		r.metrics.syncRequests.WithLabelValues("refused").Inc()
-		return errSyncBudget
-	}
-	r.metrics.syncRequests.WithLabelValues("served").Inc()
-	return nil
-}
-
-// callRange sends a RoundRangeRequest and decodes the answer into response.
-func (r *Releaser) callRange(
-	ctx context.Context,
-	peer network.Identity,
-	kind transport.Kind,
-	first network.Round,
-	count int,
-	response proto.Message,
-) error {
-	request, err := proto.Marshal(&peerpb.RoundRangeRequest{FirstRound: uint64(first), Count: uint32(count)})
-	if err != nil {
-		return err
-	}
-	payload, err := r.config.Mesh.Call(ctx, peer, kind, request)
-	if err != nil {
-		return err
-	}
-	r.metrics.syncBytes.WithLabelValues("received").Add(float64(len(payload)))
-	// Decoding expands its input, so an oversized response is refused before that.
-	if limit := count * syncBytesPerRound; len(payload) > limit {
-		return fmt.Errorf("response has %d bytes, limit %d", len(payload), limit)
-	}
-	return protolimit.Unmarshal(payload, response)
 }
 
 func (r *Releaser) fetchRange(ctx context.Context, request rangesync.Request) {
@@ -144,7 +64,7 @@ func (r *Releaser) fetchReleases(ctx context.Context, request rangesync.Request)
 	}
 	r.metrics.syncRequests.WithLabelValues("sent").Inc()
 	var response peerpb.ReleaseBatch
-	if err := r.callRange(
+	if err := r.calls.callRange(
 		ctx,
 		request.Peer,
 		transport.KindFetchReleases,

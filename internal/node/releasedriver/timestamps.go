@@ -2,10 +2,12 @@ package releasedriver
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -27,18 +29,24 @@ type timestamp struct {
 	heldAtMillis uint64
 }
 
-// runTimestamper queries the clocks after the start and after each new release.
-func (r *Releaser) runTimestamper(ctx context.Context) error {
-	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, r.config.Chain.Genesis.GetPeriod()/2)), 2)
+// timestamper gives the releases in store their times.
+type timestamper struct {
+	store     *store
+	follower  *registrysync.Follower
+	log       *slog.Logger
+	getServed func() roundset.Set
+}
+
+// run queries the clocks after the start and after each new release.
+func (t *timestamper) run(ctx context.Context) error {
+	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, t.follower.GetChain().Genesis.GetPeriod()/2)), 2)
 	for limiter.Wait(ctx) == nil {
-		r.mutex.Lock()
-		served := r.machine.GetServed()
-		r.mutex.Unlock()
-		if len(served) > 0 && !r.timestampRounds(ctx, served) {
+		served := t.getServed()
+		if len(served) > 0 && !t.timestampRounds(ctx, served) {
 			continue
 		}
 		select {
-		case <-r.store.needsTimestamp:
+		case <-t.store.needsTimestamp:
 		case <-ctx.Done():
 		}
 	}
@@ -46,15 +54,15 @@ func (r *Releaser) runTimestamper(ctx context.Context) error {
 }
 
 // timestampRounds reports whether the registry answered. The node must already serve the releases of rounds.
-func (r *Releaser) timestampRounds(ctx context.Context, rounds roundset.Set) bool {
-	defer wakeup.Signal(r.store.wake)
-	bound, ok := r.follower.QueryClocks(ctx).GetUpperBound()
+func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set) bool {
+	defer wakeup.Signal(t.store.wake)
+	bound, ok := t.follower.QueryClocks(ctx).GetUpperBound()
 	if ok {
 		// Rounding down would move the time before the bound.
-		r.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
+		t.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
 	}
-	if wasUnavailable := r.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
-		r.config.Log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
+	if wasUnavailable := t.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
+		t.log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
 	}
 	return ok
 }
@@ -79,13 +87,4 @@ func (s *store) findTimestamp(round network.Round) (heldAtMillis uint64) {
 		return 0
 	}
 	return s.latestTimestamp.heldAtMillis
-}
-
-// queueLateAttestations pushes the rounds that were saved without a time and now have one. Only the writer calls it.
-func (r *Releaser) queueLateAttestations() {
-	r.store.mutex.RLock()
-	ready := r.store.unattested.Intersect(r.store.latestTimestamp.rounds)
-	r.store.mutex.RUnlock()
-	r.store.unattested = r.store.unattested.Subtract(ready)
-	r.queueAttestations(ready)
 }

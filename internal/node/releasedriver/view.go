@@ -3,7 +3,6 @@ package releasedriver
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
@@ -16,15 +15,13 @@ import (
 type view struct {
 	held            roundset.Set
 	releasedThrough network.Round
-	// keys holds the verified keys of unfinished rounds.
-	keys map[network.Round]network.G2
 	// replaced is closed by the next view; releasesChanged, by the next view
 	// that differs in held or releasedThrough.
 	replaced, releasesChanged chan struct{}
 }
 
 // publish replaces the view if the machine's state has changed.
-func (r *Releaser) publish(keys []release.RoundKey) {
+func (r *Releaser) publish(keys []release.RoundKey, records []release.Record) {
 	previous := r.view.Load()
 	held, releasedThrough := r.machine.GetHeld(), r.machine.GetReleasedThrough()
 	releasesChanged := releasedThrough != previous.releasedThrough || !slices.Equal(held, previous.held)
@@ -34,15 +31,12 @@ func (r *Releaser) publish(keys []release.RoundKey) {
 	next := &view{
 		held:            held,
 		releasedThrough: releasedThrough,
-		keys:            map[network.Round]network.G2{},
 		replaced:        make(chan struct{}),
 		releasesChanged: previous.releasesChanged,
 	}
-	maps.Copy(next.keys, previous.keys)
 	for _, key := range keys {
-		next.keys[key.Round] = key.Key
+		r.earlyKeys.Store(key.Round, key.Key)
 	}
-	maps.DeleteFunc(next.keys, func(round network.Round, _ network.G2) bool { return held.Contains(round) })
 	if releasesChanged {
 		next.releasesChanged = make(chan struct{})
 		defer close(previous.releasesChanged)
@@ -50,6 +44,10 @@ func (r *Releaser) publish(keys []release.RoundKey) {
 	}
 	r.view.Store(next)
 	close(previous.replaced)
+	// A reader that misses a key from here on has a view that holds its release, or that has been replaced.
+	for _, record := range records {
+		r.earlyKeys.Delete(record.Release.Round)
+	}
 }
 
 // GetReleasedThrough returns the highest round that the node serves. The network
@@ -80,8 +78,8 @@ func (r *Releaser) WaitKey(ctx context.Context, round network.Round) (network.G2
 func (r *Releaser) waitKey(ctx context.Context, round network.Round) (network.G2, error) {
 	for {
 		current := r.view.Load()
-		if key, found := current.keys[round]; found {
-			return key, nil
+		if key, found := r.earlyKeys.Load(round); found {
+			return key.(network.G2), nil
 		}
 		if current.held.Contains(round) {
 			if releases, err := r.readReleases(round, 1); err != nil {

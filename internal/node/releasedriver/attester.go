@@ -1,0 +1,61 @@
+package releasedriver
+
+import (
+	"crypto/ed25519"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// attester signs a keyper's attestations. An observer's has no key, and is a member of no committee.
+type attester struct {
+	key       ed25519.PrivateKey
+	networkID network.Hash
+	follower  *registrysync.Follower
+	store     *store
+}
+
+// findOwnIndex returns the node's index in the committee of round.
+func (a *attester) findOwnIndex(round network.Round) (index network.KeyperIndex, isMember bool, err error) {
+	if a.key == nil {
+		return 0, false, nil
+	}
+	entry, err := a.follower.GetEntry(round)
+	if err != nil {
+		return 0, false, err
+	}
+	position, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, network.GetIdentity(a.key))
+	return network.KeyperIndex(position), isMember, nil
+}
+
+// encodeAttestations reads from the round log, which returns only synced records.
+func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, error) {
+	records, err := a.store.rounds.ReadRange(first, count)
+	if err != nil {
+		return nil, err
+	}
+	var batch peerpb.AttestationBatch
+	for _, record := range records {
+		// A round whose entry is being fetched again is left to a later request.
+		round := record.Release.Round
+		index, isMember, _ := a.findOwnIndex(round)
+		if !isMember {
+			continue
+		}
+		attestation := network.Attestation{Keyper: index, HeldAtMillis: record.HeldAtMillis, Signature: record.Attestation}
+		if record.Attestation == (network.Signature{}) {
+			heldAtMillis := a.store.findTimestamp(round)
+			if heldAtMillis == 0 {
+				continue
+			}
+			attestation = network.Attest(a.key, index, a.networkID, &record.Release, heldAtMillis)
+		}
+		item := &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)}
+		batch.Attestations = append(batch.Attestations, item)
+	}
+	return proto.Marshal(&batch)
+}
