@@ -58,6 +58,8 @@ type Client struct {
 	genesis *network.Genesis
 	options Options
 	chain   atomic.Pointer[network.Chain]
+	// isBound is set before Connect returns. From then on chain selects one market ID, and lists its gateways.
+	isBound bool
 	// nodes carries small, urgent calls. bulkNodes has its own connections, so
 	// that an opening round or a range of proofs never queues ahead of a bid.
 	nodes, bulkNodes *endpointPool
@@ -113,6 +115,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 		c.Close()
 		return nil, err
 	}
+	c.isBound = true
 	for _, task := range []func(context.Context){c.followRosters, c.dispatchBatches, c.encapsulations.expireEntries,
 		c.nodes.probeFailedGateways, c.bulkNodes.probeFailedGateways, c.distances.measureOnRequest, c.maintainKeyConnections} {
 		c.tasks.Go(func() { task(c.lifetime) })
@@ -134,7 +137,7 @@ func (c *Client) GetChain() *network.Chain { return c.chain.Load() }
 // bindContext returns a context that also ends when the client is closed.
 func (c *Client) bindContext(parent context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(parent)
-	unregister := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
+	unregister := context.AfterFunc(c.lifetime, func() { cancel(context.Cause(c.lifetime)) })
 	return ctx, func() {
 		unregister()
 		cancel(nil)

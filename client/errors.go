@@ -40,6 +40,8 @@ var (
 var (
 	// ErrClosed ends the calls of a client that has been closed.
 	ErrClosed = errors.New("client closed")
+	// ErrMarketRetired ends the calls of a client whose market has been removed from the roster.
+	ErrMarketRetired = errors.New("market retired")
 	// ErrNotSent marks a Submit that has stored nothing: no gateway received the bid, or each that did said so.
 	ErrNotSent = errors.New("bid not sent")
 	// ErrExpired marks a request about a round whose bids are past their retention.

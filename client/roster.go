@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,10 +40,14 @@ func (c *Client) resolveMarket(ctx context.Context) error {
 		return fmt.Errorf("look up market %.80q: %w", c.options.Market, err)
 	}
 	c.chain.Store(chain.SelectMarketID(chain.MarketID))
-	if err = chain.CheckMarket(); err == nil && len(chain.GetGateways()) == 0 {
-		err = fmt.Errorf("%w %q: it has been retired", network.ErrUnknownMarket, chain.GetMarketName())
+	return cmp.Or(chain.CheckMarket(), checkNotRetired(chain))
+}
+
+func checkNotRetired(chain *network.Chain) error {
+	if len(chain.GetGateways()) == 0 {
+		return fmt.Errorf("%w: roster version %d no longer lists %q", ErrMarketRetired, chain.GetLatestRoster().Version, chain.GetMarketName())
 	}
-	return err
+	return nil
 }
 
 // UpdateChain fetches and verifies the roster changes beyond GetChain. It asks two
@@ -90,6 +95,10 @@ func (c *Client) fetchRosterChanges(ctx context.Context, node *endpoint) error {
 			extended, err := chain.Extend(change)
 			if err != nil {
 				return markInvalid(err)
+			}
+			if err := checkNotRetired(extended); err != nil && c.isBound {
+				c.stop(err)
+				return err
 			}
 			if !c.chain.CompareAndSwap(chain, extended) {
 				break // A concurrent call got there first; continue from its version.

@@ -163,8 +163,12 @@ func (s *Service) WaitAnchor(ctx context.Context, round network.Round) (*proof.A
 	if progress := s.log.GetProgress(); progress.Cutoff.Margin > 0 && round > progress.OpenedThrough {
 		deadline := time.Now().Add(progress.Cutoff.Margin + maxTransitTime)
 		for {
-			completed := s.completed.GetChannel()
-			if s.findCollected(round) != nil || time.Now().After(deadline) || !wakeup.Wait(ctx, completed, time.Until(deadline)) {
+			// A long margin may be nearly over when the call arrives.
+			if latest, receivedAt := s.follower.GetTrigger(); latest.GetRound() >= round && deadline.Sub(receivedAt) > maxTransitTime {
+				deadline = receivedAt.Add(maxTransitTime)
+			}
+			completed, timeout := s.completed.GetChannel(), min(time.Until(deadline), maxTransitTime)
+			if s.findCollected(round) != nil || timeout <= 0 || !wakeup.Wait(ctx, completed, timeout) {
 				break
 			}
 		}

@@ -142,6 +142,9 @@ func TestMarketIsCreatedUsedAndRetiredUnderLoad(t *testing.T) {
 		gateway.Stop()
 	}
 
+	_, err = exchange.OpenRound(ctx, last.Round+5000)
+	require.ErrorIs(t, err, client.ErrMarketRetired)
+
 	// Nothing of the retired market is valid in a new one of the same name.
 	approveCreation(t, cluster, requireSuccess(t, cluster, "market create %s", addGateways(t, cluster, "e")))
 	second, _ := devnettest.ConnectMarket(t, cluster, "closing")
