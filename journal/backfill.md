@@ -54,3 +54,13 @@ still accepted, so either release can send to the other (`damagetest.TestSnapsho
 
 The cost is during an upgrade, while old bids are still in the state: a gateway that falls behind the leader's log copies all of them,
 and starts again if either side restarts.
+
+## Resuming without a change log
+
+With the change log went the resumption of a transfer, and two tests were loosened to match. A registry's state and a gateway's during the
+migration can still be large, so both are restored to their first form: `TestTransferSurvivesFaults` (at most 2.5 times the state's
+bytes, with a fault after every 10 to 25%) and `TestLogOutlastsASnapshot` (32 times the log).
+
+The receiver keeps its staging database and answers each chunk with digests of the keys that follow. The sender skips those that match. That
+costs nothing while applying entries, and needs no common index or leader. The four cases of the first test saw 6 to 9 faults and received
+1.3 to 1.7 times the state. The log that is kept for a transfer grows with the state again.

@@ -51,3 +51,20 @@ from the first intact one after them; Raft's log matching property makes any pee
 | `Fatalf` parked the goroutine, because `Open` retries a failed flush for ever | Until `Open` returns, writes after a failure are discarded and look successful. `TestFailedWriteInOpen` runs under synctest, which fails on a leaked goroutine |
 | Matching `marker.manifest.` to sync the directory | A sync before every new file |
 | Building `.sst` names for the scrub | The scrub checks whatever has parity, then reads every key |
+
+## Format 1: damage that no replica can read past
+
+The upgrade test flipped a bit in every table of every gateway, sometimes stalled, and was changed to spare small tables. It had found two
+faults. A damaged block of a small, recent table spans most keys and hides the older tables under them. And a table of one block is
+destroyed on all gateways at once. `TestDamageThatNoReplicaCanReadPastIsRepaired` builds both cases, and the upgrade test is strict again.
+
+| Option | Verdict |
+|---|---|
+| Drop the damaged recent tables and replay the log | Not built. A compaction can merge part of a flush into the last level and zero its sequence numbers, so the rest may be no state of any index |
+| Take the newest readable version of each key | No. It could revive a revoked trader |
+| Chain the index ranges that each replica's tables cover | Not built. Compacted tables no longer show their range |
+| Let the state machine list the keys, and fetch those one by one | Chosen. A bid's keys are written once, so any copy is right, and the round's count shows that none is missing |
+| Locate a single flipped bit from the block's CRC | Chosen as the last resort, for data with no copy |
+
+Attestations change, so they are read with Pebble's `Get`, whose Bloom filter skips a damaged table for 99 of 100 keys. The few other keys
+(traders, counts, progress) still need one replica that can read past all damage over them.

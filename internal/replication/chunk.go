@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 
@@ -22,6 +23,14 @@ var errMalformedMutation = errors.New("mutation is truncated or has an unknown k
 func appendMutation(buffer []byte, m mutation) []byte {
 	buffer = append(binary.AppendUvarint(append(buffer, mutationSet), uint64(len(m.key))), m.key...)
 	return append(binary.AppendUvarint(buffer, uint64(len(m.value))), m.value...)
+}
+
+const digestSize = 16
+
+// computeDigest identifies a key with its value.
+func computeDigest(key, value []byte) [digestSize]byte {
+	hash := sha256.Sum256(appendMutation(nil, mutation{key, value}))
+	return [digestSize]byte(hash[:])
 }
 
 // parseMutations returns slices of data.

@@ -48,6 +48,16 @@ func (g *Group) HasUnappliedEntries() bool {
 	})
 }
 
+// readLogMetadata returns the zero value if nothing of the log is readable.
+func (g *Group) readLogMetadata() raftlog.Metadata {
+	g.repair.logMutex.RLock()
+	defer g.repair.logMutex.RUnlock()
+	if runs := g.repair.logRuns; len(runs) > 0 {
+		return runs[len(runs)-1].GetMetadata()
+	}
+	return raftlog.Metadata{}
+}
+
 func (g *Group) readEntries(_ context.Context, request *peerpb.RepairEntriesRequest) (*peerpb.RepairEntries, error) {
 	if own, other := g.readApplied().GetMembership().GetGroupId(), request.GetGroupId(); own != 0 && other != 0 &&
 		own != other {

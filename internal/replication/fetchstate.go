@@ -1,12 +1,12 @@
 package replication
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -44,38 +44,35 @@ func (g *Group) readPinnedRange(
 func (g *Group) fetchState(
 	ctx context.Context, raftID, minIndex, pinIndex uint64,
 ) (*peerpb.ReplicationAppliedState, error) {
-	sources := g.ListReplicas()
-	pins := make([]peerpb.ReplicationAppliedState, len(sources))
-	var calls sync.WaitGroup
-	for position, source := range sources {
-		calls.Go(func() {
-			// A source that fails has pinned nothing.
-			_ = g.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, &pins[position])
-		})
+	pinAt := func(ctx context.Context, source network.Identity) (*peerpb.ReplicationAppliedState, error) {
+		applied := &peerpb.ReplicationAppliedState{}
+		return applied, g.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
 	}
-	calls.Wait()
-
-	err := errNoStateSource
 	sourcesByIndex, appliedByIndex := map[uint64][]network.Identity{}, map[uint64]*peerpb.ReplicationAppliedState{}
-	for position, source := range sources {
+	for pinned := range transport.CallAll(ctx, g.ListReplicas(), pinAt) {
 		// The Raft ID shows that the state and this replica's log belong to one group.
-		if applied := &pins[position]; findReplica(applied.GetMembership(), raftID) != nil {
-			index := applied.GetIndex()
-			sourcesByIndex[index], appliedByIndex[index] = append(sourcesByIndex[index], source), applied
-		}
-	}
-	for _, index := range slices.Backward(slices.Sorted(maps.Keys(sourcesByIndex))) {
-		if slices.Equal(sourcesByIndex[index], []network.Identity{g.config.Self}) {
+		if pinned.Err != nil || findReplica(pinned.Value.GetMembership(), raftID) == nil {
 			continue
 		}
-		if index < minIndex {
-			if errors.Is(err, errNoStateSource) {
-				err = fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
-			}
-			break
+		index, position := pinned.Value.GetIndex(), 0
+		if pinned.Peer != g.config.Self {
+			position = len(sourcesByIndex[index]) // The local copy is the cheapest.
 		}
-		if err = g.buildState(ctx, appliedByIndex[index], sourcesByIndex[index]); !errors.Is(err, errNotRepaired) {
-			return appliedByIndex[index], err
+		sourcesByIndex[index], appliedByIndex[index] = slices.Insert(sourcesByIndex[index], position, pinned.Peer), pinned.Value
+	}
+
+	err := errNoStateSource
+	for _, index := range slices.Backward(slices.Sorted(maps.Keys(sourcesByIndex))) {
+		indexErr := fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
+		if index >= minIndex {
+			indexErr = g.buildState(ctx, appliedByIndex[index], sourcesByIndex[index])
+		}
+		if !errors.Is(indexErr, errNotRepaired) {
+			return appliedByIndex[index], indexErr
+		}
+		// Peers that offer no state may still complete the local one, but do not count as sources.
+		if errors.Is(err, errNoStateSource) && !slices.Equal(sourcesByIndex[index], []network.Identity{g.config.Self}) {
+			err = indexErr
 		}
 	}
 	return nil, err
@@ -99,26 +96,49 @@ func (g *Group) buildState(ctx context.Context, applied *peerpb.ReplicationAppli
 func (g *Group) copyState(
 	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity,
 ) error {
-	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex()}
-	for {
-		var fetched peerpb.RepairRange
-		var err error
-		for _, source := range sources {
-			if err = g.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
-				break
+	var hiddenRanges []KeyRange
+	for key, hasMore := []byte(nil), true; hasMore; hasMore = len(key) > 0 {
+		nextKey, err := g.copyRange(ctx, state, applied, sources, key)
+		if err != nil {
+			hidden, isListed := findKeyRange(g.config.Machine, key)
+			if !isListed {
+				return fmt.Errorf("read from key %x: %w", key, err)
 			}
+			hiddenRanges, nextKey = append(hiddenRanges, hidden), hidden.Upper
 		}
-		mutations, parseErr := parseMutations(fetched.GetMutations())
-		if err := errors.Join(err, parseErr, ctx.Err()); err != nil {
-			return fmt.Errorf("read from key %x: %w", request.GetFirstKey(), err)
+		key = nextKey
+	}
+	if len(hiddenRanges) == 0 && slices.Equal(sources, []network.Identity{g.config.Self}) {
+		return errors.New("a plain copy of the local state repairs nothing")
+	}
+	for _, hidden := range hiddenRanges {
+		key, err := g.copyHiddenRange(ctx, state, applied, hidden)
+		for err == nil && len(key) > 0 && bytes.Compare(key, hidden.Upper) < 0 {
+			key, err = g.copyRange(ctx, state, applied, sources, key)
 		}
-		if request.FirstKey = fetched.GetNextKey(); len(request.FirstKey) == 0 {
-			return state.writeMutations(ctx, mutations, applied)
-		}
-		if err := state.writeMutations(ctx, mutations, nil); err != nil {
-			return err
+		if err != nil {
+			return fmt.Errorf("read from key %x: %w", hidden.Lower, err)
 		}
 	}
+	return state.writeMutations(ctx, nil, applied)
+}
+
+// copyRange copies one chunk, and returns the key at which the next starts. That is empty after the last.
+func (g *Group) copyRange(
+	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity, firstKey []byte,
+) (nextKey []byte, err error) {
+	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex(), FirstKey: firstKey}
+	var fetched peerpb.RepairRange
+	for _, source := range sources {
+		if err = g.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
+			break
+		}
+	}
+	mutations, parseErr := parseMutations(fetched.GetMutations())
+	if err := errors.Join(err, parseErr, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return fetched.GetNextKey(), state.writeMutations(ctx, mutations, nil)
 }
 
 // renameFetchedState gives the fetched state the name that generation has. The log does not name it yet.

@@ -104,15 +104,40 @@ type pinnedState struct {
 	index uint64
 }
 
-func (p pinnedState) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
-	p.table.mutex.Lock()
-	defer p.table.mutex.Unlock()
+// getSnapshot requires the table's mutex.
+func (p pinnedState) getSnapshot() (*pebble.Snapshot, error) {
 	found := p.table.pins[p.index]
 	if found == nil {
 		return nil, fmt.Errorf("the state at index %d is not pinned", p.index)
 	}
 	found.expiry.Reset(pinIdleTimeout)
-	return found.snapshot.NewIter(options)
+	return found.snapshot, nil
+}
+
+func (p pinnedState) NewIter(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	p.table.mutex.Lock()
+	defer p.table.mutex.Unlock()
+	snapshot, err := p.getSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return snapshot.NewIter(options)
+}
+
+// readValue can succeed where an iterator fails, because Bloom filters let it skip most damaged tables.
+func (p pinnedState) readValue(key []byte) ([]byte, error) {
+	p.table.mutex.Lock()
+	defer p.table.mutex.Unlock()
+	snapshot, err := p.getSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	value, closer, err := snapshot.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return slices.Clone(value), nil
 }
 
 // applyAndPin is applyEntries, with a batch ending at each requested index.

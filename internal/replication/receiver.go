@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -31,9 +32,10 @@ type snapshotReceiver struct {
 	lock chan struct{}
 	// generation is that of the staging database: the current one's plus 1.
 	generation uint64
-	// staging is nil if there is none. cursor says what it holds.
-	staging *stateDatabase
-	cursor  *snapshotCursor
+	// staging is nil unless it is open.
+	staging *stagingDatabase
+	// isClean is true once no staging database of an earlier replica can be on the disk.
+	isClean bool
 	// accepted is the snapshot that Raft has taken, until it is installed. The log
 	// may already name it.
 	accepted *stagedSnapshot
@@ -76,43 +78,60 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 	case chunk.GetLeaderTerm() < s.term:
 		return nil, fmt.Errorf("snapshot chunk has term %d, expected at least %d", chunk.GetLeaderTerm(), s.term)
 	}
-	if s.term = chunk.GetLeaderTerm(); s.staging == nil {
-		s.cursor = &snapshotCursor{}
+	s.term = chunk.GetLeaderTerm()
+	cursor, isStored, err := s.storeChunk(chunk, mutations)
+	if isDamage(err) {
+		r.log.Warn("discarding the received part of a snapshot", "error", err)
+		cursor, isStored, err = &snapshotCursor{}, false, s.deleteStaging()
 	}
-	if !proto.Equal(s.cursor, chunk.GetBase()) {
-		return marshalMessage(s.cursor), nil
-	}
-	if err = s.storeChunk(chunk, mutations); err != nil {
+	if err != nil {
 		err = fmt.Errorf("store snapshot: %w", err)
 		r.stop(err)
-	} else if isLast {
+	} else if isStored && isLast {
 		err = s.offerSnapshot(ctx, from, message, chunk.GetApplied())
 	}
-	return marshalMessage(s.cursor), err
+	return marshalMessage(cursor), err
 }
 
-func (s *snapshotReceiver) storeChunk(chunk *peerpb.ReplicationSnapshotChunk, mutations []mutation) error {
-	if s.staging == nil || chunk.GetIsRestart() {
-		if err := s.createStaging(); err != nil {
-			return err
+// storeChunk stores a chunk if it follows the cursor, and returns the cursor.
+func (s *snapshotReceiver) storeChunk(
+	chunk *peerpb.ReplicationSnapshotChunk, mutations []mutation,
+) (cursor *snapshotCursor, isStored bool, err error) {
+	if err := s.openStaging(); err != nil {
+		return nil, false, err
+	}
+	readCursor := func() (*snapshotCursor, error) {
+		if !chunk.GetAcceptsDigests() {
+			return s.staging.cursor, nil
 		}
+		return s.staging.makeOffer(digestChunkCount * s.replica.group.limits.snapshotChunkSize)
 	}
-	applied := chunk.GetApplied()
-	if s.cursor = getCursor(applied); applied.GetCursor() != nil {
-		applied = nil
+	if cursor, err = readCursor(); err != nil || !proto.Equal(omitDigests(cursor), chunk.GetBase()) {
+		return cursor, false, err
 	}
-	return s.staging.writeMutations(s.replica.ctx, mutations, applied)
+	if err := s.staging.storeChunk(s.replica.ctx, chunk, mutations); err != nil {
+		return nil, false, err
+	}
+	cursor, err = readCursor()
+	return cursor, true, err
 }
 
 // maintainStaging deletes a staging database that the current one has overtaken.
-func (s *snapshotReceiver) maintainStaging() error {
+func (s *snapshotReceiver) maintainStaging(status Status) error {
 	select {
 	case s.lock <- struct{}{}:
 		defer func() { <-s.lock }()
-		if s.staging != nil && s.replica.appliedIndex.Load() >= s.cursor.GetSourceIndex() {
-			return s.deleteStaging()
-		}
 	default:
+		return nil
+	}
+	var sourceIndex uint64
+	if s.staging != nil {
+		sourceIndex = s.staging.cursor.GetSourceIndex()
+	} else if s.isClean {
+		return nil
+	}
+	if sourceIndex == 0 && status.CaughtUp || sourceIndex > 0 && sourceIndex <= status.AppliedIndex {
+		return s.deleteStaging()
 	}
 	return nil
 }
@@ -121,30 +140,36 @@ func (s *snapshotReceiver) getStagingPath() string {
 	return s.replica.group.getPath(currentName, getStateName(s.generation))
 }
 
-func (s *snapshotReceiver) createStaging() (err error) {
-	if err := s.deleteStaging(); err != nil {
-		return err
+// openStaging opens the database that an earlier replica has left, or else an empty one.
+func (s *snapshotReceiver) openStaging() error {
+	if s.staging != nil {
+		return nil
 	}
+	g := s.replica.group
 	s.replica.log.Info("receiving snapshot")
-	if s.staging, err = s.replica.group.createState(s.getStagingPath(), s.generation); err != nil {
+	options := &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache, ErrorIfNotExists: true}
+	state, err := openState(s.getStagingPath(), s.generation, options, g.getHistory(), g.log)
+	if isDamage(markDamage(err)) {
+		state, err = g.createState(s.getStagingPath(), s.generation)
+	}
+	if err != nil {
 		return err
 	}
+	s.staging, s.isClean = &stagingDatabase{state: state, cursor: &snapshotCursor{}}, true
 	// Pebble retries a failed flush without a delay until it is closed.
-	failure := s.staging.failure
-	context.AfterFunc(failure, func() {
-		if err := context.Cause(failure); !errors.Is(err, errReplaced) {
+	context.AfterFunc(state.failure, func() {
+		if err := context.Cause(state.failure); !errors.Is(err, errReplaced) {
 			s.replica.stop(fmt.Errorf("store snapshot: %w", err))
 		}
 	})
-	return s.replica.group.config.Directory.SyncDirectory(rootName + "/" + currentName)
+	return g.config.Directory.SyncDirectory(rootName + "/" + currentName)
 }
 
 func (s *snapshotReceiver) deleteStaging() error {
-	if s.staging == nil {
-		return nil
+	if s.staging != nil {
+		s.closeState(s.staging.state)
 	}
-	s.closeState(s.staging)
-	s.staging = nil
+	s.staging, s.isClean = nil, true
 	return s.replica.group.config.Directory.FS.RemoveAll(s.getStagingPath())
 }
 
@@ -154,11 +179,11 @@ func (s *snapshotReceiver) offerSnapshot(
 	ctx context.Context, from network.Identity, message *raftpb.Message, applied *peerpb.ReplicationAppliedState,
 ) error {
 	r := s.replica
-	if err := r.group.prepareHistory(ctx, s.staging, applied); err != nil {
+	if err := r.group.prepareHistory(ctx, s.staging.state, applied); err != nil {
 		return fmt.Errorf("fetch the history of the snapshot: %w", err)
 	}
 	message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), newSnapshot(applied)
-	staged, isAccepted := &stagedSnapshot{s.staging, applied, make(chan struct{})}, make(chan bool, 1)
+	staged, isAccepted := &stagedSnapshot{s.staging.state, applied, make(chan struct{})}, make(chan bool, 1)
 	err := r.runInLoop(ctx, func() {
 		defer func() {
 			isAccepted <- r.offeredSnapshot == nil
@@ -223,8 +248,6 @@ func (s *snapshotReceiver) close() {
 		s.closeState(s.accepted.state)
 	}
 	if s.staging != nil {
-		if err := s.deleteStaging(); err != nil {
-			s.replica.log.Warn("delete received snapshot", "error", err)
-		}
+		s.closeState(s.staging.state)
 	}
 }

@@ -41,6 +41,7 @@ const (
 // The values of the label of the metric of repairs.
 const (
 	repairFromParity     = "parity"
+	repairFromChecksum   = "checksum"
 	repairStateFromPeers = "state"
 	repairLogFromPeers   = "log"
 )
@@ -70,6 +71,7 @@ func (g *Group) registerRepairHandlers() {
 	g.repair.handlers = map[transport.Kind]repairHandler{
 		transport.KindPinState:     newRepairHandler(g.pinState),
 		transport.KindFetchRange:   newRepairHandler(g.readPinnedRange),
+		transport.KindFetchValues:  newRepairHandler(g.readValues),
 		transport.KindFetchEntries: newRepairHandler(g.readEntries),
 	}
 	for kind, handler := range g.repair.handlers {
@@ -196,6 +198,10 @@ func (g *Group) tryRepair(ctx context.Context, mayGiveUp bool) error {
 		return g.switchToFetchedState(applied)
 	case errors.Is(err, errNoStateSource) && isDispensable && ctx.Err() == nil:
 		return g.setAside(currentName)
+	case errors.Is(err, errNotRepaired) && mayGiveUp && ctx.Err() == nil:
+		if isCorrected, err := g.correctBitFlips(); isCorrected || err != nil {
+			return err
+		}
 	}
 	return err
 }

@@ -267,8 +267,8 @@ func FuzzRepairRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		runCluster(t, 1, func(c *cluster) {
 			c.propose(0, 1)
-			for _, kind := range []transport.Kind{transport.KindPinState, transport.KindFetchRange, transport.KindFetchEntries} {
-				_, _ = c.getGroup(0).repair.handlers[kind](c.t.Context(), request) // Most requests are invalid.
+			for _, handler := range c.getGroup(0).repair.handlers {
+				_, _ = handler(c.t.Context(), request) // Most requests are invalid.
 			}
 			c.propose(0, 1)
 		})

@@ -2,9 +2,13 @@ package replication
 
 import "go.etcd.io/raft/v3/tracker"
 
-// catchUpFactor is how many times the usual log a replica keeps for a follower that is
-// catching up, for a snapshot that is in transit, and for its own repair.
-const catchUpFactor = 16
+const (
+	// A replica keeps minCatchUpFactor times the usual log for a follower that is catching up, for a snapshot
+	// that is in transit, and for its own repair. With a larger state it keeps as much as another snapshot would cost.
+	minCatchUpFactor = 16
+	// This bounds the log's index in memory.
+	maxCatchUpEntries = 4 << 20
+)
 
 // updateRetainedIndex publishes the entries that live followers still need to the
 // maintenance worker.
@@ -43,7 +47,12 @@ func (r *replica) findCompactionIndex() uint64 {
 	}
 	// A longer log would use up the reserve, so followers get a snapshot instead.
 	if retainedIndex < index && !r.isLowOnSpace.Load() {
-		index = max(retainedIndex, r.raftLog.FindCompactionIndex(bytes*catchUpFactor, entries*catchUpFactor))
+		factor := int64(minCatchUpFactor)
+		_ = r.group.useState(func(state *stateDatabase) error { // The state outlives the workers.
+			factor = max(factor, state.db.Metrics().Total().TablesSize/bytes)
+			return nil
+		})
+		index = max(retainedIndex, r.raftLog.FindCompactionIndex(bytes*factor, min(entries*int(factor), maxCatchUpEntries)))
 	}
 	return min(index, r.appliedIndex.Load())
 }

@@ -100,7 +100,13 @@ func (r *replica) repairState(state *stateDatabase) error {
 	applied, err := g.fetchState(r.ctx, r.id, base.Index, pinIndex)
 	if errors.Is(err, errNotRepaired) {
 		r.log.Warn("fetch the state from the peers", "error", err)
-		wakeup.Sleep(r.ctx, maxRepairDelay)
+		if state.failedRepairCount++; state.failedRepairCount >= minRepairAttempts && r.ctx.Err() == nil {
+			if isCorrected, err := g.correctBitFlips(); isCorrected || err != nil {
+				state.clearDamage()
+				return err
+			}
+		}
+		wakeup.Sleep(r.ctx, min(time.Duration(state.failedRepairCount)*time.Second, maxRepairDelay))
 		return nil
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,6 +22,9 @@ import (
 // The leader sends its state at one index in chunks, in the order of the keys. The receiver
 // (receiver.go) answers each with a cursor, which says what it holds, and ignores a chunk
 // that does not follow its cursor. After an error Raft asks for a snapshot again.
+//
+// That snapshot is of a later state, perhaps from another leader. The receiver keeps what it has, also across
+// a restart, and its cursor carries digests of the next keys. So only what has changed is sent again.
 
 type snapshotCursor = peerpb.ReplicationSnapshotCursor
 
@@ -93,14 +97,14 @@ func (r *replica) sendSnapshot(
 	// A chunk without a base only asks for the cursor.
 	chunk := &peerpb.ReplicationSnapshotChunk{}
 	for err == nil {
-		chunk.LeaderTerm = message.GetTerm()
+		chunk.LeaderTerm, chunk.AcceptsDigests = message.GetTerm(), true
 		var cursor *snapshotCursor
 		cursor, err = r.deliverChunk(ctx, to, marshalMessage(chunk))
 		switch {
 		case errors.Is(err, transport.ErrConnectionLost) && chunk.Message == nil && wakeup.Sleep(ctx, maintenanceInterval):
 			err = nil // The chunk is sent again.
 		case err != nil:
-		case chunk.Message != nil && proto.Equal(cursor, getCursor(applied)):
+		case chunk.Message != nil && isSamePosition(cursor, getCursor(applied)):
 			return nil
 		default:
 			if chunk, err = buildChunk(state, applied, cursor, r.group.limits.snapshotChunkSize); chunk.GetApplied() == applied {
@@ -111,21 +115,60 @@ func (r *replica) sendSnapshot(
 	return err
 }
 
+// omitDigests returns a cursor as a chunk's base names it.
+func omitDigests(cursor *snapshotCursor) *snapshotCursor {
+	cursor = proto.CloneOf(cursor)
+	cursor.Digests, cursor.DigestsEndKey = nil, nil
+	return cursor
+}
+
+func isSamePosition(response, expected *snapshotCursor) bool {
+	position := omitDigests(response)
+	position.DigestsId = 0
+	return proto.Equal(position, expected)
+}
+
 // buildChunk returns the chunk of state that follows base. The last chunk carries applied.
 func buildChunk(
 	state pebble.Reader, applied *peerpb.ReplicationAppliedState, base *snapshotCursor, maxSize int,
 ) (*peerpb.ReplicationSnapshotChunk, error) {
-	chunk, next := &peerpb.ReplicationSnapshotChunk{Base: base, Applied: applied}, getCursor(applied)
+	next := getCursor(applied)
 	next.CopyKey, next.HasAllKeys = base.GetCopyKey(), false
-	if chunk.IsRestart = !proto.Equal(next, base); chunk.IsRestart {
-		next.CopyKey = nil
+	chunk := &peerpb.ReplicationSnapshotChunk{
+		Base: omitDigests(base), IsRestart: !isSamePosition(base, next), Applied: &peerpb.ReplicationAppliedState{Cursor: next},
 	}
-	keys, err := readRange(state, next.CopyKey, maxSize)
+	if chunk.IsRestart && len(base.GetCopyKey()) > 0 {
+		next.CopyKey = nil // The response to this empty chunk has the digests of the first keys.
+		return chunk, nil
+	}
+
+	positions := map[[digestSize]byte]int{}
+	chunk.Kept = make([]bool, len(base.GetDigests())/digestSize)
+	for position := range chunk.Kept {
+		positions[[digestSize]byte(base.GetDigests()[position*digestSize:])] = position
+	}
+	next.CopyKey = base.GetDigestsEndKey()
+	err := scanRange(state, base.GetCopyKey(), base.GetDigestsEndKey(), func(key, value []byte) (bool, error) {
+		if len(chunk.Mutations) >= maxSize {
+			next.CopyKey = slices.Clone(key)
+			return false, nil
+		}
+		if len(positions) > 0 {
+			if position, isHeld := positions[computeDigest(key, value)]; isHeld {
+				chunk.Kept[position] = true
+				return true, nil
+			}
+		}
+		if string(key) != appliedStateKey {
+			chunk.Mutations = appendMutation(chunk.Mutations, mutation{key, value})
+		}
+		return true, nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	if chunk.Mutations, next.CopyKey = keys.GetMutations(), keys.GetNextKey(); next.CopyKey != nil {
-		chunk.Applied = &peerpb.ReplicationAppliedState{Cursor: next}
+	if len(next.CopyKey) == 0 {
+		chunk.Applied = applied
 	}
 	return chunk, nil
 }

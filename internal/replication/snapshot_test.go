@@ -51,7 +51,7 @@ func TestLogOutlastsASnapshot(t *testing.T) {
 			return holdMessage
 		})
 		c.waitUntil("a transfer in progress", func() bool { return chunkCount.Load() >= 10 })
-		c.propose(leader, (catchUpFactor-1)*testLimits.retainedEntries)
+		c.propose(leader, 32*testLimits.retainedEntries)
 		<-time.After(2 * maintenanceInterval)
 		c.network.heal()
 		c.checkConverged()

@@ -48,6 +48,8 @@ type stateDatabase struct {
 	hasParity, hasNewFiles atomic.Bool
 	// damage is what a read has found. The database stays in use until it is repaired.
 	damage atomic.Pointer[error]
+	// failedRepairCount counts the repairer's attempts since damage was last cleared.
+	failedRepairCount int
 	// failure ends with the first failed write as its cause.
 	failure context.Context
 	fail    context.CancelCauseFunc
@@ -157,6 +159,7 @@ func (s *stateDatabase) getDamage() error {
 
 func (s *stateDatabase) clearDamage() {
 	s.damage.Store(nil)
+	s.failedRepairCount = 0
 	s.compactions.resume()
 }
 

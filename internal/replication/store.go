@@ -186,7 +186,8 @@ func (g *Group) openStore(maxRepairedFileSize int64) error {
 	if err := s.alignLog(applied); err != nil {
 		return err
 	}
-	if err := g.removeDirectories(g.getPath(currentName), statePrefix, getStateName(s.state.generation)); err != nil {
+	keptNames := []string{getStateName(s.state.generation), getStateName(s.state.generation + 1)}
+	if err := g.removeDirectories(g.getPath(currentName), statePrefix, keptNames...); err != nil {
 		return err
 	}
 	if err := s.state.deleteChangeLog(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 )
@@ -142,6 +143,7 @@ func (c *transferTest) checkEqualStates() {
 	})
 }
 
+// A fault follows every 10% to 25% of the state, so a transfer that starts over never ends.
 func TestTransferSurvivesFaults(t *testing.T) {
 	faults := map[string]func(c *transferTest){
 		"leader change": func(c *transferTest) {
@@ -165,15 +167,20 @@ func TestTransferSurvivesFaults(t *testing.T) {
 					c.start(c.receiver)
 					stopLoad := c.startLoad()
 					defer stopLoad()
-					random := rand.New(rand.NewPCG(seed, 3))
-					for range 4 {
+					random, faultCount := rand.New(rand.NewPCG(seed, 3)), 0
+					for ; ; faultCount++ {
 						faultBytes := c.receivedBytes.Load() + c.stateBytes*(10+random.Int64N(15))/100
-						c.waitUntil("progress", func() bool { return c.receivedBytes.Load() >= faultBytes })
+						c.waitUntil("progress", func() bool { return c.receivedBytes.Load() >= faultBytes || c.isReceiverVoting() })
+						require.LessOrEqual(c.t, c.receivedBytes.Load(), 5*c.stateBytes/2)
+						if c.isReceiverVoting() {
+							break
+						}
 						injectFault(c)
 					}
-					c.waitUntil("the receiver to vote under load", c.isReceiverVoting)
 					stopLoad()
 					c.checkEqualStates()
+					c.t.Logf("%d faults, %d bytes received for a state of %d", faultCount, c.receivedBytes.Load(), c.stateBytes)
+					require.GreaterOrEqual(c.t, faultCount, 3)
 				})
 			})
 		}

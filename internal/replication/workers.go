@@ -214,7 +214,7 @@ func (r *replica) runMaintenance() error {
 			g.store.hasDamaged = false
 			r.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
-		if err := r.receiver.maintainStaging(); err != nil {
+		if err := r.receiver.maintainStaging(status); err != nil {
 			return err
 		}
 		g.metrics.logBytes.Set(float64(r.raftLog.GetSize()))

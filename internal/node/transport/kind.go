@@ -67,6 +67,9 @@ const (
 // KindFetchExpiry asks a gateway for its last expired round.
 const KindFetchExpiry Kind = 24
 
+// KindFetchValues asks a replica for single keys of its state.
+const KindFetchValues Kind = 25
+
 // Triggers, the schedule and the DKG board: 32 to 63.
 const (
 	KindTicks Kind = 32 + iota
@@ -120,6 +123,7 @@ var kindSpecs = [256]kindSpec{
 	// The repair of a replica.
 	KindPinState:     {"pin state", Bulk, replicas, 64, 2},
 	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 2},
+	KindFetchValues:  {"fetch values", Bulk, replicas, MaxMessageSize, 3},
 	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 2},
 
 	// The backfill of a gateway's history.

@@ -2,24 +2,28 @@ package damagetest_test
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -119,11 +123,49 @@ func startOldVersion(t *testing.T, oldBinary string) (*auction, string) {
 	return a, current
 }
 
-// In a table of minMultiBlockTableSize, offsets a quarter of it apart are in different blocks.
-const minMultiBlockTableSize = 128 << 10
-
 // The previous release wrote no parity, and the migration reads every block while it applies commands.
 func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
+	upgradeWithDamage(t, func(a *auction, index int, node *devnet.Node) {
+		a.flipBits(node, tablePattern, (float64(index)+0.5)/4)
+	})
+}
+
+// A destroyed table hides all keys of the older ones, and keeps its gateway from running.
+func TestUpgradeRepairsBidsThatDamagedTablesHide(t *testing.T) {
+	upgradeWithDamage(t, func(_ *auction, index int, node *devnet.Node) {
+		paths, err := filepath.Glob(filepath.Join(node.Config.DataDirectory, tablePattern))
+		require.NoError(t, err)
+		// The added table repeats the first and the last key, so it changes nothing.
+		db, err := pebble.Open(filepath.Dir(paths[0]), &pebble.Options{DisableAutomaticCompactions: true})
+		require.NoError(t, err)
+		iterator, err := db.NewIter(nil)
+		require.NoError(t, err)
+		require.True(t, iterator.SeekLT([]byte("c")))
+		lastBid := slices.Clone(iterator.Value())
+		for _, seek := range []func() bool{iterator.First, iterator.Last} {
+			require.True(t, seek())
+			require.NoError(t, db.Set(iterator.Key(), iterator.Value(), nil))
+		}
+		require.NoError(t, errors.Join(iterator.Close(), db.Flush(), db.Close()))
+
+		paths, err = filepath.Glob(filepath.Join(node.Config.DataDirectory, tablePattern))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, faultfs.RewriteFile(vfs.Default, path, func(data []byte) []byte {
+				if offset := bytes.Index(data, lastBid); index == 0 && offset >= 0 {
+					clear(data[offset:][:len(lastBid)])
+				} else if index > 0 && path == slices.Max(paths) {
+					clear(data)
+				}
+				return data
+			}))
+		}
+	})
+}
+
+const tablePattern = "replication/current/state-*/*.sst"
+
+func upgradeWithDamage(t *testing.T, damageGateway func(a *auction, index int, node *devnet.Node)) {
 	a, current := startOldVersion(t, *firstBinary)
 	for range 10 {
 		a.settleBids(150)
@@ -135,20 +177,7 @@ func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 	}
 	gateways := a.cluster.GetNodes(network.RoleGateway)
 	for index, node := range gateways {
-		directory := os.DirFS(node.Config.DataDirectory)
-		tables, err := fs.Glob(directory, "replication/current/state-*/*.sst")
-		require.NoError(t, err)
-		damagedCount := 0
-		for _, table := range tables {
-			info, err := fs.Stat(directory, table)
-			require.NoError(t, err)
-			// A flush just before the stop leaves a table of one block, which must stay intact on some gateway.
-			if index == 0 || info.Size() >= minMultiBlockTableSize {
-				a.flipBits(node, table, (float64(index)+0.5)/4)
-				damagedCount++
-			}
-		}
-		require.NotZero(t, damagedCount, "damaged tables of %s", node.Name)
+		damageGateway(a, index, node)
 	}
 	a.startNodes(nodes...)
 	for _, node := range gateways {

@@ -294,6 +294,131 @@ func (x *RepairEntries) GetEntries() [][]byte {
 	return nil
 }
 
+// Asks for single keys of the state that is pinned at index.
+type RepairValuesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Keys  [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The keys are written once, so a value from any table and any index is right,
+	// provided that the replica has one of raft_ids.
+	IsWriteOnce   bool     `protobuf:"varint,3,opt,name=is_write_once,json=isWriteOnce,proto3" json:"is_write_once,omitempty"`
+	RaftIds       []uint64 `protobuf:"varint,4,rep,packed,name=raft_ids,json=raftIds,proto3" json:"raft_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairValuesRequest) Reset() {
+	*x = RepairValuesRequest{}
+	mi := &file_tuvalo_peer_v1_repair_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairValuesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairValuesRequest) ProtoMessage() {}
+
+func (x *RepairValuesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_repair_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairValuesRequest.ProtoReflect.Descriptor instead.
+func (*RepairValuesRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_repair_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RepairValuesRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RepairValuesRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *RepairValuesRequest) GetIsWriteOnce() bool {
+	if x != nil {
+		return x.IsWriteOnce
+	}
+	return false
+}
+
+func (x *RepairValuesRequest) GetRaftIds() []uint64 {
+	if x != nil {
+		return x.RaftIds
+	}
+	return nil
+}
+
+type RepairValues struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded as in internal/replication/chunk.go.
+	Mutations []byte `protobuf:"bytes,1,opt,name=mutations,proto3" json:"mutations,omitempty"`
+	// The requested keys that are neither in mutations nor known to be absent.
+	UnreadableKeys [][]byte `protobuf:"bytes,2,rep,name=unreadable_keys,json=unreadableKeys,proto3" json:"unreadable_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairValues) Reset() {
+	*x = RepairValues{}
+	mi := &file_tuvalo_peer_v1_repair_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairValues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairValues) ProtoMessage() {}
+
+func (x *RepairValues) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_repair_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairValues.ProtoReflect.Descriptor instead.
+func (*RepairValues) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_repair_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RepairValues) GetMutations() []byte {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+func (x *RepairValues) GetUnreadableKeys() [][]byte {
+	if x != nil {
+		return x.UnreadableKeys
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_repair_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_repair_proto_rawDesc = "" +
@@ -314,7 +439,15 @@ const file_tuvalo_peer_v1_repair_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\")\n" +
 	"\rRepairEntries\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentriesB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\aentries\x18\x01 \x03(\fR\aentries\"~\n" +
+	"\x13RepairValuesRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\"\n" +
+	"\ris_write_once\x18\x03 \x01(\bR\visWriteOnce\x12\x19\n" +
+	"\braft_ids\x18\x04 \x03(\x04R\araftIds\"U\n" +
+	"\fRepairValues\x12\x1c\n" +
+	"\tmutations\x18\x01 \x01(\fR\tmutations\x12'\n" +
+	"\x0funreadable_keys\x18\x02 \x03(\fR\x0eunreadableKeysB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_repair_proto_rawDescOnce sync.Once
@@ -328,13 +461,15 @@ func file_tuvalo_peer_v1_repair_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_repair_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tuvalo_peer_v1_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tuvalo_peer_v1_repair_proto_goTypes = []any{
 	(*RepairPinRequest)(nil),     // 0: tuvalo.peer.v1.RepairPinRequest
 	(*RepairRangeRequest)(nil),   // 1: tuvalo.peer.v1.RepairRangeRequest
 	(*RepairRange)(nil),          // 2: tuvalo.peer.v1.RepairRange
 	(*RepairEntriesRequest)(nil), // 3: tuvalo.peer.v1.RepairEntriesRequest
 	(*RepairEntries)(nil),        // 4: tuvalo.peer.v1.RepairEntries
+	(*RepairValuesRequest)(nil),  // 5: tuvalo.peer.v1.RepairValuesRequest
+	(*RepairValues)(nil),         // 6: tuvalo.peer.v1.RepairValues
 }
 var file_tuvalo_peer_v1_repair_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -355,7 +490,7 @@ func file_tuvalo_peer_v1_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_repair_proto_rawDesc), len(file_tuvalo_peer_v1_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

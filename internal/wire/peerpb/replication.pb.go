@@ -580,8 +580,15 @@ type ReplicationSnapshotCursor struct {
 	CopyKey    []byte `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	HasAllKeys bool   `protobuf:"varint,5,opt,name=has_all_keys,json=hasAllKeys,proto3" json:"has_all_keys,omitempty"`
 	// The last entry of the newest state that any value was read from.
-	SourceIndex   uint64 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
-	SourceTerm    uint64 `protobuf:"varint,7,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex uint64 `protobuf:"varint,6,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	SourceTerm  uint64 `protobuf:"varint,7,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	// Only in the response to a chunk with accepts_digests: a digest of each of the
+	// next keys, with its value, that an interrupted transfer has left from copy_key on.
+	Digests []byte `protobuf:"bytes,70,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The first key that digests omits. Empty if it omits none.
+	DigestsEndKey []byte `protobuf:"bytes,71,opt,name=digests_end_key,json=digestsEndKey,proto3" json:"digests_end_key,omitempty"`
+	// A random number, which the next chunk's base has in place of the digests.
+	DigestsId     uint64 `protobuf:"varint,72,opt,name=digests_id,json=digestsId,proto3" json:"digests_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +672,27 @@ func (x *ReplicationSnapshotCursor) GetSourceTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicationSnapshotCursor) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotCursor) GetDigestsEndKey() []byte {
+	if x != nil {
+		return x.DigestsEndKey
+	}
+	return nil
+}
+
+func (x *ReplicationSnapshotCursor) GetDigestsId() uint64 {
+	if x != nil {
+		return x.DigestsId
+	}
+	return 0
+}
+
 // A chunk without a base only asks for the receiver's cursor.
 type ReplicationSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -674,12 +702,16 @@ type ReplicationSnapshotChunk struct {
 	LeaderTerm uint64 `protobuf:"varint,6,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	// The receiver ignores the chunk unless this is its cursor.
 	Base *ReplicationSnapshotCursor `protobuf:"bytes,7,opt,name=base,proto3" json:"base,omitempty"`
-	// The chunk applies to an empty database.
+	// The chunk starts at the lowest key, not at the cursor.
 	IsRestart bool `protobuf:"varint,8,opt,name=is_restart,json=isRestart,proto3" json:"is_restart,omitempty"`
 	// Encoded as in internal/replication/chunk.go.
 	Mutations []byte `protobuf:"bytes,9,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// The receiver's applied state after this chunk.
-	Applied       *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied        *ReplicationAppliedState `protobuf:"bytes,10,opt,name=applied,proto3" json:"applied,omitempty"`
+	AcceptsDigests bool                     `protobuf:"varint,70,opt,name=accepts_digests,json=acceptsDigests,proto3" json:"accepts_digests,omitempty"`
+	// For each digest of the last response, whether its key is part of this chunk.
+	// The receiver deletes its other keys in the chunk's range.
+	Kept          []bool `protobuf:"varint,71,rep,packed,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +788,20 @@ func (x *ReplicationSnapshotChunk) GetApplied() *ReplicationAppliedState {
 	return nil
 }
 
+func (x *ReplicationSnapshotChunk) GetAcceptsDigests() bool {
+	if x != nil {
+		return x.AcceptsDigests
+	}
+	return false
+}
+
+func (x *ReplicationSnapshotChunk) GetKept() []bool {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_replication_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
@@ -827,7 +873,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x11is_checking_state\x18< \x01(\bR\x0fisCheckingState\x12#\n" +
 	"\rproposal_rate\x184 \x01(\x04R\fproposalRate\x12%\n" +
 	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
-	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xf9\x01\n" +
+	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xda\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x1d\n" +
@@ -838,7 +884,11 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"hasAllKeys\x12!\n" +
 	"\fsource_index\x18\x06 \x01(\x04R\vsourceIndex\x12\x1f\n" +
 	"\vsource_term\x18\a \x01(\x04R\n" +
-	"sourceTerm\"\xa6\x02\n" +
+	"sourceTerm\x12\x18\n" +
+	"\adigests\x18F \x01(\fR\adigests\x12&\n" +
+	"\x0fdigests_end_key\x18G \x01(\fR\rdigestsEndKey\x12\x1d\n" +
+	"\n" +
+	"digests_id\x18H \x01(\x04R\tdigestsId\"\xe3\x02\n" +
 	"\x18ReplicationSnapshotChunk\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
@@ -848,7 +898,9 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"is_restart\x18\b \x01(\bR\tisRestart\x12\x1c\n" +
 	"\tmutations\x18\t \x01(\fR\tmutations\x12A\n" +
 	"\aapplied\x18\n" +
-	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aappliedJ\x04\b\x01\x10\x05J\x04\b\v\x10\fJ\x04\b\f\x10\rB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	" \x01(\v2'.tuvalo.peer.v1.ReplicationAppliedStateR\aapplied\x12'\n" +
+	"\x0faccepts_digests\x18F \x01(\bR\x0eacceptsDigests\x12\x12\n" +
+	"\x04kept\x18G \x03(\bR\x04keptJ\x04\b\x01\x10\x05J\x04\b\v\x10\fJ\x04\b\f\x10\rB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_replication_proto_rawDescOnce sync.Once

@@ -1,0 +1,44 @@
+package bidlog_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestListedKeysAreThoseOfAPartlyPurgedState(t *testing.T) {
+	cluster := bidlogtest.NewLegacyCluster(t)
+	trader := cluster.EnrollTrader("trader", 0)
+	for round := network.Round(1); round <= 3; round++ {
+		cluster.Submit(cluster.SealMany(cluster.NewSealer(round).Encapsulate(trader), 300)...)
+	}
+	cluster.CloseRounds(2, 2)
+	require.NoError(t, cluster.Leader.ExpireRounds(t.Context(), 1, network.Hash{}))
+
+	for _, listed := range new(bidlog.Machine).ListKeyRanges() {
+		var actual []string
+		require.NoError(t, cluster.Leader.View(func(state pebble.Reader) error {
+			_, err := listed.ListKeys(state, func(key []byte) error {
+				actual = append(actual, string(key))
+				return nil
+			})
+			return err
+		}))
+		expected := slices.DeleteFunc(slices.Sorted(maps.Keys(dumpState(t, cluster.Leader))), func(key string) bool {
+			return key < string(listed.Lower) || key >= string(listed.Upper)
+		})
+		if slices.Sort(actual); listed.IsWriteOnce {
+			require.Len(t, actual, 3*300-256)
+			require.Equal(t, expected, actual)
+		} else {
+			require.Len(t, actual, 2, "attestations of the closed rounds")
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/pebbletable"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// A damaged block hides the older tables under its keys, because it may have held a later value or a deletion
+// of any of them. So a range can be unreadable at every replica although each of its values survives at one.
+// If the state machine can tell which keys that range has, they are fetched one by one instead.
+
+// maxValueCount of the largest bids fit in one message.
+const maxValueCount = 128
+
+// KeyLister is a StateMachine that can derive some of its keys from the others.
+type KeyLister interface {
+	// ListKeyRanges may be called concurrently with the other methods.
+	ListKeyRanges() []KeyRange
+}
+
+// KeyRange is the keys from Lower to Upper, exclusive.
+type KeyRange struct {
+	Lower, Upper []byte
+	// IsWriteOnce is true if every listed key exists and never had another value.
+	IsWriteOnce bool
+	// ListKeys visits every key that the range may have, except those from unlistedKey on, if that is not nil.
+	// Of state it reads no later KeyRange.
+	ListKeys func(state pebble.Reader, visit func(key []byte) error) (unlistedKey []byte, err error)
+}
+
+// findKeyRange returns the part of a listed range that starts at key.
+func findKeyRange(machine StateMachine, key []byte) (KeyRange, bool) {
+	if lister, isLister := machine.(KeyLister); isLister {
+		for _, listed := range lister.ListKeyRanges() {
+			if bytes.Compare(listed.Lower, key) <= 0 && bytes.Compare(key, listed.Upper) < 0 {
+				listed.Lower = key
+				return listed, true
+			}
+		}
+	}
+	return KeyRange{}, false
+}
+
+func (g *Group) readValues(_ context.Context, request *peerpb.RepairValuesRequest) (*peerpb.RepairValues, error) {
+	if count := len(request.GetKeys()); count > maxValueCount {
+		return nil, fmt.Errorf("request has %d keys, limit %d", count, maxValueCount)
+	}
+	response := &peerpb.RepairValues{}
+	for _, key := range request.GetKeys() {
+		err := g.useState(func(state *stateDatabase) error {
+			value, err := pinnedState{&state.pins, request.GetIndex()}.readValue(key)
+			if err == nil {
+				response.Mutations = appendMutation(response.Mutations, mutation{key, value})
+			}
+			return state.checkRead(err)
+		})
+		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+			response.UnreadableKeys = append(response.UnreadableKeys, key)
+		}
+	}
+	// The Raft ID shows that these files and the requester's state belong to one group.
+	metadata := g.readLogMetadata()
+	if len(response.UnreadableKeys) == 0 || !request.GetIsWriteOnce() || !slices.Contains(request.GetRaftIds(), metadata.RaftID) {
+		return response, nil
+	}
+	path := g.getPath(currentName, getStateName(metadata.StateGeneration))
+	values, err := pebbletable.FindValues(g.config.Directory.FS, path, response.UnreadableKeys)
+	response.UnreadableKeys = slices.DeleteFunc(response.UnreadableKeys, func(key []byte) bool {
+		value, isFound := values[string(key)]
+		if isFound {
+			response.Mutations = appendMutation(response.Mutations, mutation{key, value})
+		}
+		return isFound
+	})
+	return response, err
+}
+
+// copyHiddenRange adds the listed keys of hidden to state, which has all that hidden.ListKeys reads.
+func (g *Group) copyHiddenRange(
+	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, hidden KeyRange,
+) (unlistedKey []byte, err error) {
+	request := &peerpb.RepairValuesRequest{Index: applied.GetIndex(), IsWriteOnce: hidden.IsWriteOnce}
+	for _, member := range applied.GetMembership().GetMembers() {
+		request.RaftIds = append(request.RaftIds, member.GetRaftId())
+	}
+	err = state.view(func(reader pebble.Reader) (err error) {
+		unlistedKey, err = hidden.ListKeys(reader, func(key []byte) error {
+			if bytes.Compare(key, hidden.Lower) >= 0 {
+				request.Keys = append(request.Keys, slices.Clone(key))
+			}
+			if len(request.Keys) < maxValueCount {
+				return nil
+			}
+			return g.copyValues(ctx, state, request)
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unlistedKey, g.copyValues(ctx, state, request)
+}
+
+// copyValues empties request.Keys by taking each from the first replica that can read it.
+func (g *Group) copyValues(ctx context.Context, state *stateDatabase, request *peerpb.RepairValuesRequest) error {
+	for sources := g.ListReplicas(); len(request.Keys) > 0; sources = sources[1:] {
+		if len(sources) == 0 || ctx.Err() != nil {
+			return errors.Join(fmt.Errorf("no replica has supplied key %x", request.Keys[0]), ctx.Err())
+		}
+		var response peerpb.RepairValues
+		if g.callSource(ctx, sources[0], transport.KindFetchValues, request, &response) != nil {
+			continue
+		}
+		mutations, err := parseMutations(response.GetMutations())
+		if err == nil {
+			err = state.writeMutations(ctx, mutations, nil)
+		}
+		if err != nil {
+			return err
+		}
+		request.Keys = response.GetUnreadableKeys()
+	}
+	return nil
+}
