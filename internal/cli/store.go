@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/revocations"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/overlayfs"
@@ -33,6 +34,9 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	},
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, revocations.Subdirectory)
+	},
+	func(directory *datadir.Directory) ([]datadir.Damage, error) {
+		return datadir.VerifyFiles(directory, witness.Subdirectory)
 	},
 }
 

@@ -110,7 +110,7 @@ func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 		err = fmt.Errorf("the exchange's key %s has been replaced", grant.Issuer)
 	case grant.IsRoot():
 		return nil
-	case !g.group.GetStatus().CaughtUp || !g.hasCheckedRollback.Load():
+	case !g.group.GetStatus().CaughtUp:
 		return convertError(errors.New("this gateway has not caught up, so it may not know of every revocation"))
 	case g.log.GetProgress().Format < bidlog.SegmentFormat:
 		err = bidlog.ErrNoRevocations

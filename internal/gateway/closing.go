@@ -18,7 +18,6 @@ const (
 // runCloser makes the leader close each round at its cutoff. Any gateway
 // may close a round that is still open after its trigger, because a trigger is verified.
 func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error {
-	g.checkRollback(ctx)
 	for {
 		changed := g.log.WatchProgress()
 		last, wait := g.cutoff.findLastRound()

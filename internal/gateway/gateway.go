@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -55,9 +54,6 @@ type gateway struct {
 	audit     auditLog
 
 	revocations *revocationCopier
-
-	// hasCheckedRollback is set once the gateway has compared its log with what the keypers remember.
-	hasCheckedRollback atomic.Bool
 }
 
 // Setup makes nodeRuntime a gateway.

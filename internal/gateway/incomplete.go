@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -24,14 +25,16 @@ type rebuilder struct {
 }
 
 func (g *gateway) registerRecovery(history *backfill.Service) {
-	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history})
-	g.runtime.Go("closed round reports", g.runClosedRoundReports)
+	client := witness.NewClient(g.runtime, g.follower, g.group, func() network.Round { return g.log.GetProgress().ClosedThrough })
+	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, client)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 
 // PrepareRebuild marks every round after the last close that this replica knows to be committed, up to
 // the end of the schedule, because the lost log may have acknowledged a bid for any of them.
-func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error) {
+func (g rebuilder) PrepareRebuild(
+	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
+) ([]byte, error) {
 	lost, err := g.history.FindLost(ctx, request.GetIgnoreUnreachable())
 	if err != nil {
 		return nil, err
@@ -44,15 +47,29 @@ func (g rebuilder) PrepareRebuild(ctx context.Context, request *tuvalov1.Recover
 			rounds.GetHighest(),
 		)
 	}
-	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
-	defer cancel()
-	// The registry is not asked alone, because it may have been lost with the gateways.
-	if _, err := g.follower.FetchFromAll(ctx); err != nil {
+	scheduled, err := g.fetchScheduledRange(ctx)
+	if err != nil {
 		return nil, err
 	}
+	claim, err := claimGeneration(max(scheduled.First, g.log.GetProgress().ClosedThrough+1))
+	if err != nil {
+		return nil, err
+	}
+	// The schedule may have grown, and an earlier generation may have taken bids for the new rounds, until the claim.
+	if scheduled, err = g.fetchScheduledRange(ctx); err != nil {
+		return nil, err
+	}
+	uncertain := roundset.Range{First: claim.FirstUncertainRound, Last: scheduled.Last}
+	return bidlog.EncodeLoss(claim.Generation.Number, g.newRecoveryMark(), uncertain, lost)
+}
+
+// fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.
+func (g rebuilder) fetchScheduledRange(ctx context.Context) (roundset.Range, error) {
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	_, err := g.follower.FetchFromAll(ctx)
 	first, last := g.follower.GetScheduledRange()
-	uncertain := roundset.Range{First: max(first, g.log.GetProgress().ClosedThrough+1), Last: last}
-	return bidlog.EncodeLoss(g.newRecoveryMark(), uncertain, lost)
+	return roundset.Range{First: first, Last: last}, err
 }
 
 // DiscardLost implements replicaadmin.Discarder. While a round has no whole copy, no ID index can
@@ -91,6 +108,10 @@ func encodeIncompleteRounds(rounds roundset.Range) *tuvalov1.IncompleteRounds {
 // reads the round's mark. A caller that does not know the mark would take the answer for a complete one.
 func (g *gateway) checkComplete(header http.Header, message any) error {
 	request, hasRound := message.(interface{ GetRound() uint64 })
+	// The caches of an obsolete replica could still answer, without the marks of the current generation.
+	if hasRound && g.group.GetStatus().IsFenced {
+		return convertError(errors.New("this gateway is not known to be of the current generation"))
+	}
 	rounds := g.log.GetIncompleteRounds()
 	if !hasRound || !rounds.Contains(network.Round(request.GetRound())) || header.Get(tuvalov1.AcceptIncompleteHeader) == "true" {
 		return nil

@@ -13,7 +13,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -28,10 +27,6 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
-	founding.ServeClosedRound(runtime.Mesh, func() network.Round {
-		latest, _ := source.GetTrigger()
-		return latest.GetRound()
-	})
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err

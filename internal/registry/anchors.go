@@ -43,6 +43,9 @@ func registerAnchorService(c *clock) {
 }
 
 func (s *anchorService) handleOffer(from network.Identity, payload []byte) {
+	if s.isFenced(from) {
+		return
+	}
 	offer, err := anchor.ParseMessage[proof.SignedBidSet](payload)
 	if err == nil {
 		err = s.countersignOffer(offer)

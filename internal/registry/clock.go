@@ -33,6 +33,8 @@ type clock struct {
 	getAssignmentCount func() uint64
 	startedAt          time.Time
 	lateness           prometheus.Histogram
+	// isFenced is true of a gateway whose generation is obsolete, and whose probes and offers are refused.
+	isFenced func(network.Identity) bool
 	// lastTick is the encoded highest tick, or nil.
 	lastTick                atomic.Pointer[[]byte]
 	wakeTicker, wakeSampler chan struct{}
@@ -41,9 +43,11 @@ type clock struct {
 	ticker *trigger.Ticker
 }
 
-func newClock(runtime *node.Runtime, source *registrysync.Follower, getAssignmentCount func() uint64) *clock {
+func newClock(
+	runtime *node.Runtime, source *registrysync.Follower, getAssignmentCount func() uint64, isFenced func(network.Identity) bool,
+) *clock {
 	c := &clock{
-		runtime: runtime, follower: source, getAssignmentCount: getAssignmentCount,
+		runtime: runtime, follower: source, getAssignmentCount: getAssignmentCount, isFenced: isFenced,
 		startedAt: time.Now(), ticker: trigger.NewTicker(source.GetChain(), runtime.Self),
 		wakeTicker: make(chan struct{}, 1), wakeSampler: make(chan struct{}, 1),
 	}
@@ -94,7 +98,7 @@ func (c *clock) getAgreedTime() (agreed time.Time, ok bool) {
 
 func (c *clock) answerProbe(from network.Identity, payload []byte) {
 	probe, err := trigger.ParseProbe(payload)
-	if err != nil {
+	if err != nil || c.isFenced(from) {
 		return
 	}
 	answer, ok := trigger.Answer{Probe: probe, AssignmentCount: max(c.getAssignmentCount(), c.follower.GetEntryCount())}, false

@@ -25,6 +25,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -85,8 +86,12 @@ func Setup(runtime *node.Runtime) error {
 	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
-	replicaadmin.RegisterRecovery(runtime, source, s.group, s)
-	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load)
+	replicaadmin.RegisterRecovery(runtime, source, s.group, s, nil)
+	generations, err := witness.NewServer(runtime, source)
+	if err != nil {
+		return err
+	}
+	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
 
 	source.SetSource(s)
 	s.publishSchedule()

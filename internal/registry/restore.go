@@ -10,6 +10,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -108,7 +109,9 @@ func (s *server) finishRestore(ctx context.Context, restored *peerpb.ScheduleHea
 }
 
 // PrepareRebuild implements replicaadmin.Rebuilder.
-func (s *server) PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error) {
+func (s *server) PrepareRebuild(
+	ctx context.Context, request *tuvalov1.RecoverGroupRequest, _ replicaadmin.ClaimFunc,
+) ([]byte, error) {
 	silentNames, err := s.surveyCopies(ctx)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,8 @@ func (r *replica) tryBootstrap() {
 // the lowest identity that may bootstrap, and no known node has any data.
 func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 	config := &r.group.config
-	if !config.Bootstrap || !r.isEmpty() || slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool { return !p.status.GetIsEmpty() }) {
+	if !config.Bootstrap || !r.isEmpty() || r.witnessed.Generation.GroupID != 0 ||
+		slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool { return !p.status.GetIsEmpty() }) {
 		return nil
 	}
 	genesis := &peerpb.ReplicationMembership{GroupId: newRandomID(), Version: 1}

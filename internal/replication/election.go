@@ -62,7 +62,8 @@ func (r *replica) checkDiskStall() {
 }
 
 func (r *replica) canCampaign() bool {
-	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.shutdownAt.IsZero() && !r.isDiskStalled()
+	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.mayLead(r.last) &&
+		r.shutdownAt.IsZero() && !r.isDiskStalled()
 }
 
 // getSupportedTerm returns the term whose election an outgoing message supports, or 0.

@@ -86,6 +86,8 @@ type Status struct {
 	// CaughtUp is true once the state includes everything that was committed
 	// when the replica started. Damage resets it; a later lag does not.
 	CaughtUp bool
+	// IsFenced is true while the replica is not known to be of the current generation; see generation.go.
+	IsFenced bool
 	// Voting is true of a voter that has shown its log to be current.
 	Voting bool
 	// IsLowOnSpace is true while the group depends on a voter whose disk is nearly
@@ -120,7 +122,8 @@ type Group struct {
 	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
 	isTrusted bool
 	// mayFound is nil or the guard of SetFoundingGuard.
-	mayFound func(raftID uint64) bool
+	mayFound  func(raftID uint64) bool
+	witnessed sharedWitnessState
 	// store is used by Open, Run and Close only.
 	store  *store
 	repair repairState

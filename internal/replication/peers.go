@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -47,8 +48,8 @@ type peerTable struct {
 	tickCount      int
 	isBroadcastDue bool
 	lastSummary    statusSummary
-	// foreignGroupID is the last other group that was logged.
-	foreignGroupID uint64
+	// foreignPeers holds the replicas of other generations, which take no part in Raft.
+	foreignPeers map[network.Identity]*peer
 }
 
 // statusSummary holds the values whose change is sent at once.
@@ -126,6 +127,11 @@ func (r *replica) findPeer(raftID uint64) *peer {
 	return nil
 }
 
+// findAnyPeer returns the peer with identity, of whatever generation, or nil.
+func (r *replica) findAnyPeer(identity network.Identity) *peer {
+	return cmp.Or(r.peers[identity], r.foreignPeers[identity])
+}
+
 // isLive reports whether p is reachable and its status was built after this
 // replica started. p may be nil.
 func (r *replica) isLive(p *peer) bool {
@@ -138,19 +144,11 @@ func (r *replica) listLivePeers() []*peer {
 }
 
 func (r *replica) receiveStatus(from network.Identity, status *peerpb.ReplicationStatus) {
-	own, other := r.membership.GetGroupId(), status.GetMembership().GetGroupId()
-	if own != 0 && other != 0 && own != other {
-		r.handleForeignStatus(from, status)
+	isForeign := r.isForeign(status.GetMembership())
+	if !isForeign && r.refuseOldRelease(from, status) {
 		return
 	}
-	if r.refuseOldRelease(from, status) {
-		return
-	}
-	p := r.peers[from]
-	if p == nil {
-		p = &peer{identity: from}
-		r.peers[from] = p
-	}
+	p := cmp.Or(r.findAnyPeer(from), &peer{identity: from})
 	previous := p.status
 	if status.GetIncarnation() == previous.GetIncarnation() && status.GetSentAt() < previous.GetSentAt() {
 		return
@@ -166,10 +164,16 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 		const sampleCount = 16
 		p.roundTrips = append(p.roundTrips[max(0, len(p.roundTrips)-sampleCount+1):], max(0, time.Since(r.startedAt)-time.Duration(status.GetEchoSentAt())))
 	}
+	delete(r.lost, from)
+	if isForeign {
+		r.handleForeignPeer(p)
+		return
+	}
+	r.peers[from] = p
+	delete(r.foreignPeers, from)
 	if isNewer(status.GetMembership(), r.peerMembership) {
 		r.peerMembership = status.GetMembership()
 	}
-	delete(r.lost, from)
 	r.handleLeaderStepDown(previous, status)
 	r.election.RecordStatus(p.receivedAt, status.GetIncarnation())
 }
@@ -252,11 +256,11 @@ func (r *replica) sendStatus(to network.Identity) {
 	for identity := range r.lost {
 		status.Lost = append(status.Lost, identity[:])
 	}
-	if p := r.peers[to]; p != nil {
+	if p := r.findAnyPeer(to); p != nil {
 		p.isReplyDue = false
 		status.EchoIncarnation = p.status.GetIncarnation()
 		status.EchoSentAt = p.status.GetSentAt() + int64(time.Since(p.receivedAt))
-		if r.isLeaderReady() {
+		if r.isLeaderReady() && r.peers[to] == p {
 			status.CommitIndex = r.commitIndex
 			status.MatchIndex = r.getProgress()[p.status.GetRaftId()].Match
 			status.MatchTerm = r.getLeaderEntryTerm(status.MatchIndex)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -28,19 +27,17 @@ import (
 
 const supersededPrefix = "superseded-"
 
-// Rebuild makes this replica the only source of a new generation of the group, whose first command
+// Rebuild makes this replica the only source of generation, whose first command
 // is command. It changes nothing if check, which gets a current survey, returns an error.
-func (g *Group) Rebuild(ctx context.Context, command []byte, check func(Survey) error) error {
+func (g *Group) Rebuild(ctx context.Context, generation Generation, command []byte, check func(Survey) error) error {
 	stored := make(chan error, 1)
 	err := g.callReplica(ctx, func(r *replica) error {
-		if r.isReplaying() {
-			return fmt.Errorf("%w: it is replaying its log", ErrUnavailable)
+		if r.isReplaying() || r.ctx.Err() != nil {
+			return fmt.Errorf("%w: it is restarting", ErrUnavailable)
 		}
 		if err := check(r.surveyReplicas()); err != nil {
 			return err
 		}
-		// The clock orders this generation after earlier ones of which no reachable replica knows.
-		generation := max(r.getNewestMembership().GetGeneration()+1, uint64(time.Now().UnixMilli()))
 		r.stop(&restartError{change: func() error {
 			err := g.storeRebuild(generation, command)
 			stored <- err
@@ -58,6 +55,15 @@ func (g *Group) Rebuild(ctx context.Context, command []byte, check func(Survey) 
 		return ctx.Err()
 	}
 }
+
+// RestartReplica makes later surveys use only statuses that the peers have built after the call.
+func (g *Group) RestartReplica() {
+	if r := g.getReplica(); r != nil {
+		r.restart()
+	}
+}
+
+func (r *replica) restart() { r.stop(&restartError{change: func() error { return nil }}) }
 
 // IsRebuilding reports whether a rebuilt group still waits for a majority of the desired voters.
 func (g *Group) IsRebuilding() bool {
@@ -84,7 +90,7 @@ func (s *store) readLastMembership() (*peerpb.ReplicationMembership, error) {
 	return membership, err
 }
 
-func (g *Group) storeRebuild(generation uint64, command []byte) error {
+func (g *Group) storeRebuild(generation Generation, command []byte) error {
 	previous, err := g.store.readLastMembership()
 	if err != nil {
 		return fmt.Errorf("rebuild the group: %w", err)
@@ -101,10 +107,10 @@ func (g *Group) storeRebuild(generation uint64, command []byte) error {
 		)
 	}
 	desired, _ := g.getDesiredMembers()
-	membership, groupID := previous, newRandomID()
+	membership := previous
 	appendChange := func(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) {
 		membership = newSuccessor(membership, change, member)
-		membership.GroupId, membership.Generation, membership.Format = groupID, generation, g.config.MaxFormat
+		membership.GroupId, membership.Generation, membership.Format = generation.GroupID, generation.Number, g.config.MaxFormat
 		membership.IsRebuilding = !hasDesiredMajority(membership, desired)
 		appendEntry(raftpb.EntryConfChange, marshalMessage(newConfChange(change, member, membership)))
 	}
@@ -128,16 +134,24 @@ func hasDesiredMajority(membership *peerpb.ReplicationMembership, desired []Memb
 	return isDesiredMajority(desired, func(identity network.Identity) bool { return slices.Contains(voters, identity) })
 }
 
-// handleForeignStatus handles the status of a replica with another group ID. Only a leader can end
-// this replica, so a stray disk with a high generation cannot stop a working group.
-func (r *replica) handleForeignStatus(from network.Identity, status *peerpb.ReplicationStatus) {
-	delete(r.peers, from)
-	other := status.GetMembership()
-	if own := r.membership; other.GetGeneration() > own.GetGeneration() && status.GetLeaderId() == status.GetRaftId() {
-		r.stop(&restartError{change: func() error { return r.group.replaceSupersededStore(own.GetGroupId()) }})
-	} else if r.foreignGroupID != other.GetGroupId() {
-		r.foreignGroupID = other.GetGroupId()
-		r.log.Warn("ignoring a peer whose data belongs to another bootstrap or rebuild of the group", "peer", from)
+// isForeign reports whether a peer with membership, which may be nil, has another history than this replica may join.
+func (r *replica) isForeign(membership *peerpb.ReplicationMembership) bool {
+	if r.membership == nil {
+		return r.isObsolete(membership)
+	}
+	return membership != nil && membership.GetGroupId() != r.membership.GetGroupId()
+}
+
+// handleForeignPeer lets only a leader end this replica, so a stray disk with a high generation cannot take its files.
+func (r *replica) handleForeignPeer(p *peer) {
+	if r.foreignPeers[p.identity] == nil {
+		r.log.Warn("a peer's data belongs to another bootstrap or rebuild of the group", "peer", p.identity)
+	}
+	r.foreignPeers[p.identity] = p
+	delete(r.peers, p.identity)
+	own := getGeneration(r.membership)
+	if p.getGeneration().Compare(own) > 0 && p.claimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.status.GetMembership()) {
+		r.stop(&restartError{change: func() error { return r.group.replaceSupersededStore(own.GroupID) }})
 	}
 }
 

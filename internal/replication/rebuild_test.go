@@ -22,7 +22,7 @@ func (c *cluster) surveyReplicas(index int) Survey {
 }
 
 func (c *cluster) rebuildFrom(index int) {
-	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), []byte(rebuildCommand), func(Survey) error { return nil }))
+	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), NewGeneration(0), []byte(rebuildCommand), func(Survey) error { return nil }))
 }
 
 func (c *cluster) wipeAndStart(indexes ...int) {
@@ -51,7 +51,7 @@ func TestRebuildKeepsEveryCommandOfTheSurvivor(t *testing.T) {
 		require.ElementsMatch(c.t, []network.Identity{getTestIdentity(leader), getTestIdentity(other)}, survey.Wiped)
 
 		refusal := errors.New("refused")
-		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), nil, func(Survey) error { return refusal }), refusal)
+		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), NewGeneration(0), nil, func(Survey) error { return refusal }), refusal)
 		c.rebuildFrom(survivor)
 		require.Equal(c.t, rebuildCommand, c.checkConverged()[100])
 	})

@@ -29,12 +29,13 @@ func (r *replica) getHorizon() uint64 { return max(r.term, r.storage.metadata.Ho
 
 // admitMessage reports whether Raft may see message, which it may modify.
 func (r *replica) admitMessage(message *raftpb.Message) bool {
-	if !r.recovery.IsAdmitted() || r.isReplaying() {
+	if !r.recovery.IsAdmitted() || r.isReplaying() || r.isFenced() {
 		return false
 	}
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.recovery.MayVote(message.GetTerm(), raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
+		last := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return r.recovery.MayVote(message.GetTerm(), last) && r.mayLead(last)
 	case raftpb.MsgTimeoutNow:
 		return r.canCampaign()
 	case raftpb.MsgHeartbeat:
@@ -110,7 +111,7 @@ func (r *replica) updateCaughtUp() {
 
 func (r *replica) declareLost(identity network.Identity) error {
 	switch {
-	case identity == r.group.config.Self || r.isLive(r.peers[identity]):
+	case identity == r.group.config.Self || r.isLive(r.findAnyPeer(identity)):
 		return fmt.Errorf("declare %s lost: the node is running", identity)
 	case !slices.ContainsFunc(r.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return hasIdentity(m, identity) }):
 		return fmt.Errorf("declare %s lost: not a member of the %s group", identity, r.group.config.Name)
@@ -122,7 +123,7 @@ func (r *replica) declareLost(identity network.Identity) error {
 
 // isLost reports whether identity is unreachable and declared lost at any node.
 func (r *replica) isLost(identity network.Identity) bool {
-	if identity == r.group.config.Self || r.isLive(r.peers[identity]) {
+	if identity == r.group.config.Self || r.isLive(r.findAnyPeer(identity)) {
 		return false
 	}
 	return r.lost[identity] || slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool {

@@ -61,6 +61,7 @@ type replica struct {
 	replayIndex       uint64
 	route             route
 	isGroupLowOnSpace bool
+	witnessed         witnessState
 
 	storage   *storageQueue
 	election  *election.Machine
@@ -144,6 +145,7 @@ func (g *Group) newReplica() (*replica, error) {
 	}
 	_, r.last = r.raftLog.GetBounds()
 	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
+	r.foreignPeers, r.witnessed = make(map[network.Identity]*peer), g.witnessed.get()
 	r.recovery = recovery.NewMachine(g.isTrusted)
 	r.hasDamaged = g.store.hasDamaged
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
@@ -256,7 +258,7 @@ func (r *replica) handleTick() {
 
 // reviewPeers acts on the peers' latest statuses.
 func (r *replica) reviewPeers() {
-	if r.isReplaying() || r.ctx.Err() != nil {
+	if r.isReplaying() || r.ctx.Err() != nil || !r.followWitness() {
 		return
 	}
 	r.tryBootstrap()
@@ -398,6 +400,7 @@ func (r *replica) publishStatus() {
 	status := Status{
 		IsLeader:     r.isLeaderReady(),
 		Term:         r.term,
+		IsFenced:     r.isFenced(),
 		CaughtUp:     r.isCaughtUp,
 		Voting:       r.recovery.IsVerified() && isVoter(r.getNewestMembership(), r.id),
 		IsLowOnSpace: r.isGroupLowOnSpace,

@@ -1,40 +1,60 @@
 package replication
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Survey is what one replica can see of its group's data.
+// Survey is what one replica can see of its group's data. Replicas that reach
+// each other agree on it, also if their generations differ.
 type Survey struct {
-	// HasLeader is true if this replica or a reachable one follows a leader.
+	// HasLeader is true if this replica or a reachable one follows a leader, other than an obsolete generation's.
 	HasLeader bool
+	// IsWitnessed is true if the witness knows of the group.
+	IsWitnessed bool
+	// GenerationNumber is the highest that the witness or a reachable replica has.
+	GenerationNumber uint64
 	// VoterCount is that of the newest known membership. It is 0 if no replica with data has been seen.
 	VoterCount int
 	// IntactCount is the number of those voters that run with their data.
 	IntactCount int
-	// Wiped lists the voters that run without it.
+	// CurrentCount is the number of intact voters whose log reaches the witness's checkpoint.
+	CurrentCount int
+	// Wiped lists the voters that run without their data, or with an older generation's.
 	Wiped []network.Identity
 	// Unreachable lists the voters and desired members that do not answer.
 	Unreachable []network.Identity
-	// Outdated lists the reachable replicas whose release lacks this one's format.
+	// Outdated lists the reachable replicas whose version lacks this one's format.
 	Outdated []network.Identity
 	// HasDesiredMajority is true if a majority of the desired voters runs, with or without data.
 	HasDesiredMajority bool
-	// Newest is the reachable replica with the newest log, this one among equals. Its log ends at NewestIndex.
+	// Newest is the reachable replica with the newest log, and the first desired member among equals.
+	// Its log ends at NewestIndex.
 	Newest      network.Identity
 	NewestIndex uint64
+	// IsNewest is true if this replica's log is as new as Newest's.
+	IsNewest bool
+	// LacksCommands is true if a newer replica is more than a concurrent rebuild that has accepted no command.
+	LacksCommands bool
 }
 
-// HasIntactMajority reports whether the running voters hold every committed entry.
+// HasIntactMajority reports whether a majority of the voters runs with its data.
 func (s Survey) HasIntactMajority() bool { return s.IntactCount > s.VoterCount/2 }
 
 // IsMajorityLost reports whether no leader can be elected even if every unreachable voter returns.
 func (s Survey) IsMajorityLost() bool {
 	return !s.HasLeader && s.VoterCount > 0 && s.VoterCount-len(s.Wiped) <= s.VoterCount/2
+}
+
+// IsRolledBack reports whether a majority, which would have every committed entry, lacks the witness's.
+func (s Survey) IsRolledBack() bool {
+	return !s.HasLeader && s.HasIntactMajority() && s.CurrentCount == 0
 }
 
 // SurveyReplicas returns the current survey.
@@ -59,36 +79,81 @@ func (g *Group) callReplica(ctx context.Context, call func(*replica) error) erro
 	return <-result
 }
 
+// listRunningReplicas returns the live peers of every generation, and this replica as they see it.
+func (r *replica) listRunningReplicas() map[network.Identity]*peer {
+	config := &r.group.config
+	running := map[network.Identity]*peer{config.Self: {identity: config.Self, status: &peerpb.ReplicationStatus{
+		RaftId: r.id, LeaderId: r.leaderID, LastTerm: r.last.Term, LastIndex: r.last.Index,
+		Membership: r.membership, PendingMembership: r.pendingMembership, MaxFormat: config.MaxFormat,
+	}}}
+	for _, peers := range []map[network.Identity]*peer{r.peers, r.foreignPeers} {
+		for identity, p := range peers {
+			if r.isLive(p) {
+				running[identity] = p
+			}
+		}
+	}
+	return running
+}
+
+func (p *peer) getGeneration() Generation { return getGeneration(p.status.GetMembership()) }
+
+func compareLogs(p, other *peer) int {
+	return cmp.Or(p.getGeneration().Compare(other.getGeneration()), p.getLast().Compare(other.getLast()))
+}
+
+// isRebuilding reports whether the peer's log ends before its generation began to accept commands.
+func (p *peer) isRebuilding() bool {
+	return cmp.Or(p.status.GetPendingMembership(), p.status.GetMembership()).GetIsRebuilding()
+}
+
 func (r *replica) surveyReplicas() Survey {
-	self, newest := r.group.config.Self, r.last
-	isRunning := func(identity network.Identity) bool { return identity == self || r.isLive(r.peers[identity]) }
-	voters := listVoters(r.getNewestMembership())
-	survey := Survey{HasLeader: r.leaderID != raft.None, VoterCount: len(voters), Newest: self}
-	for _, p := range r.listLivePeers() {
-		survey.HasLeader = survey.HasLeader || p.status.GetLeaderId() != raft.None
+	running, membership := r.listRunningReplicas(), r.getNewestMembership()
+	self := running[r.group.config.Self]
+	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0}, self
+	for _, p := range running {
+		if p.status.GetLeaderId() != raft.None && !r.isObsolete(p.status.GetMembership()) {
+			survey.HasLeader = true
+		}
 		if max(firstFormat, p.status.GetMaxFormat()) < r.group.config.MaxFormat {
 			survey.Outdated = append(survey.Outdated, p.identity)
 		}
-		if p.getLast().Compare(newest) > 0 {
-			survey.Newest, newest = p.identity, p.getLast()
+		if isNewer(p.status.GetMembership(), membership) {
+			membership = p.status.GetMembership()
 		}
+		if compareLogs(p, newest) > 0 {
+			newest = p
+		}
+		survey.LacksCommands = survey.LacksCommands || compareLogs(p, self) > 0 && !p.isRebuilding()
 	}
 	desired, _ := r.group.getDesiredMembers()
-	survey.NewestIndex, survey.HasDesiredMajority = newest.Index, isDesiredMajority(desired, isRunning)
-	for _, member := range desired {
-		if !isRunning(member.Identity) {
+	for _, member := range slices.Backward(desired) {
+		if p := running[member.Identity]; p == nil {
 			survey.Unreachable = append(survey.Unreachable, member.Identity)
+		} else if compareLogs(p, newest) == 0 {
+			newest = p
 		}
 	}
-	for _, voter := range voters {
+	survey.Newest, survey.NewestIndex, survey.IsNewest = newest.identity, newest.getLast().Index, compareLogs(self, newest) == 0
+	survey.HasDesiredMajority = isDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil })
+	survey.GenerationNumber = max(membership.GetGeneration(), r.witnessed.Generation.Number)
+
+	generation := getGeneration(membership)
+	for _, voter := range listVoters(membership) {
+		survey.VoterCount++
 		identity := getIdentity(voter)
-		switch _, isDesired := findMember(desired, identity); {
-		case r.isSuperseded(voter):
+		switch p := running[identity]; {
+		case p == nil:
+			if !slices.Contains(survey.Unreachable, identity) {
+				survey.Unreachable = append(survey.Unreachable, identity)
+			}
+		case p.status.GetRaftId() != voter.GetRaftId() || p.status.GetMembership() != nil && p.getGeneration() != generation:
 			survey.Wiped = append(survey.Wiped, identity)
-		case isRunning(identity):
+		default:
 			survey.IntactCount++
-		case !isDesired:
-			survey.Unreachable = append(survey.Unreachable, identity)
+			if !r.witnessed.IsAheadOf(generation, p.getLast()) {
+				survey.CurrentCount++
+			}
 		}
 	}
 	return survey

@@ -28,6 +28,10 @@ func (r *replica) describeWaiting() string {
 		return ""
 	case r.isReplaying():
 		return "replaying the log"
+	case r.witnessed.isPending:
+		return "waiting for a majority of the registry to name the current generation"
+	case r.isObsolete(r.membership):
+		return "this disk is from before a recovery; waiting for a leader of the current generation"
 	case r.getNewestMembership() == nil:
 		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
 	case !r.recovery.IsAdmitted():

@@ -35,6 +35,8 @@ func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bi
 	if len(unclaimed.Archive) > 0 { // A salvage can find further rounds missing.
 		unclaimed = s.findScarce(ctx, view, s.store.GetMissing(), s.group.ListReplicas()[1:], 1)
 	}
+	// A member that joins the next generation sets its unsettled rounds aside, so this gateway needs its own copy.
+	unclaimed.Bids = unclaimed.Bids.Union(missing.Bids.Subtract(roundset.New(1, view.SettledThrough)))
 	withoutExtent := lost.Archive.Intersect(roundset.New(1, view.SettledThrough))
 	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)}, ignoreUnreachable)
 	return lost, err

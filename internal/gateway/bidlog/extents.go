@@ -63,8 +63,8 @@ func (m *Machine) saveExtent(batch *pebble.Batch, id bidstore.SegmentID) error {
 }
 
 // startFork lets a replica that returns after a rebuild tell which of its segments may differ from the group's.
-func (m *Machine) startFork(batch *pebble.Batch, lastRound network.Round) error {
-	value, err := binary.Append(nil, binary.BigEndian, m.store.StartFork(lastRound))
+func (m *Machine) startFork(batch *pebble.Batch, generation uint64, lastRound network.Round) error {
+	value, err := binary.Append(nil, binary.BigEndian, m.store.StartFork(generation, lastRound))
 	return errors.Join(err, batch.Set(forkKey, value, nil))
 }
 

@@ -17,10 +17,11 @@ import (
 //	'n' first last   incomplete rounds; no value
 //	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
-	commandMarkIncomplete byte = 30 // One RecoveryMark, then lossItem
-	commandDiscard        byte = 32 // lossItem
-	prefixIncomplete      byte = 'n'
-	prefixDiscarded       byte = 'N'
+	commandMarkIncomplete  byte = 30 // One RecoveryMark, then lossItem. Only a log of format 2 has it.
+	commandStartGeneration byte = 44 // The generation's number (8), then the body of commandMarkIncomplete
+	commandDiscard         byte = 32 // lossItem
+	prefixIncomplete       byte = 'n'
+	prefixDiscarded        byte = 'N'
 )
 
 // lossItem is a range of segments that no gateway holds. The first item of a command instead
@@ -56,9 +57,9 @@ func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err err
 
 // EncodeLoss returns the command with which a rebuilt group starts. The lost log may have
 // acknowledged bids for the rounds of uncertain, and no gateway holds the segments of lost.
-func EncodeLoss(mark RecoveryMark, uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
+func EncodeLoss(generation uint64, mark RecoveryMark, uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
 	items := append([]lossItem{{Rounds: uncertain}}, listLossItems(lost)...)
-	command, err := binary.Append([]byte{commandMarkIncomplete}, binary.BigEndian, mark)
+	command, err := binary.Append(appendUint64([]byte{commandStartGeneration}, generation), binary.BigEndian, mark)
 	if err != nil {
 		return nil, err
 	}
@@ -85,19 +86,27 @@ func (m *Machine) applyDiscard(batch *pebble.Batch, body []byte) ([]byte, error)
 }
 
 func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte, error) {
+	return nil, m.applyLoss(batch, 0, body)
+}
+
+func (m *Machine) applyStartGeneration(batch *pebble.Batch, body []byte) ([]byte, error) {
+	if len(body) < 8 {
+		return nil, nil
+	}
+	return nil, m.applyLoss(batch, binary.BigEndian.Uint64(body), body[8:])
+}
+
+func (m *Machine) applyLoss(batch *pebble.Batch, generation uint64, body []byte) error {
 	markSize := min(binary.Size(RecoveryMark{}), len(body))
 	marks, items := decodeItems[RecoveryMark](body[:markSize]), decodeItems[lossItem](body[markSize:])
 	if len(items) == 0 {
-		return nil, nil
-	}
-	if err := m.applyRecoveryMark(batch, marks[0]); err != nil {
-		return nil, err
+		return nil
 	}
 	uncertain := items[0].Rounds
-	if err := m.startFork(batch, uncertain.Last); err != nil {
-		return nil, err
+	if err := errors.Join(m.applyRecoveryMark(batch, marks[0]), m.startFork(batch, generation, uncertain.Last)); err != nil {
+		return err
 	}
-	return nil, m.recordLoss(batch, uncertain, items[1:])
+	return m.recordLoss(batch, uncertain, items[1:])
 }
 
 func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Range, items []lossItem) error {

@@ -6,30 +6,38 @@ import (
 	"math/rand/v2"
 	"path"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Fork is the point at which the group was last rebuilt from one surviving replica. A replica that was
-// ahead of the survivor holds other records under the later sequences than the rebuilt group does.
+// Fork is the point at which the group was last rebuilt from one surviving replica. The survivor may have been a deposed
+// leader, so a replica of the generation before shares only the settled rounds with it, whatever their sequences.
 type Fork struct {
 	// ID is 0 if the group was never rebuilt. It exceeds PreviousID, which is that of the fork before.
 	ID, PreviousID uint64
+	// Sequence is read only by gateways of format 2.
 	Sequence       uint64
 	SettledThrough network.Round
 }
 
-// StartFork records that the group is rebuilt from the applied state, and returns the fork for the replicated state.
-// lastRound is the last scheduled round, which orders this rebuild after any that the state does not know.
-func (s *Store) StartFork(lastRound network.Round) Fork {
+// generationForkBit puts the IDs that name a generation above those of format 2.
+const generationForkBit = 1 << 62
+
+// StartFork records that generation is rebuilt from the applied state, and returns the fork for the replicated state.
+// A command of format 2 has generation 0, and derives the ID from lastRound, the last scheduled round.
+func (s *Store) StartFork(generation uint64, lastRound network.Round) Fork {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	view := &s.view
-	// The sequence tells two rebuilds from different survivors apart, if the schedule has not grown between them.
-	id := max(view.Fork.ID+1, uint64(lastRound)<<16|uint64(uint16(view.Sequence)))
+	view, id := &s.view, generationForkBit|generation
+	if generation == 0 {
+		id = max(view.Fork.ID+1, uint64(lastRound)<<16|uint64(uint16(view.Sequence)))
+	}
 	view.Fork = Fork{id, view.Fork.ID, view.Sequence, view.SettledThrough}
-	s.held.followFork(view.Fork)
-	s.indexed.followFork(view.Fork)
+	// This replica has applied the survivor's log itself, so all of that is common.
+	for _, n := range []*Inventory{&s.held, &s.indexed} {
+		if n.ForkID != id {
+			n.ForkID, n.Sequence, n.SettledThrough = id, min(n.Sequence, view.Sequence), min(n.SettledThrough, view.SettledThrough)
+		}
+	}
 	return view.Fork
 }
 
@@ -38,14 +46,14 @@ func (n *Inventory) followFork(fork Fork) {
 	switch {
 	case fork.ID == 0 || fork.ID == n.ForkID:
 	case fork.PreviousID == n.ForkID:
-		n.ForkID, n.Sequence, n.SettledThrough = fork.ID, min(n.Sequence, fork.Sequence), min(n.SettledThrough, fork.SettledThrough)
+		n.ForkID, n.Sequence, n.SettledThrough = fork.ID, 0, min(n.SettledThrough, fork.SettledThrough)
 	default:
 		*n = Inventory{ForkID: fork.ID}
 	}
 }
 
 // SetAsideDivergedRounds runs before the first write for the view of a rebuilt group. It moves away the rounds
-// that were open at the fork, because this disk may have the only copy of some of their bids.
+// that were not settled at the fork, because this disk may have the only copy of some of their bids.
 func (s *Store) SetAsideDivergedRounds(view View) error {
 	fork := view.Fork
 	if fork.ID == 0 {
@@ -54,21 +62,18 @@ func (s *Store) SetAsideDivergedRounds(view View) error {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
-	hasDiverged := s.held.ForkID < fork.ID && s.held.Sequence > fork.Sequence
+	// An inventory without a sequence may be a lost one, beside the files of the current generation.
+	hasDiverged := s.held.ForkID < fork.ID && s.held.Sequence > 0
 	if hasDiverged {
-		// This includes the rounds that neither history has changed since the fork, which the sequence would claim.
-		moved := Inventory{}.FindMissing(view).Bids.Subtract(roundset.New(1, fork.SettledThrough))
-		for _, inventory := range []*Inventory{&s.held, &s.synced} {
-			inventory.followFork(fork)
-			inventory.Missing.Bids = inventory.Missing.Bids.Union(moved)
-		}
+		s.held.followFork(fork)
+		s.synced.followFork(fork)
 	}
 	s.mutex.Unlock()
 	if !hasDiverged {
 		return nil
 	}
 	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
-	s.log.Warn("this gateway has bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
+	s.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
 	rounds, err := s.listRounds()
 	if err := errors.Join(err, directory.MakeDirectory(name), s.syncSegments(s.unsynced.listSegments(0), nil)); err != nil {
 		return err

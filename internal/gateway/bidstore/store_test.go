@@ -178,7 +178,7 @@ func TestInventoryOmitsTheRoundsThatARebuildSetsAside(t *testing.T) {
 	require.NoError(t, appendBids(ahead, 0, 3))
 	require.NoError(t, ahead.AppendArchive(1, RecordAnchor, nil))
 	require.NoError(t, ahead.Sync())
-	survivor.StartFork(100)
+	survivor.StartFork(1, 100)
 
 	// The open round is equal in both histories, but its file is set aside too.
 	require.NoError(t, ahead.Load(survivor.view))

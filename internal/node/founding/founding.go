@@ -12,9 +12,9 @@ package founding
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -50,58 +50,66 @@ var claimKinds = map[network.Role]transport.Kind{
 	network.RoleGateway:  transport.KindGatewayFounding,
 }
 
-type record struct {
+// recordStore holds a keyper's records.
+type recordStore struct {
 	directory *datadir.Directory
-	fileName  string
-
-	mutex sync.Mutex
-	claim Claim
+	mutex     sync.Mutex
 }
 
 // ServeRecords makes a keyper answer claims. hasSchedule says whether its disk holds any assignment.
-// If so, a missing record is damaged or was never written by an older version, and the group counts
-// as founded: a wrong refusal costs an explicit recovery, but a wrong consent hides a loss.
+// If so, a missing record of the registry or the default market is damaged or was never written by an older version,
+// and the group counts as founded: a wrong refusal costs an explicit recovery, but a wrong consent hides a loss.
+// A named market can be created at any time, so it counts as founded only if its record is there or is damaged.
 func ServeRecords(directory *datadir.Directory, mesh *transport.Mesh, hasSchedule bool) error {
+	store := &recordStore{directory: directory}
 	for role, kind := range claimKinds {
-		r := &record{directory: directory, fileName: Subdirectory + "/" + string(role)}
-		if err := r.load(hasSchedule); err != nil {
-			return fmt.Errorf("load %s: %w", r.fileName, err)
+		fileName := Subdirectory + "/" + string(role)
+		if err := store.initializeRecord(fileName, hasSchedule); err != nil {
+			return fmt.Errorf("load %s: %w", fileName, err)
 		}
-		mesh.HandleCall(kind, r.serveClaim)
+		mesh.HandleCall(kind, func(_ context.Context, founder network.Identity, request []byte) ([]byte, error) {
+			claim, err := parseClaim(request)
+			if err != nil {
+				return nil, err
+			}
+			name := fileName
+			if market := mesh.GetPeerMarket(founder); market != (network.Hash{}) && market != directory.NetworkID {
+				name += "-" + market.String()
+			}
+			recorded, err := store.recordClaim(name, claim)
+			return recorded.encode(), err
+		})
 	}
 	return nil
 }
 
-func (r *record) load(hasSchedule bool) error {
-	data, err := r.directory.ReadFile(r.fileName)
-	switch {
-	case datadir.IsLost(err) && hasSchedule:
-		return r.store(unknownFounder)
-	case datadir.IsLost(err):
-		return r.store(NoClaim)
-	case err == nil:
-		r.claim, err = parseClaim(data)
-	}
-	return err
-}
-
-func (r *record) store(claim Claim) error {
-	if err := r.directory.WriteFile(r.fileName, claim.encode()); err != nil {
+func (s *recordStore) initializeRecord(fileName string, hasSchedule bool) error {
+	switch _, err := s.directory.ReadFile(fileName); {
+	case !datadir.IsLost(err):
 		return err
+	case hasSchedule:
+		return s.directory.WriteFile(fileName, unknownFounder.encode())
 	}
-	r.claim = claim
-	return nil
+	return s.directory.WriteFile(fileName, NoClaim.encode())
 }
 
-// serveClaim returns the record, which is synced first: consent must survive power loss.
-func (r *record) serveClaim(_ context.Context, _ network.Identity, request []byte) ([]byte, error) {
-	claim, err := parseClaim(request)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if err == nil && r.claim == NoClaim && claim != NoClaim {
-		err = r.store(claim)
+// recordClaim returns the record, which is synced first: consent must survive power loss.
+func (s *recordStore) recordClaim(fileName string, claim Claim) (recorded Claim, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err := s.directory.ReadFile(fileName)
+	switch {
+	case err == nil:
+		recorded, err = parseClaim(data)
+	case errors.Is(err, datadir.ErrNotFound):
+		err = nil
+	case datadir.IsLost(err):
+		claim, err = unknownFounder, nil
 	}
-	return r.claim.encode(), err
+	if err != nil || recorded != NoClaim || claim == NoClaim {
+		return recorded, err
+	}
+	return claim, s.directory.WriteFile(fileName, claim.encode())
 }
 
 // SendClaim sends claim for the group of role to keypers. It returns the number of them whose record
@@ -113,22 +121,19 @@ func SendClaim(
 	keypers []network.Identity,
 	claim Claim,
 ) (equalCount, otherCount int) {
-	var calls sync.WaitGroup
-	var equal, other atomic.Int64
-	for _, keyper := range keypers {
-		calls.Go(func() {
-			response, callErr := mesh.Call(ctx, keyper, claimKinds[role], claim.encode())
-			switch recorded, err := parseClaim(response); {
-			case callErr != nil || err != nil:
-			case recorded == claim:
-				equal.Add(1)
-			default:
-				other.Add(1)
-			}
-		})
+	call := func(ctx context.Context, keyper network.Identity) ([]byte, error) {
+		return mesh.Call(ctx, keyper, claimKinds[role], claim.encode())
 	}
-	calls.Wait()
-	return int(equal.Load()), int(other.Load())
+	for result := range transport.CallAll(ctx, keypers, call) {
+		switch recorded, err := parseClaim(result.Value); {
+		case result.Err != nil || err != nil:
+		case recorded == claim:
+			equalCount++
+		default:
+			otherCount++
+		}
+	}
+	return equalCount, otherCount
 }
 
 // AnnounceGroup tells keypers that the group of role exists, and reports whether all of them have recorded that.

@@ -2,8 +2,6 @@ package founding
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,37 +27,21 @@ func connectMeshes(t testing.TB) []*transport.Mesh {
 	).Meshes
 }
 
-func TestKeyperRemembersNoClosedRoundBeyondItsTrigger(t *testing.T) {
-	meshes := connectMeshes(t)
-	ServeClosedRound(meshes[1], func() network.Round { return 100 })
-	roster := &network.Roster{Threshold: 1, Keypers: []network.Member{{Identity: meshes[1].GetSelf()}}}
-	for _, step := range []struct{ reported, expected network.Round }{{90, 90}, {0, 90}, {math.MaxUint64, 100}, {0, 100}} {
-		remembered, hasThreshold := ExchangeClosedRound(t.Context(), meshes[0], roster, step.reported)
-		require.True(t, hasThreshold)
-		require.Equal(t, step.expected, remembered)
-	}
-}
-
 func FuzzServeRequests(f *testing.F) {
 	meshes := connectMeshes(f)
 	directory, err := datadir.Open(faultfs.NewCrashFS(1), "/data", network.Hash{1}, network.RoleKeyper, meshes[1].GetSelf())
 	require.NoError(f, err)
 	require.NoError(f, ServeRecords(directory, meshes[1], true))
-	ServeClosedRound(meshes[1], func() network.Round { return 100 })
 	f.Add(Claim(11).encode())
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, request []byte) {
 		record, claimErr := meshes[0].Call(t.Context(), meshes[1].GetSelf(), transport.KindGatewayFounding, request)
-		round, roundErr := meshes[0].Call(t.Context(), meshes[1].GetSelf(), transport.KindClosedRound, request)
 		if len(request) != claimSize {
 			require.Error(t, claimErr)
-			require.Error(t, roundErr)
 			return
 		}
 		require.NoError(t, claimErr)
-		require.NoError(t, roundErr)
 		require.Equal(t, unknownFounder.encode(), record)
-		require.LessOrEqual(t, binary.BigEndian.Uint64(round), uint64(100))
 	})
 }
 

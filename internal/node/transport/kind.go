@@ -86,10 +86,17 @@ const (
 	KindCountersignature
 )
 
+// The registry's records of the gateways' generations.
+const (
+	KindGeneration Kind = 44 + iota
+	KindGenerationTable
+)
+
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
 	KindGatewayFounding
+	// KindClosedRound has no handler. A gateway of wire level 2 still sends it, and accepts an error.
 	KindClosedRound
 )
 
@@ -146,6 +153,10 @@ var kindSpecs = [256]kindSpec{
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
 	KindBidSet:           {"bid set", Live, gateways, 512, 2},
 	KindCountersignature: {"countersignature", Live, registries, 512, 2},
+
+	// The gateways' generations.
+	KindGeneration:      {"generation", Live, gateways, 4 << 10, 3},
+	KindGenerationTable: {"generation table", Live, registries, 1 << 20, 3},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},

@@ -33,9 +33,6 @@ type foundingGuard struct {
 
 func newFoundingGuard(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group) *foundingGuard {
 	guard := &foundingGuard{runtime: runtime, follower: follower, group: group, wake: make(chan struct{}, 1)}
-	if !runtime.Chain.IsDefaultMarket() {
-		return guard // The keypers hold one record for all gateways, which is the default market's.
-	}
 	group.SetFoundingGuard(guard.mayFound)
 	runtime.Mesh.HandleConnect(func(peer network.Identity) {
 		guard.informed.Delete(peer)

@@ -1,7 +1,6 @@
 package replicaadmin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -32,7 +32,8 @@ const (
 // Rebuilder is a state machine's part in the rebuild of its group.
 type Rebuilder interface {
 	// PrepareRebuild returns the command that tells the state machine that committed commands may be lost.
-	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest) ([]byte, error)
+	// The rebuilder of a group with a witness calls claim once, after every step that is likely to fail.
+	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest, claim ClaimFunc) ([]byte, error)
 	// ReportRebuild describes the outcome once that command is applied. It returns nil while work remains.
 	ReportRebuild() *tuvalov1.RecoverGroupResponse
 }
@@ -44,12 +45,14 @@ type Discarder interface {
 	DiscardLost(ctx context.Context, ignoreUnreachable bool) error
 }
 
-// ErrOutcomeUnknown marks a failure after a command was proposed.
+// ErrOutcomeUnknown marks a failure after a command was proposed or a generation was claimed.
 var ErrOutcomeUnknown = errors.New(`the outcome is unknown; see "tuvalo status"`)
 
 type recoveryService struct {
 	*foundingGuard
 	rebuilder Rebuilder
+	// witness is nil for the registry, which restores itself from the other nodes' copies.
+	witness *witness.Client
 	// mutex serializes calls, so that each decides on a current survey.
 	mutex sync.Mutex
 	// loss is the status problem of a group that has lost a majority, or nil.
@@ -58,8 +61,10 @@ type recoveryService struct {
 
 // RegisterRecovery keeps a wiped group from being founded again, reports a lost majority in the
 // node's status and serves RecoveryService on the admin listener.
-func RegisterRecovery(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, rebuilder Rebuilder) {
-	s := &recoveryService{foundingGuard: newFoundingGuard(runtime, follower, group), rebuilder: rebuilder}
+func RegisterRecovery(
+	runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, rebuilder Rebuilder, client *witness.Client,
+) {
+	s := &recoveryService{foundingGuard: newFoundingGuard(runtime, follower, group), rebuilder: rebuilder, witness: client}
 	runtime.Admin.Handle(tuvalov1connect.NewRecoveryServiceHandler(s, node.HandlerOptions))
 	runtime.Go("loss monitor", s.monitorLoss)
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
@@ -73,29 +78,50 @@ func RegisterRecovery(runtime *node.Runtime, follower *registrysync.Follower, gr
 }
 
 func (s *recoveryService) monitorLoss(ctx context.Context) error {
+	var attemptedAt time.Time
 	for intactAt := time.Now(); wakeup.Sleep(ctx, pollInterval); {
-		var problem string
-		if s.group.GetStatus().Leader == (network.Identity{}) {
-			if survey, err := s.group.SurveyReplicas(ctx); err == nil {
-				problem = s.describeLoss(survey)
-			}
-		}
+		survey, problem := s.surveyLoss(ctx)
 		if problem == "" {
 			intactAt = time.Now()
 			s.loss.Store(nil)
-		} else if time.Since(intactAt) >= lossReportDelay && s.loss.Swap(&problem) == nil {
+		}
+		if time.Since(intactAt) < lossReportDelay {
+			continue
+		}
+		// If every member runs, an operator would have nothing to decide about a rollback.
+		if survey.IsRolledBack() && len(survey.Unreachable) == 0 && survey.Newest == s.runtime.Self &&
+			time.Since(attemptedAt) >= lossReportDelay {
+			s.runtime.Log.Error("the group is rolled back; recovering it from this replica")
+			_, err := s.rebuildGroup(ctx, &tuvalov1.RecoverGroupRequest{})
+			if attemptedAt = time.Now(); err == nil {
+				continue
+			}
+			s.runtime.Log.Error("the recovery from the rollback has failed", "error", err)
+		}
+		if s.loss.Swap(&problem) == nil {
 			s.runtime.Log.Error("the group needs a recovery", "problem", problem)
 		}
 	}
 	return nil
 }
 
-// describeLoss returns "" unless the group cannot elect a leader even if every unreachable voter returns.
+func (s *recoveryService) surveyLoss(ctx context.Context) (survey replication.Survey, problem string) {
+	if s.group.GetStatus().Leader != (network.Identity{}) {
+		return survey, ""
+	}
+	survey, err := s.group.SurveyReplicas(ctx)
+	if err != nil {
+		return survey, ""
+	}
+	return survey, s.describeLoss(survey)
+}
+
+// describeLoss returns "" unless a majority of the voters lacks committed data.
 func (s *recoveryService) describeLoss(survey replication.Survey) string {
 	var situation string
 	target := "one " + string(s.runtime.Role)
 	switch {
-	case survey.VoterCount == 0 && s.wasFounded.Load():
+	case survey.VoterCount == 0 && (s.wasFounded.Load() || survey.IsWitnessed):
 		situation = fmt.Sprintf("the %s group was founded before, but no reachable member has its data", s.runtime.Role)
 	case survey.IsMajorityLost():
 		situation = fmt.Sprintf(
@@ -103,6 +129,12 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 			s.runtime.Role,
 			s.formatNames(survey.Wiped...),
 		)
+		target = s.formatNames(survey.Newest)
+	case survey.IsRolledBack():
+		situation = "the running gateways' data is older than the registry's record of it"
+		if closedRound := s.witness.GetClosedRound(); closedRound > 0 {
+			situation += fmt.Sprintf(", which reaches round %d", closedRound)
+		}
 		target = s.formatNames(survey.Newest)
 	default:
 		return ""
@@ -124,61 +156,6 @@ func (s *recoveryService) formatNames(identities ...network.Identity) string {
 	})
 	slices.Sort(names)
 	return strings.Join(names, ", ")
-}
-
-// checkRebuild refuses a rebuild that is unnecessary, or that would lose more than it has to.
-func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreachable bool) error {
-	switch {
-	case survey.HasLeader:
-		return errors.New("the group has a leader, so it needs no recovery")
-	case survey.HasIntactMajority():
-		return errors.New(
-			`a majority of the voters runs with its data; if it waits for others, start them or run "tuvalo admin declare-lost"`,
-		)
-	case !survey.HasDesiredMajority:
-		return fmt.Errorf("fewer than a majority of the voters run; start %s, if necessary with an empty data directory",
-			s.formatNames(survey.Unreachable...))
-	case len(survey.Unreachable) > 0 && !ignoreUnreachable:
-		return s.newUnreachableError(survey)
-	case len(survey.Outdated) > 0:
-		return fmt.Errorf("upgrade %s first: its version cannot join a rebuilt group", s.formatNames(survey.Outdated...))
-	case survey.Newest != s.runtime.Self:
-		return fmt.Errorf("%s has a newer replica than this node; run the command there", s.formatNames(survey.Newest))
-	}
-	return nil
-}
-
-func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
-	return fmt.Errorf("no answer from %s, which may hold newer data; start them, or pass --ignore-unreachable",
-		s.formatNames(survey.Unreachable...))
-}
-
-func (s *recoveryService) rebuildGroup(
-	ctx context.Context,
-	request *tuvalov1.RecoverGroupRequest,
-) (survivingEntryCount uint64, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	check := func(survey replication.Survey) error {
-		survivingEntryCount = survey.NewestIndex
-		return s.checkRebuild(survey, request.GetIgnoreUnreachable())
-	}
-	// The preparation can take long, so the survey is checked before it and again after it.
-	survey, err := s.group.SurveyReplicas(ctx)
-	if discarder, isDiscarder := s.rebuilder.(Discarder); isDiscarder && survey.HasLeader && request.GetDiscardLostRounds() {
-		if len(survey.Unreachable) > 0 && !request.GetIgnoreUnreachable() {
-			return 0, s.newUnreachableError(survey)
-		}
-		return survey.NewestIndex, discarder.DiscardLost(ctx, request.GetIgnoreUnreachable())
-	}
-	if err = cmp.Or(err, check(survey)); err != nil {
-		return 0, err
-	}
-	command, err := s.rebuilder.PrepareRebuild(ctx, request)
-	if err == nil {
-		err = s.group.Rebuild(ctx, command, check)
-	}
-	return survivingEntryCount, err
 }
 
 func (s *recoveryService) RecoverGroup(

@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// A group cannot tell from its own disks that all of them are old, so a witness outside it can supply a checkpoint.
+//
+//   - A replica is fenced, and drops every Raft message, until it has the checkpoint and for as long as its own
+//     generation is older. Old disks therefore elect nobody, however many of them there are.
+//   - Within the checkpoint's generation, only a log that reaches its entry may lead. Raft elects no other leader
+//     anyway, unless a majority of the disks is rolled back.
+
+// Generation identifies one history of a group. Number is 0 until the first rebuild.
+type Generation struct{ Number, GroupID uint64 }
+
+// NewGeneration returns a generation above previousNumber. The clock also orders it
+// after earlier ones of which no reachable node knows.
+func NewGeneration(previousNumber uint64) Generation {
+	return Generation{max(previousNumber+1, uint64(time.Now().UnixMilli())), newRandomID()}
+}
+
+// Compare orders generations. The group ID decides between concurrent rebuilds, but not between
+// two foundings: a stray disk of an abandoned founding must not supersede the working group.
+func (g Generation) Compare(other Generation) int {
+	if g.Number != other.Number || g.Number == 0 {
+		return cmp.Compare(g.Number, other.Number)
+	}
+	return cmp.Compare(g.GroupID, other.GroupID)
+}
+
+func getGeneration(membership *peerpb.ReplicationMembership) Generation {
+	return Generation{membership.GetGeneration(), membership.GetGroupId()}
+}
+
+// Checkpoint is an entry that a generation has committed. It is zero for a group that does not exist.
+type Checkpoint struct {
+	Generation Generation
+	Committed  raftlog.Position
+}
+
+// IsAheadOf reports whether a log of generation that ends at last is known to lack a committed entry.
+func (c Checkpoint) IsAheadOf(generation Generation, last raftlog.Position) bool {
+	return c.Generation.Compare(generation) > 0 || c.Generation == generation && c.Committed.Compare(last) > 0
+}
+
+// witnessState is what a replica has heard from the witness. The zero value, for a group without one, fences nothing.
+type witnessState struct {
+	Checkpoint
+	isPending bool
+}
+
+// sharedWitnessState passes the state from the witness's client to the replica.
+type sharedWitnessState struct{ atomic.Pointer[witnessState] }
+
+func (s *sharedWitnessState) get() witnessState {
+	if state := s.Load(); state != nil {
+		return *state
+	}
+	return witnessState{}
+}
+
+// RequireWitness fences the replica until the first call of SetWitnessed. Call it before Run.
+func (g *Group) RequireWitness() { g.witnessed.Store(&witnessState{isPending: true}) }
+
+// SetWitnessed sets the newest known checkpoint.
+func (g *Group) SetWitnessed(checkpoint Checkpoint) {
+	g.witnessed.Store(&witnessState{Checkpoint: checkpoint})
+}
+
+// GetCheckpoint returns the replica's last applied entry.
+func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err error) {
+	err = g.callReplica(ctx, func(r *replica) error {
+		checkpoint.Generation = getGeneration(r.applied.GetMembership())
+		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
+		return nil
+	})
+	return checkpoint, err
+}
+
+// isObsolete reports whether membership, which may be nil, is of a generation that the witness knows to be replaced.
+func (r *replica) isObsolete(membership *peerpb.ReplicationMembership) bool {
+	return membership != nil && getGeneration(membership).Compare(r.witnessed.Generation) < 0
+}
+
+func (r *replica) isFenced() bool { return r.witnessed.isPending || r.isObsolete(r.membership) }
+
+// mayLead reports whether a log of this replica's generation that ends at last may be a leader's.
+func (r *replica) mayLead(last raftlog.Position) bool {
+	return !r.isFenced() && !r.witnessed.IsAheadOf(getGeneration(r.getNewestMembership()), last)
+}
+
+// followWitness adopts the latest checkpoint, and reports whether the replica may go on.
+func (r *replica) followWitness() bool {
+	previous := r.witnessed.Generation
+	r.witnessed = r.group.witnessed.get()
+	if current := r.witnessed.Generation; current != previous && getGeneration(r.getNewestMembership()).Compare(current) < 0 {
+		// The restart ends a leadership and the reads, and an empty replica forgets its obsolete peers.
+		r.log.Warn("the registry knows a newer generation of the group", "generation", current.Number)
+		r.restart()
+		return false
+	}
+	if r.isLeader() && !r.mayLead(r.last) {
+		r.advanceTerm(max(r.term+1, r.witnessed.Committed.Term))
+	}
+	return !r.isFenced()
+}

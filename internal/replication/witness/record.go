@@ -1,0 +1,89 @@
+// Package witness keeps each gateway group's generation and progress at the registry nodes, so that a group
+// whose disks are all old can tell.
+//
+// A record only grows, and any two records merge. It therefore needs no log and no leader: a write
+// goes to a majority of the registry nodes, and a read hears a majority. Invariants:
+//
+//   - A recovery rebuilds the group only after a majority has synced its generation. A node that has it refuses the
+//     probes and offers of older generations, and no bid is acknowledged without a majority's answers to a probe.
+//   - A starting gateway hears a majority before it votes or answers, and so learns of every such generation.
+//   - No node lowers a record. A wiped or restored one relearns it from the other nodes and from the gateways.
+package witness
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// maxStartCount bounds a record. Older starts are combined, after which a recovery may mark more rounds.
+	maxStartCount = 64
+	// maxNumber leaves room for every later generation.
+	maxNumber = 1 << 61
+)
+
+// record is immutable, and nil for a group of which nothing is known.
+type record = peerpb.GenerationRecord
+
+func newRecord(checkpoint replication.Checkpoint) *record {
+	return &record{
+		Number: checkpoint.Generation.Number, GroupId: checkpoint.Generation.GroupID,
+		Term: checkpoint.Committed.Term, Index: checkpoint.Committed.Index,
+	}
+}
+
+func getCheckpoint(r *record) replication.Checkpoint {
+	return replication.Checkpoint{
+		Generation: replication.Generation{Number: r.GetNumber(), GroupID: r.GetGroupId()},
+		Committed:  raftlog.Position{Term: r.GetTerm(), Index: r.GetIndex()},
+	}
+}
+
+func checkRecord(r *record) error {
+	if r.GetNumber() > maxNumber {
+		return fmt.Errorf("generation number is %d, expected at most %d", r.GetNumber(), uint64(maxNumber))
+	}
+	return nil
+}
+
+// mergeRecords returns the newer checkpoint with the starts of both records.
+func mergeRecords(own, other *record) *record {
+	current, offered := getCheckpoint(own), getCheckpoint(other)
+	merged := &record{}
+	if current.Generation.GroupID == 0 || offered.IsAheadOf(current.Generation, current.Committed) {
+		proto.Merge(merged, other)
+	} else {
+		proto.Merge(merged, own)
+	}
+	starts := slices.Concat(own.GetStarts(), other.GetStarts())
+	slices.SortFunc(starts, func(a, b *peerpb.GenerationStart) int {
+		return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetFirstRound(), b.GetFirstRound()))
+	})
+	starts = slices.CompactFunc(starts, func(a, b *peerpb.GenerationStart) bool { return a.GetNumber() == b.GetNumber() })
+	for ; len(starts) > maxStartCount; starts = starts[1:] {
+		firstRound := min(starts[0].GetFirstRound(), starts[1].GetFirstRound())
+		starts[1] = &peerpb.GenerationStart{Number: starts[1].GetNumber(), FirstRound: firstRound}
+	}
+	merged.Starts = starts
+	return merged
+}
+
+// findFirstUncertainRound returns the first round for which a replica of the generation with survivorNumber may lack
+// a bid. That can precede its own firstOpen, because a generation can close rounds after a later one has forked from it.
+func findFirstUncertainRound(r *record, survivorNumber uint64, firstOpen network.Round) network.Round {
+	first := firstOpen
+	for _, start := range r.GetStarts() {
+		if start.GetNumber() > survivorNumber {
+			first = min(first, network.Round(start.GetFirstRound()))
+		}
+	}
+	return first
+}

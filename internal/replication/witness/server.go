@@ -1,0 +1,212 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// Subdirectory holds a registry node's records, in the format that datadir.VerifyFiles checks.
+	Subdirectory = "generations"
+	fileName     = Subdirectory + "/records"
+	// writeSpacing lets the reports of many markets share one write.
+	writeSpacing = 100 * time.Millisecond
+	// shareInterval is how long a registry node that no gateway reaches can lag behind the others.
+	shareInterval = 5 * time.Second
+	// announcingWireLevel is the first at which a gateway says which generation it has.
+	announcingWireLevel = 3
+)
+
+// Server is a registry node's side. Only a claim waits for the disk.
+type Server struct {
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	writeDue chan struct{}
+	synced   wakeup.Broadcast
+
+	mutex sync.Mutex
+	table peerpb.GenerationTable
+	// changeCount counts the changes of table, and syncedCount those that are on the disk.
+	changeCount, syncedCount uint64
+	// announced holds the generation of each connected gateway.
+	announced map[network.Identity]replication.Generation
+}
+
+// NewServer loads the records and serves them on runtime's mesh. A damaged file is relearned like a wiped one.
+func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server, error) {
+	s := &Server{
+		runtime: runtime, follower: follower, writeDue: make(chan struct{}, 1),
+		announced: map[network.Identity]replication.Generation{},
+	}
+	s.table.Records = map[string]*record{}
+	data, err := runtime.Data.ReadFile(fileName)
+	if err == nil {
+		err = s.mergeTable(data)
+	}
+	if err != nil && !datadir.IsLost(err) {
+		return nil, fmt.Errorf("load %s: %w", fileName, err)
+	}
+	mesh := runtime.Mesh
+	mesh.HandleCall(transport.KindGeneration, s.serveGateway)
+	mesh.Handle(transport.KindGenerationTable, func(from network.Identity, payload []byte) {
+		if err := s.mergeTable(payload); err != nil {
+			runtime.Log.Warn("ignoring a registry node's generation records", "peer", from, "error", err)
+		}
+	})
+	mesh.HandleConnect(s.shareTable)
+	mesh.HandleDisconnect(func(peer network.Identity) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.announced, peer)
+	})
+	runtime.Go("generation writer", s.runWriter)
+	runtime.Go("generation sharing", func(ctx context.Context) error {
+		for wakeup.Sleep(ctx, shareInterval) {
+			for _, peer := range follower.ListPeers(network.RoleRegistry) {
+				s.shareTable(peer)
+			}
+		}
+		return nil
+	})
+	return s, nil
+}
+
+// IsFenced reports whether peer is a gateway that is not known to have its market's current generation.
+func (s *Server) IsFenced(peer network.Identity) bool {
+	market := s.runtime.Mesh.GetPeerMarket(peer).String()
+	s.mutex.Lock()
+	current, announced := s.table.GetRecords()[market], s.announced[peer]
+	s.mutex.Unlock()
+	// A generation without starts may be one that the previous version has created, and still runs.
+	if len(current.GetStarts()) == 0 && s.runtime.Mesh.GetWireLevel(peer) < announcingWireLevel {
+		return false
+	}
+	return announced.Compare(getCheckpoint(current).Generation) < 0
+}
+
+// mergeRecord requires the mutex.
+func (s *Server) mergeRecord(market string, other *record) *record {
+	own := s.table.GetRecords()[market]
+	merged := mergeRecords(own, other)
+	if !proto.Equal(own, merged) {
+		s.table.Records[market] = merged
+		s.changeCount++
+		wakeup.Signal(s.writeDue)
+	}
+	return merged
+}
+
+func (s *Server) mergeTable(data []byte) error {
+	var table peerpb.GenerationTable
+	if err := proto.Unmarshal(data, &table); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for market, other := range table.GetRecords() {
+		if err := checkRecord(other); err != nil {
+			return err
+		}
+		s.mergeRecord(market, other)
+	}
+	return nil
+}
+
+func (s *Server) encodeTable() (data []byte, changeCount uint64, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	data, err = proto.Marshal(&s.table)
+	return data, s.changeCount, err
+}
+
+// shareTable keeps the records alive while the gateways are down and the registry nodes are replaced one by one.
+func (s *Server) shareTable(peer network.Identity) {
+	if _, isRegistry := s.follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer); !isRegistry {
+		return
+	}
+	if data, _, err := s.encodeTable(); err == nil {
+		s.runtime.Mesh.Send(peer, transport.KindGenerationTable, data)
+	}
+}
+
+func (s *Server) serveGateway(ctx context.Context, gateway network.Identity, payload []byte) ([]byte, error) {
+	var request peerpb.GenerationRequest
+	if err := proto.Unmarshal(payload, &request); err != nil {
+		return nil, err
+	}
+	if err := checkRecord(request.GetRecord()); err != nil {
+		return nil, err
+	}
+	market := s.runtime.Mesh.GetPeerMarket(gateway)
+	if market == (network.Hash{}) {
+		return nil, fmt.Errorf("%s is not a gateway of any market", gateway)
+	}
+	s.mutex.Lock()
+	merged := s.mergeRecord(market.String(), request.GetRecord())
+	changeCount := s.changeCount
+	// Concurrent calls can overtake each other, and a gateway's generation falls only with a restart.
+	generation := replication.Generation{Number: request.GetReplicaNumber(), GroupID: request.GetReplicaGroupId()}
+	if generation.Compare(s.announced[gateway]) > 0 {
+		s.announced[gateway] = generation
+	}
+	s.mutex.Unlock()
+	if request.GetWaitForSync() {
+		if err := s.waitForSync(ctx, changeCount); err != nil {
+			return nil, err
+		}
+	}
+	return proto.Marshal(&peerpb.GenerationResponse{Record: merged, RosterVersion: s.follower.GetChain().GetLatestRoster().Version})
+}
+
+func (s *Server) getSyncedCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.syncedCount
+}
+
+func (s *Server) waitForSync(ctx context.Context, changeCount uint64) error {
+	for synced := s.synced.GetChannel(); s.getSyncedCount() < changeCount; synced = s.synced.GetChannel() {
+		select {
+		case <-synced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// runWriter writes once more after ctx has ended, so that a shutdown keeps the last report.
+func (s *Server) runWriter(ctx context.Context) error {
+	for isRunning := true; isRunning; wakeup.Sleep(ctx, writeSpacing) {
+		select {
+		case <-s.writeDue:
+		case <-ctx.Done():
+			isRunning = false
+		}
+		data, changeCount, err := s.encodeTable()
+		if err == nil && changeCount > s.getSyncedCount() {
+			err = s.runtime.Data.WriteFile(fileName, data)
+		}
+		if err != nil {
+			return err
+		}
+		s.mutex.Lock()
+		s.syncedCount = changeCount
+		s.mutex.Unlock()
+		s.synced.Notify()
+	}
+	return nil
+}
