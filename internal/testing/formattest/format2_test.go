@@ -61,7 +61,7 @@ func TestEvidenceFilesVerifyOffline(t *testing.T) {
 
 func TestGatewayKeepsAnchorsRevocationsAndTheNewRootKey(t *testing.T) {
 	forEachFormat2Fixture(t, func(t *testing.T, f *fixture, recorded format2Record) {
-		s := f.startServer(t, newEnvironment(recorded.StoppedAt), gatewayName)
+		s := f.startAlone(t, recorded.StoppedAt, gatewayName)
 		s.checkCalls(t, recorded.Calls)
 		listTraders := func(token string) error {
 			request := connect.NewRequest(&tuvalov1.ListTradersRequest{})

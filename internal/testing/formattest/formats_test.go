@@ -81,7 +81,7 @@ func TestEachNodeAloneRepeatsItsAnswers(t *testing.T) {
 					// The other nodes test this cache. Here it would hide the entries of the state database.
 					require.NoError(t, os.RemoveAll(f.join("nodes", name, "data", registrysync.Subdirectory)))
 				}
-				s := f.startServer(t, newEnvironment(f.StoppedAt), name)
+				s := f.startAlone(t, f.StoppedAt, name)
 				// The fixture's Raft log is complete, so a replay would hide an unread state. A long log is truncated.
 				if expected := f.AppliedIndexes[name]; s.initialAppliedIndex != expected {
 					t.Fatalf("the state database is at index %v, expected %v", s.initialAppliedIndex, expected)

@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -87,6 +88,23 @@ func (f *fixture) loadNode(t *testing.T, name string) (network.Role, node.Config
 func (f *fixture) startServer(t *testing.T, env node.Environment, name string) *server {
 	role, config := f.loadNode(t, name)
 	return f.startNode(t, env, name, role, config, cli.NodeSetups[role])
+}
+
+// startAlone runs a node that has no peer to fetch data from. A gateway answers only
+// after it has heard the registry, so it gets a registry node that knows nothing.
+func (f *fixture) startAlone(t *testing.T, start time.Time, name string) *server {
+	env := newEnvironment(start)
+	if name == gatewayName {
+		role, config := f.loadNode(t, registryName)
+		config.DataDirectory = t.TempDir()
+		devnettest.RequireServer(t, role, config, env, func(runtime *node.Runtime) error {
+			runtime.Mesh.HandleCall(transport.KindGeneration, func(context.Context, network.Identity, []byte) ([]byte, error) {
+				return nil, nil
+			})
+			return nil
+		})
+	}
+	return f.startServer(t, env, name)
 }
 
 func (f *fixture) startNode(t *testing.T, env node.Environment, name string, role network.Role, config node.Config, setup func(*node.Runtime) error) *server {
