@@ -22,6 +22,7 @@ with another value, and adds fields to each object. That test and a reading of t
 - Refusals and a lookup's round numbers have no signature. Refusing them would break saved responses that the docs call evidence, so
   `verify` names them as not signed.
 - `encoding/json/v2` refuses repeated names, but needs an experiment that every user of the SDK would have to set. A scan of the already
-  validated bytes takes 35 lines.
+  validated bytes takes 35 lines. My first version decoded each record twice, which made `BenchmarkVerifyFile` up to a third slower,
+  because one goroutine parses the file. The stream now keeps a copy of the bytes that the decoder consumes.
 - A receipt that names an unknown roster waits until the other files are read, so the order of the arguments does not matter and standard
   input is read once.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
+	"github.com/tuvalo-exchange/tuvalo/internal/jsonfields"
 )
 
 // GenesisFormatVersion is the version of the genesis file that this package writes.
@@ -77,7 +78,7 @@ func DecodeJSON(data []byte, value any) error {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("parse UTF-8 JSON: unexpected data after offset %d", decoder.InputOffset())
 	}
-	return checkFieldNames(data)
+	return jsonfields.CheckNames(data)
 }
 
 // Validate checks the parameters and the initial roster.

@@ -1,4 +1,5 @@
-package network
+// Package jsonfields refuses JSON that two parsers could read differently.
+package jsonfields
 
 import (
 	"bytes"
@@ -9,9 +10,9 @@ import (
 // maxFieldCount is far above that of any object that is decoded, and bounds the search for a repeated name.
 const maxFieldCount = 64
 
-// checkFieldNames refuses an object of the valid JSON data that has a field twice. encoding/json ignores
+// CheckNames refuses an object of the valid JSON data that has a field twice. encoding/json ignores
 // case and keeps the last value, whereas a person or another parser may read the first, which nothing has checked.
-func checkFieldNames(data []byte) error {
+func CheckNames(data []byte) error {
 	var names [][]byte     // Those of all open objects.
 	var objectStarts []int // For each open object, the index of its first name.
 	var lastString []byte
