@@ -135,3 +135,15 @@ func TestOpenedRoundNeverHasTheAnchorOfOtherBids(t *testing.T) {
 		require.Positive(t, m.appliedCount.Load(), name)
 	}
 }
+
+func TestExportOfAnIncompleteRoundKeepsItsLostAnchor(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	opened := check(m.exchange.OpenRound(ctx, 2))
+	opened.Root.MayBeIncomplete = true
+	opened.Root.Sign(m.Gateways[0].Key, m.Chain.ID, 0)
+	anchor := m.signAnchor(append(m.getMockBids(), client.OpenedBid{}))
+	m.serveCountersignatures(anchor)
+	var export bytes.Buffer
+	require.NoError(t, m.connectAcceptingIncomplete(t).ExportRound(ctx, &export, opened))
+	requireLostAnchor(t, m, export.Bytes(), anchor)
+}
