@@ -10,7 +10,7 @@ import (
 const (
 	maxClaimBatch = 256
 	// partialBatchInterval separates the smaller batches of a large backlog.
-	partialBatchInterval = 100 * time.Millisecond
+	partialBatchInterval = 25 * time.Millisecond
 	// claimPenalty is how long a peer's combined values are ignored after an
 	// invalid one. Its shares still count, so this never blocks a round.
 	claimPenalty = time.Minute

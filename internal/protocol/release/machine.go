@@ -38,8 +38,8 @@ const (
 	// maxLiveStep is the largest advance of the trigger that counts as live
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
-	// A message waits for a pass over a large backlog up to flushIntervalPerRound for each round, about
-	// a hundred times what the pass costs, or minFlushInterval if that is longer.
+	// A message waits for a pass over a large backlog up to flushIntervalPerRound for each round, or minFlushInterval
+	// if that is longer. Passes then take the same small part of a core for a backlog of any size.
 	flushIntervalPerRound = 8 * time.Microsecond
 	minFlushInterval      = 5 * time.Millisecond
 )
@@ -262,9 +262,8 @@ func (m *Machine) Flush(now time.Time) Output {
 	m.prepareNextRound(now)
 	m.advanceReleasedThrough()
 	m.flushSync(now)
-	hasLargeBacklog := m.hasLargeBacklog()
-	m.flushOutboxes(now, hasLargeBacklog)
-	m.output.BacklogAdvanced = m.output.BacklogAdvanced && hasLargeBacklog
+	m.flushOutboxes(now)
+	m.output.BacklogAdvanced = m.output.BacklogAdvanced && m.hasLargeBacklog()
 	output := m.output
 	m.output = Output{}
 	return output

@@ -28,10 +28,6 @@ const (
 	itemsPerSecond = 16 * backlogWindow
 	// messageCost is what a message counts in addition to its items.
 	messageCost = 32
-
-	// backlogValueInterval lets the values of a large backlog accumulate for each keyper. One message for
-	// each would cost the receiver more than their verification. It must stay below stallDelay.
-	backlogValueInterval = 150 * time.Millisecond
 )
 
 // peer is another keyper or gateway, or the node itself as a committee member.
@@ -212,10 +208,6 @@ func (m *Machine) flushHeartbeats(now time.Time) {
 	m.isDue(now, m.heartbeatAt)
 }
 
-func (p *peer) hasOnlyValuesQueued() bool {
-	return len(p.outbox) == 1 && len(p.outbox[0].Values) > 0 && len(p.outbox[0].Values) == p.outbox[0].countItems()
-}
-
 // The default market's gateways come first, because they relay keys. The gateways of named
 // markets can be hundreds, so they follow the combiners, for which every market's signature waits.
 const (
@@ -235,7 +227,7 @@ func (p *peer) getSendOrder() int {
 	return sendToDefaultMarket
 }
 
-func (m *Machine) flushOutboxes(now time.Time, hasLargeBacklog bool) {
+func (m *Machine) flushOutboxes(now time.Time) {
 	advertised := m.held
 	if excess := len(advertised) - maxAdvertisedRanges; excess > 0 {
 		advertised = slices.Concat(advertised[:maxAdvertisedRanges/2], advertised[maxAdvertisedRanges/2+excess:])
@@ -243,9 +235,6 @@ func (m *Machine) flushOutboxes(now time.Time, hasLargeBacklog bool) {
 	for sendOrder := range sendOrderCount {
 		for _, target := range m.peers {
 			if len(target.outbox) == 0 || target.getSendOrder() != sendOrder {
-				continue
-			}
-			if hasLargeBacklog && target.isKeyper && target.hasOnlyValuesQueued() && !m.isDue(now, target.sentAt.Add(backlogValueInterval)) {
 				continue
 			}
 			if target.connected {
