@@ -46,7 +46,7 @@ func Setup(runtime *node.Runtime) error {
 	}
 	scheduleChanges, secretChanges := source.Subscribe(), shares.Subscribe()
 	runtime.Go("key shares", func(ctx context.Context) error {
-		return shares.run(ctx, scheduleChanges, secretChanges, releases.GetReleasedThrough)
+		return shares.run(ctx, scheduleChanges, secretChanges, releases)
 	})
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -122,9 +123,8 @@ func (k *keyShares) computeShares(epoch network.Epoch, first network.Round, coun
 	return nil
 }
 
-// run keeps the key shares of the coming rounds saved, and prunes those up to
-// getFinishedThrough.
-func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-chan struct{}, getFinishedThrough func() network.Round) error {
+// run keeps the key shares of the coming rounds saved, and prunes the released ones.
+func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-chan struct{}, releases *releasedriver.Releaser) error {
 	var nextGrowthRound network.Round
 	for {
 		due, receivedAt := k.follower.GetTrigger()
@@ -138,11 +138,14 @@ func (k *keyShares) run(ctx context.Context, scheduleChanges, secretChanges <-ch
 			if missing > due.GetRound()+1 {
 				wakeup.Sleep(ctx, time.Until(receivedAt.Add(min(k.period/3, time.Second)+rand.N(min(k.period/3, time.Second)))))
 			}
+			if missing > due.GetRound()+minLeadRounds {
+				releases.YieldToBacklog(ctx)
+			}
 			progressed, err := k.computeAhead(ctx, leadRounds)
 			if err != nil {
 				return err
 			}
-			if err := k.store.Prune(getFinishedThrough() + 1); err != nil {
+			if err := k.store.Prune(releases.GetReleasedThrough() + 1); err != nil {
 				return err
 			}
 			if progressed {

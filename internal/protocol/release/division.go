@@ -120,10 +120,10 @@ func (m *Machine) requestDivided(state *roundState) {
 		m.requestFromAll(state)
 		return
 	}
-	start := m.random.IntN(len(members))
-	for offset := range members {
-		if index := (start + offset) % len(members); members[index].live && members[index].connected {
-			members[index].sendRequest(ShareRequest{Round: state.round, Stage: state.getStage()})
+	// Each draw is independent, because the member after a run of absent ones would otherwise get their requests too.
+	for range 4 * len(members) {
+		if member := members[m.random.IntN(len(members))]; member.live && member.connected {
+			member.sendRequest(ShareRequest{Round: state.round, Stage: state.getStage()})
 			m.counts.ShareRequests++
 			return
 		}

@@ -28,29 +28,47 @@ func (m *Machine) loadKeyShares(now time.Time) {
 		isNeeded := state.confirmed || (progress.ownRetryAt.IsZero() && (state.live || len(progress.requesters) > 0))
 		return isNeeded && m.needsOwnShare(now, state, StageKey)
 	}
-	for index := 0; index < len(m.rounds) && m.hasIdleWorker(); index++ {
-		first := m.rounds[index]
-		if !needsLoad(first) {
+	var batch []*roundState
+	for _, state := range m.rounds {
+		if !needsLoad(state) {
 			continue
 		}
-		batch := []*roundState{first}
-		for _, next := range m.rounds[index+1 : min(index+maxLoadBatch, len(m.rounds))] {
-			if next.round != batch[len(batch)-1].round+1 || !next.hasSameEpoch(first) || next.confirmed != first.confirmed || !needsLoad(next) {
-				break
-			}
-			batch = append(batch, next)
+		if len(batch) == maxLoadBatch || len(batch) > 0 && batch[0].confirmed != state.confirmed {
+			m.startLoad(batch)
+			batch = nil
 		}
-		round, compute := first.round, first.confirmed
-		entries, statements := make([]*network.ScheduleEntry, len(batch)), make([]Statement, len(batch))
-		for position, state := range batch {
-			entries[position], statements[position] = state.entry, state.stages[StageKey].statement
+		if !m.hasIdleWorker() {
+			return
 		}
-		retryDelay := time.Duration(0)
-		if compute {
-			retryDelay = ownShareRetryDelay
-		}
-		m.produceShares(batch, StageKey, retryDelay, func() []*Share { return m.config.Backend.LoadKeyShares(entries, round, statements, compute) })
+		batch = append(batch, state)
 	}
+	if len(batch) > 0 {
+		m.startLoad(batch)
+	}
+}
+
+// startLoad loads the key shares of batch in one job. Its rounds need not be consecutive:
+// a peer asks for scattered ones, whose shares would otherwise leave in a message each.
+func (m *Machine) startLoad(batch []*roundState) {
+	compute, retryDelay := batch[0].confirmed, time.Duration(0)
+	if compute {
+		retryDelay = ownShareRetryDelay
+	}
+	entries, statements := make([]*network.ScheduleEntry, len(batch)), make([]Statement, len(batch))
+	for index, state := range batch {
+		entries[index], statements[index] = state.entry, state.stages[StageKey].statement
+	}
+	// The job reads only the rounds and entries of batch, which never change.
+	m.produceShares(batch, StageKey, retryDelay, func() (shares []*Share) {
+		for end := 1; end <= len(batch); end++ {
+			if end == len(batch) || batch[end].round != batch[end-1].round+1 || !batch[end].hasSameEpoch(batch[end-1]) {
+				start := len(shares)
+				run := m.config.Backend.LoadKeyShares(entries[start:end], batch[start].round, statements[start:end], compute)
+				shares = append(shares, run...)
+			}
+		}
+		return shares
+	})
 }
 
 // advanceSignableThrough finds the highest round that may be signed: every key

@@ -145,12 +145,17 @@ func isBehind(held roundset.Set, trigger network.Round) bool {
 }
 
 // countPeersByLag counts the live peers that held the latest rounds in their last message, and the others.
+// A gateway counts twice: it is heard first, and does not restart together with keypers.
 func (m *Machine) countPeersByLag() (currentCount, behindCount int) {
 	for _, source := range m.peers {
+		weight := 1
+		if m.config.IsGateway(source.identity) {
+			weight = 2
+		}
 		if source.live && isBehind(source.advertised, cmp.Or(source.heardTrigger, m.trigger)) {
-			behindCount++
+			behindCount += weight
 		} else if source.live {
-			currentCount++
+			currentCount += weight
 		}
 	}
 	return currentCount, behindCount
