@@ -48,19 +48,40 @@ func (v *verification) add(statement Statement, value network.G2) {
 	v.statements, v.values = append(v.statements, statement), append(v.values, value)
 }
 
-// verifyAll verifies items of one epoch in one batch. If that fails, it verifies
-// them singly and skips a sender's items after its first invalid one.
-func verifyAll(backend Backend, items []*verification) {
+// verifyBatch verifies items of one epoch at once, and gives them all the result.
+func verifyBatch(backend Backend, items []*verification) bool {
 	var all verification
 	for _, item := range items {
 		all.statements, all.values = append(all.statements, item.statements...), append(all.values, item.values...)
 	}
 	allValid := backend.Verify(all.statements, all.values)
-	var liars []*peer
 	for _, item := range items {
-		item.isValid = allValid || (len(items) > 1 && !slices.Contains(liars, item.sender) && backend.Verify(item.statements, item.values))
-		if !item.isValid {
-			liars = append(liars, item.sender)
+		item.isValid = allValid
+	}
+	return allValid
+}
+
+// verifyAll verifies items of one epoch in one batch. If that fails, it verifies a batch for each sender, so that a
+// liar does not cost a pairing check for every honest item. A sender's items after its first invalid one are skipped.
+func verifyAll(backend Backend, items []*verification) {
+	if verifyBatch(backend, items) {
+		return
+	}
+	var senders []*peer
+	itemsBySender := map[*peer][]*verification{}
+	for _, item := range items {
+		if itemsBySender[item.sender] == nil {
+			senders = append(senders, item.sender)
+		}
+		itemsBySender[item.sender] = append(itemsBySender[item.sender], item)
+	}
+	for _, sender := range senders {
+		own := itemsBySender[sender]
+		if isValid := len(senders) > 1 && verifyBatch(backend, own); isValid || len(own) == 1 {
+			continue
+		}
+		for len(own) > 0 && verifyBatch(backend, own[:1]) {
+			own = own[1:]
 		}
 	}
 }
