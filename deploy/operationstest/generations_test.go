@@ -116,3 +116,18 @@ func TestRestoreIsDetectedInsideTheRoundsOfAnEarlierRecovery(t *testing.T) {
 	restoreBackup()
 	d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", round, networkFlags)
 }
+
+func TestRestoreRevivesNoRevokedTrader(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	gateway := d.foundNetwork(countNodes(1, 1))[network.RoleGateway][0]
+	revoked, reenrolled := d.runCommand("key generate revoked.key"), d.runCommand("key show trader.key")
+	d.runCommand("trader revoke %s --key exchange.key %s", reenrolled, networkFlags)
+	d.runCommand("trader enroll %s %s --key exchange.key %s", revoked, reenrolled, networkFlags)
+	restoreBackup := d.backUpNodes(gateway)
+	d.runCommand("trader revoke %s --key exchange.key %s", revoked, networkFlags)
+	d.submitBid("lost")
+	restoreBackup()
+	d.submitBid("new")
+	require.NotContains(t, string(d.runCommand("trader list --key exchange.key %s", networkFlags)), string(bytes.TrimSpace(revoked)))
+}

@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -42,6 +43,7 @@ type gateway struct {
 	follower  *registrysync.Follower
 	releaser  *releasedriver.Releaser
 	group     *replication.Group
+	witness   *witness.Client
 	store     *bidstore.Store
 	log       *bidlog.Log
 	trees     *bidtree.Cache
@@ -88,8 +90,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
-		IsRetiring: g.isRetiring,
-		GetTiming:  g.getAdmissionTiming,
+		IsRetiring: g.isRetiring, ReserveRounds: g.witness.ReserveRounds,
+		GetTiming: g.getAdmissionTiming,
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/backfill"
@@ -25,13 +26,17 @@ type rebuilder struct {
 }
 
 func (g *gateway) registerRecovery(history *backfill.Service) {
-	client := witness.NewClient(g.runtime, g.follower, g.group, func() network.Round { return g.log.GetProgress().ClosedThrough })
-	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, client)
+	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
+		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+	})
+	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, g.witness)
+	g.runtime.Go("trader revocation copies", g.runTraderRevocationCopies)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 
-// PrepareRebuild marks every round after the last close that this replica knows to be committed, up to
-// the end of the schedule, because the lost log may have acknowledged a bid for any of them.
+// PrepareRebuild marks every scheduled round for which the lost log may have
+// acknowledged a bid, and repeats the revocations of traders that this replica lacks.
 func (g rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
 ) ([]byte, error) {
@@ -51,7 +56,7 @@ func (g rebuilder) PrepareRebuild(
 	if err != nil {
 		return nil, err
 	}
-	claim, err := claimGeneration(max(scheduled.First, g.log.GetProgress().ClosedThrough+1))
+	grant, err := claimGeneration(max(scheduled.First, g.log.GetProgress().ClosedThrough+1))
 	if err != nil {
 		return nil, err
 	}
@@ -59,8 +64,19 @@ func (g rebuilder) PrepareRebuild(
 	if scheduled, err = g.fetchScheduledRange(ctx); err != nil {
 		return nil, err
 	}
-	uncertain := roundset.Range{First: claim.FirstUncertainRound, Last: scheduled.Last}
-	return bidlog.EncodeLoss(claim.Generation.Number, g.newRecoveryMark(), uncertain, lost)
+	loss := bidlog.Loss{
+		Generation: grant.Generation.Number, Mark: g.newRecoveryMark(),
+		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled), Segments: lost,
+	}
+	err = g.group.View(func(state pebble.Reader) error {
+		revisions, err := bidlog.ReadTraderRevisions(state)
+		loss.RevokedTraders = grant.ListLostRevocations(revisions)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return loss.Encode()
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

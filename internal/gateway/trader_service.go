@@ -9,6 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -33,8 +34,31 @@ func (s exchangeService) changeTraders(
 	if reader.Err != nil {
 		return nil, newArgumentError("%w", reader.Err)
 	}
-	result, err := s.log.ChangeTraders(ctx, change)
+	var result bidlog.ChangeResult
+	err := s.witness.CopyRevocations(ctx, func() (revisions map[network.Identity]uint64, err error) {
+		if result, err = s.log.ChangeTraders(ctx, change); err != nil || result.IsConflict || !change.IsRevocation {
+			return nil, err
+		}
+		revisions = map[network.Identity]uint64{}
+		for _, trader := range change.Traders {
+			revisions[trader.Identity] = result.Revision
+		}
+		return revisions, nil
+	})
 	return &tuvalov1.ChangeResult{Revision: result.Revision, Conflict: result.IsConflict, WasEnrolled: result.WasEnrolled}, err
+}
+
+// runTraderRevocationCopies supplies new and wiped registry nodes.
+func (g *gateway) runTraderRevocationCopies(ctx context.Context) error {
+	for wakeup.Sleep(ctx, revocationCopyInterval) {
+		if !g.group.IsLeader() {
+			continue
+		}
+		if err := g.witness.CopyRevocations(ctx, g.log.ListRevokedTraders); err != nil {
+			g.runtime.Log.Debug("revoked traders not copied to the registry", "error", err)
+		}
+	}
+	return nil
 }
 
 func (s exchangeService) EnrollTraders(

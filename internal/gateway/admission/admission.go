@@ -56,7 +56,9 @@ type Config struct {
 	GetSpace func() Space
 	// IsRetiring reports whether the market admits no new bids. It may be nil.
 	IsRetiring func() bool
-	GetTiming  func() Timing
+	// ReserveRounds returns once a recovery that loses bids for rounds would mark them. It may be nil.
+	ReserveRounds func(ctx context.Context, rounds []network.Round) error
+	GetTiming     func() Timing
 	// DefaultBidsPerSecond limits a trader that was enrolled without a rate.
 	DefaultBidsPerSecond uint32
 	CoreCount            int

@@ -252,15 +252,29 @@ func (b *batch) refuseUnlessStored(ctx context.Context, outcomes []*Outcome, ver
 	})
 }
 
+// reserveRounds follows the checks, so that only an enrolled trader's bid reserves a round. It overlaps the probe.
+func (b *batch) reserveRounds(ctx context.Context, outcomes []*Outcome) error {
+	if b.ReserveRounds == nil {
+		return nil
+	}
+	rounds := make([]network.Round, len(outcomes))
+	for i, outcome := range outcomes {
+		rounds[i] = outcome.Sealed.Round
+	}
+	return b.ReserveRounds(ctx, slices.Compact(rounds))
+}
+
 // selectTimely waits for the probe and returns the bids that made the cutoff. It takes over the others.
 func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely []*Outcome) {
 	if len(outcomes) == 0 {
 		return nil
 	}
-	if <-b.probed; b.probeErr != nil {
+	reserveErr := b.reserveRounds(ctx, outcomes)
+	<-b.probed
+	if err := cmp.Or(b.probeErr, reserveErr); err != nil {
 		b.queue.isStalled.Store(true) // This precedes the failure, so that the caller's retry sees it.
 		b.settleBudgets(outcomes, nil)
-		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", b.probeErr))
+		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", err))
 		return nil
 	}
 	return b.refuseLate(ctx, outcomes, max(b.dueRound, b.GetTiming().CutoffRound))

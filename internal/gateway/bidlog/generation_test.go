@@ -11,12 +11,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 )
 
 func startGeneration(t *testing.T, cluster *bidlogtest.Cluster, generation uint64) {
-	loss, err := bidlog.EncodeLoss(generation, bidlog.RecoveryMark{}, roundset.Range{First: 1, Last: 100}, bidstore.Rounds{})
+	loss, err := bidlog.Loss{Generation: generation, UncertainRounds: roundset.New(1, 100)}.Encode()
 	require.NoError(t, err)
 	_, err = cluster.Leader.Propose(t.Context(), loss)
 	require.NoError(t, err)

@@ -209,7 +209,7 @@ func TestReplicaThatWasAheadOfARebuildMatchesTheModel(t *testing.T) {
 		old.Submit(forgeBid(old.template, old.closed+1+network.Round(index%8), bid.NewID(), index))
 	}
 	old.Leader.Restart()
-	loss, err := bidlog.EncodeLoss(1, bidlog.RecoveryMark{}, roundset.Range{First: old.closed + 1, Last: old.closed + 100}, bidstore.Rounds{})
+	loss, err := bidlog.Loss{Generation: 1, UncertainRounds: roundset.New(old.closed+1, old.closed+100)}.Encode()
 	require.NoError(t, err)
 	_, err = rebuilt.Leader.Propose(t.Context(), loss)
 	require.NoError(t, err)

@@ -2,7 +2,6 @@ package bidlog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync/atomic"
 
@@ -17,15 +16,12 @@ import (
 //	'n' first last   incomplete rounds; no value
 //	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
-	commandMarkIncomplete  byte = 30 // One RecoveryMark, then lossItem. Only a log of format 2 has it.
-	commandStartGeneration byte = 44 // The generation's number (8), then the body of commandMarkIncomplete
-	commandDiscard         byte = 32 // lossItem
-	prefixIncomplete       byte = 'n'
-	prefixDiscarded        byte = 'N'
+	commandDiscard   byte = 32 // lossItem
+	prefixIncomplete byte = 'n'
+	prefixDiscarded  byte = 'N'
 )
 
-// lossItem is a range of segments that no gateway holds. The first item of a command instead
-// has the rounds for which the lost log may have acknowledged bids.
+// lossItem is a range of segments that no gateway holds.
 type lossItem struct {
 	IsArchive bool
 	Rounds    roundset.Range
@@ -55,17 +51,6 @@ func addRoundSet(batch *pebble.Batch, prefix byte, rounds roundset.Set) (err err
 	return err
 }
 
-// EncodeLoss returns the command with which a rebuilt group starts. The lost log may have
-// acknowledged bids for the rounds of uncertain, and no gateway holds the segments of lost.
-func EncodeLoss(generation uint64, mark RecoveryMark, uncertain roundset.Range, lost bidstore.Rounds) ([]byte, error) {
-	items := append([]lossItem{{Rounds: uncertain}}, listLossItems(lost)...)
-	command, err := binary.Append(appendUint64([]byte{commandStartGeneration}, generation), binary.BigEndian, mark)
-	if err != nil {
-		return nil, err
-	}
-	return binary.Append(command, binary.BigEndian, items)
-}
-
 func listLossItems(lost bidstore.Rounds) (items []lossItem) {
 	for _, span := range lost.Bids {
 		items = append(items, lossItem{false, span})
@@ -82,35 +67,10 @@ func (l *Log) DiscardRounds(ctx context.Context, lost bidstore.Rounds) error {
 }
 
 func (m *Machine) applyDiscard(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return nil, m.recordLoss(batch, roundset.Range{}, decodeItems[lossItem](body))
+	return nil, m.recordLoss(batch, nil, collectLossItems(decodeItems[lossItem](body)))
 }
 
-func (m *Machine) applyMarkIncomplete(batch *pebble.Batch, body []byte) ([]byte, error) {
-	return nil, m.applyLoss(batch, 0, body)
-}
-
-func (m *Machine) applyStartGeneration(batch *pebble.Batch, body []byte) ([]byte, error) {
-	if len(body) < 8 {
-		return nil, nil
-	}
-	return nil, m.applyLoss(batch, binary.BigEndian.Uint64(body), body[8:])
-}
-
-func (m *Machine) applyLoss(batch *pebble.Batch, generation uint64, body []byte) error {
-	markSize := min(binary.Size(RecoveryMark{}), len(body))
-	marks, items := decodeItems[RecoveryMark](body[:markSize]), decodeItems[lossItem](body[markSize:])
-	if len(items) == 0 {
-		return nil
-	}
-	uncertain := items[0].Rounds
-	if err := errors.Join(m.applyRecoveryMark(batch, marks[0]), m.startFork(batch, generation, uncertain.Last)); err != nil {
-		return err
-	}
-	return m.recordLoss(batch, uncertain, items[1:])
-}
-
-func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Range, items []lossItem) error {
-	var lost bidstore.Rounds
+func collectLossItems(items []lossItem) (lost bidstore.Rounds) {
 	for _, item := range items {
 		if rounds := roundset.New(item.Rounds.First, item.Rounds.Last); item.IsArchive {
 			lost.Archive = lost.Archive.Union(rounds)
@@ -118,8 +78,12 @@ func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Range, item
 			lost.Bids = lost.Bids.Union(rounds)
 		}
 	}
+	return lost
+}
+
+func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Set, lost bidstore.Rounds) error {
 	discarded, err := m.discardSegments(batch, lost)
-	incomplete := roundset.New(uncertain.First, uncertain.Last).Union(lost.Bids).Union(discarded)
+	incomplete := uncertain.Union(lost.Bids).Union(discarded)
 	m.incomplete.Store(new(m.incomplete.Load().Union(incomplete)))
 	return errors.Join(err, addRoundSet(batch, prefixIncomplete, incomplete))
 }

@@ -90,6 +90,8 @@ const (
 const (
 	KindGeneration Kind = 44 + iota
 	KindGenerationTable
+	KindGenerationClaim
+	KindTraderRevocations
 )
 
 // The keypers' records of the groups' founding.
@@ -155,8 +157,10 @@ var kindSpecs = [256]kindSpec{
 	KindCountersignature: {"countersignature", Live, registries, 512, 2},
 
 	// The gateways' generations.
-	KindGeneration:      {"generation", Live, gateways, 4 << 10, 3},
-	KindGenerationTable: {"generation table", Live, registries, 1 << 20, 3},
+	KindGeneration:        {"generation", Live, gateways, 16 << 10, 3},
+	KindGenerationClaim:   {"generation claim", Bulk, gateways, 8 << 20, 3},
+	KindTraderRevocations: {"trader revocations", Bulk, gateways, 8 << 20, 3},
+	KindGenerationTable:   {"generation table", Live, registries, 1 << 20, 3},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},

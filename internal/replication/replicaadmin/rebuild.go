@@ -19,7 +19,7 @@ const resurveyTimeout = 5 * time.Second
 
 // ClaimFunc commits a new generation at the witness, after which no earlier one acknowledges a bid.
 // firstOpen is the first round whose close the replica does not know to be committed.
-type ClaimFunc func(firstOpen network.Round) (witness.Claim, error)
+type ClaimFunc func(firstOpen network.Round) (witness.Grant, error)
 
 // checkRebuild refuses a rebuild that is unnecessary, or that would lose more than it has to.
 func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreachable bool) error {
@@ -76,14 +76,14 @@ func (s *recoveryService) rebuildGroup(
 		return 0, err
 	}
 	var claim *witness.Claim
-	command, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Claim, error) {
+	command, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
 		prepared, prepareErr := s.witness.PrepareClaim(ctx, firstOpen)
 		survey, err := s.group.SurveyReplicas(ctx)
 		if err := cmp.Or(prepareErr, err, check(survey)); err != nil {
-			return prepared, err
+			return witness.Grant{}, err
 		}
 		claim = &prepared
-		return prepared, s.witness.CommitClaim(ctx, prepared)
+		return s.witness.CommitClaim(ctx, prepared)
 	})
 	switch {
 	case err != nil:
@@ -102,7 +102,7 @@ func (s *recoveryService) rebuildGroup(
 func (s *recoveryService) rebuildClaimed(ctx context.Context, claim witness.Claim, command []byte, ignoreUnreachable bool) error {
 	s.group.RestartReplica()
 	for deadline := time.Now().Add(resurveyTimeout); wakeup.Sleep(ctx, pollInterval); {
-		if err := s.witness.CommitClaim(ctx, claim); err != nil {
+		if _, err := s.witness.CommitClaim(ctx, claim); err != nil {
 			return err
 		}
 		err := s.group.Rebuild(ctx, claim.Generation, command, func(survey replication.Survey) error {

@@ -2,17 +2,19 @@ package witness
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -20,49 +22,62 @@ import (
 const (
 	// reportInterval is the age below which a copy of all the gateways' disks can pass for current.
 	reportInterval = time.Second
-	// reportSpacing combines the reports that a burst of connections or status changes causes.
+	// reportSpacing combines the reports that a burst of connections, status changes or reservations causes.
 	reportSpacing = 10 * time.Millisecond
-	callTimeout   = 5 * time.Second
+	// reservingFormat is the first in which every gateway reserves the rounds of its bids.
+	reservingFormat = 3
 )
 
-// ErrSuperseded means that a concurrent recovery has claimed a higher generation.
-var ErrSuperseded = errors.New("another recovery has superseded this one")
+// Log is the gateway's state machine.
+type Log struct {
+	GetClosedRound func() network.Round
+	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
+	ListRoundsAtRisk func() (roundset.Set, error)
+}
 
 // Client is a gateway's side. It passes the registry's record to the group, and the group's progress to the registry.
 type Client struct {
-	runtime        *node.Runtime
-	follower       *registrysync.Follower
-	group          *replication.Group
-	getClosedRound func() network.Round
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	group    *replication.Group
+	log      Log
+	reserver *reserver
+	// isFullReportDue is set when a registry node lacks the reservations from before its start.
+	isFullReportDue  atomic.Bool
+	hasHeardMajority atomic.Bool
+	witnessedRound   prometheus.Gauge
 
-	mutex            sync.Mutex
-	known            *record
-	hasHeardMajority bool
+	mutex sync.Mutex
+	known *record
 }
 
 // NewClient fences group until a registry majority has answered. Call it before the group runs.
-func NewClient(
-	runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, getClosedRound func() network.Round,
-) *Client {
-	c := &Client{runtime: runtime, follower: follower, group: group, getClosedRound: getClosedRound}
-	group.RequireWitness()
-	statusChanges, connections := group.Subscribe(), make(chan struct{}, 1)
-	runtime.Mesh.HandleConnect(func(peer network.Identity) {
-		if _, isRegistry := follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer); isRegistry {
-			wakeup.Signal(connections)
-		}
+func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, log Log) *Client {
+	c := &Client{runtime: runtime, follower: follower, group: group, log: log, reserver: newReserver(runtime.Chain.Genesis.GetPeriod())}
+	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
+	group.RequireWitness()
+	handleConnectionChange := func(peer network.Identity) {
+		if _, isRegistry := follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer); isRegistry {
+			c.reserver.forgetConfirmations()
+		}
+	}
+	runtime.Mesh.HandleConnect(handleConnectionChange)
+	runtime.Mesh.HandleDisconnect(handleConnectionChange)
+	statusChanges := group.Subscribe()
 	runtime.Go("generation reports", func(ctx context.Context) error {
 		// Each report has its own goroutine, so that a paused registry node delays no later one.
 		var reports sync.WaitGroup
 		defer reports.Wait()
-		for wakeup.Sleep(ctx, reportSpacing) {
-			reports.Go(func() { _ = c.exchangeRecords(ctx, nil, false) }) // The next report repeats a failed one.
+		for ctx.Err() == nil {
+			reports.Go(func() { c.sendReport(ctx) })
+			wakeup.Sleep(ctx, reportSpacing)
 			select {
 			case <-ctx.Done():
 			case <-statusChanges:
-			case <-connections:
-			case <-time.After(reportInterval):
+			case <-c.reserver.reportDue:
+			case <-time.After(reportInterval - reportSpacing):
 			}
 		}
 		return nil
@@ -71,95 +86,76 @@ func NewClient(
 }
 
 // GetClosedRound returns the last round that the current generation has reported as closed, or 0.
-func (c *Client) GetClosedRound() network.Round {
-	return network.Round(c.learnRecord(nil, false).GetClosedRound())
-}
+func (c *Client) GetClosedRound() network.Round { return network.Round(c.getRecord().GetClosedRound()) }
 
-// learnRecord merges other into what the gateway knows, and returns the result.
-func (c *Client) learnRecord(other *record, completesMajority bool) *record {
+func (c *Client) getRecord() *record {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.known = mergeRecords(c.known, other)
-	if c.hasHeardMajority = c.hasHeardMajority || completesMajority; c.hasHeardMajority {
-		c.group.SetWitnessed(getCheckpoint(c.known))
-	}
 	return c.known
 }
 
-func (c *Client) newRequest(ctx context.Context) *peerpb.GenerationRequest {
-	closedRound, isLeader := c.getClosedRound(), c.group.IsLeader()
+func (c *Client) isSuperseded(generation replication.Generation) bool {
+	return getCheckpoint(c.getRecord()).Generation.Compare(generation) > 0
+}
+
+// learnRecord merges other, which may be nil, into what the gateway knows.
+func (c *Client) learnRecord(other *record) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.known = mergeRecords(c.known, other); c.hasHeardMajority.Load() {
+		c.group.SetWitnessed(getCheckpoint(c.known))
+	}
+}
+
+// learnFromReplica returns the generation for which this gateway takes bids.
+func (c *Client) learnFromReplica(ctx context.Context) replication.Generation {
+	closedRound, isLeader := c.log.GetClosedRound(), c.group.IsLeader()
 	applied, err := c.group.GetCheckpoint(ctx)
+	if err == nil && applied.Generation.GroupID == 0 {
+		return getCheckpoint(c.getRecord()).Generation // An empty replica joins no older one.
+	}
 	// Only the leader reports progress, which costs each registry node a write.
 	own := newRecord(replication.Checkpoint{Generation: applied.Generation})
 	if isLeader && err == nil {
 		own = newRecord(applied)
 		own.ClosedRound = uint64(closedRound)
 	}
-	known, generation := c.learnRecord(own, false), applied.Generation
-	if err == nil && generation.GroupID == 0 {
-		generation = getCheckpoint(known).Generation // An empty replica joins no older one.
-	}
-	return &peerpb.GenerationRequest{Record: known, ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID}
+	c.learnRecord(own)
+	return applied.Generation
 }
 
-// exchangeRecords sends what the gateway knows, and claim unless that is nil, to every registry node. It fails unless
-// a majority answers. With isSynchronous that majority has synced the record, and the others are not waited for.
-func (c *Client) exchangeRecords(ctx context.Context, claim *record, isSynchronous bool) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request, roster := c.newRequest(ctx), c.follower.GetChain().GetLatestRoster()
-	request.Record, request.WaitForSync = mergeRecords(request.GetRecord(), claim), isSynchronous
-	registries := convert.Map(roster.Registries, func(member network.Member) network.Identity { return member.Identity })
-	call := transport.NewCall[peerpb.GenerationResponse](c.runtime.Mesh, transport.KindGeneration, request)
-	answerCount, majority := 0, roster.GetRegistryMajority()
-	for result := range transport.CallAll(ctx, registries, call) {
-		// A majority of roster need not intersect one of a later version.
-		isAnswer := result.Err == nil && result.Value.GetRosterVersion() <= roster.Version
-		// A node of the previous version is known to hold no record, but it cannot store one.
-		if isAnswer || !isSynchronous && errors.Is(result.Err, transport.ErrUnsupportedKind) {
-			answerCount++
+// listRoundsAtRisk reports false unless this gateway leads and a registry node has asked for the result.
+func (c *Client) listRoundsAtRisk(ctx context.Context) (roundset.Set, bool) {
+	if status := c.group.GetStatus(); !status.IsLeader || status.ActiveFormat < reservingFormat || !c.isFullReportDue.Swap(false) {
+		return nil, false
+	}
+	if err := c.group.WaitReadIndex(ctx); err != nil {
+		return nil, false
+	}
+	rounds, err := c.log.ListRoundsAtRisk()
+	return rounds, err == nil
+}
+
+// sendReport returns no error, because the next report repeats a failed one.
+func (c *Client) sendReport(ctx context.Context) {
+	generation, requested := c.learnFromReplica(ctx), c.reserver.requestThrough(c.log.GetClosedRound())
+	atRisk, isFull := c.listRoundsAtRisk(ctx)
+	request := &peerpb.GenerationRequest{
+		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
+		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
+	}
+	roster, answerCount := c.follower.GetChain().GetLatestRoster(), 0
+	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
+		if answer != nil && !answer.GetHasAllReservations() {
+			c.isFullReportDue.Store(true)
 		}
-		if c.learnRecord(result.Value.GetRecord(), answerCount >= majority); answerCount >= majority && isSynchronous {
-			break
+		if answerCount++; answerCount != roster.GetRegistryMajority() {
+			continue
+		}
+		c.hasHeardMajority.Store(true)
+		c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
+		if c.learnRecord(nil); !c.isSuperseded(generation) {
+			c.reserver.confirmRounds(requested)
 		}
 	}
-	if answerCount < majority {
-		return fmt.Errorf("%d upgraded registry nodes answered for the gateways' generation, expected %d", answerCount, majority)
-	}
-	return nil
-}
-
-// Claim is a generation that is to be rebuilt from this gateway's replica.
-type Claim struct {
-	Generation replication.Generation
-	// FirstUncertainRound is the first round for which the replica may lack an acknowledged bid.
-	FirstUncertainRound network.Round
-}
-
-// PrepareClaim returns a claim above every generation that a registry majority knows, and changes nothing.
-// firstOpen is the first round whose close the replica does not know to be committed.
-func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Claim, error) {
-	if err := c.exchangeRecords(ctx, nil, true); err != nil {
-		return Claim{}, err
-	}
-	applied, err := c.group.GetCheckpoint(ctx)
-	known := c.learnRecord(nil, false)
-	return Claim{
-		Generation:          replication.NewGeneration(known.GetNumber()),
-		FirstUncertainRound: findFirstUncertainRound(known, applied.Generation.Number, firstOpen),
-	}, err
-}
-
-// CommitClaim returns nil once a registry majority has synced claim and knows no higher generation. From then on no
-// older generation acknowledges a bid. It may be repeated, and may have that effect after an error too.
-func (c *Client) CommitClaim(ctx context.Context, claim Claim) error {
-	claimed := newRecord(replication.Checkpoint{Generation: claim.Generation})
-	claimed.Starts = []*peerpb.GenerationStart{{Number: claim.Generation.Number, FirstRound: uint64(claim.FirstUncertainRound)}}
-	if err := c.exchangeRecords(ctx, claimed, true); err != nil {
-		return err
-	}
-	if getCheckpoint(c.learnRecord(nil, false)).Generation != claim.Generation {
-		return ErrSuperseded
-	}
-	return nil
 }

@@ -51,6 +51,9 @@ func checkRecord(r *record) error {
 	if r.GetNumber() > maxNumber {
 		return fmt.Errorf("generation number is %d, expected at most %d", r.GetNumber(), uint64(maxNumber))
 	}
+	if count := len(r.GetStarts()); count > maxStartCount {
+		return fmt.Errorf("generation record has %d starts, expected at most %d", count, maxStartCount)
+	}
 	return nil
 }
 

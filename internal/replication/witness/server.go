@@ -30,12 +30,13 @@ const (
 	announcingWireLevel = 3
 )
 
-// Server is a registry node's side. Only a claim waits for the disk.
+// Server is a registry node's side. Only a claim and a revocation wait for the disk.
 type Server struct {
-	runtime  *node.Runtime
-	follower *registrysync.Follower
-	writeDue chan struct{}
-	synced   wakeup.Broadcast
+	runtime     *node.Runtime
+	follower    *registrysync.Follower
+	writeDue    chan struct{}
+	synced      wakeup.Broadcast
+	revocations revocationFiles
 
 	mutex sync.Mutex
 	table peerpb.GenerationTable
@@ -43,13 +44,16 @@ type Server struct {
 	changeCount, syncedCount uint64
 	// announced holds the generation of each connected gateway.
 	announced map[network.Identity]replication.Generation
+	// reservations has the keys of table.
+	reservations map[string]marketReservations
 }
 
 // NewServer loads the records and serves them on runtime's mesh. A damaged file is relearned like a wiped one.
 func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server, error) {
 	s := &Server{
 		runtime: runtime, follower: follower, writeDue: make(chan struct{}, 1),
-		announced: map[network.Identity]replication.Generation{},
+		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
+		revocations: revocationFiles{directory: runtime.Data},
 	}
 	s.table.Records = map[string]*record{}
 	data, err := runtime.Data.ReadFile(fileName)
@@ -60,7 +64,9 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server,
 		return nil, fmt.Errorf("load %s: %w", fileName, err)
 	}
 	mesh := runtime.Mesh
-	mesh.HandleCall(transport.KindGeneration, s.serveGateway)
+	handleCall(s, transport.KindGeneration, s.serveReport)
+	handleCall(s, transport.KindGenerationClaim, s.serveClaim)
+	handleCall(s, transport.KindTraderRevocations, s.serveRevocations)
 	mesh.Handle(transport.KindGenerationTable, func(from network.Identity, payload []byte) {
 		if err := s.mergeTable(payload); err != nil {
 			runtime.Log.Warn("ignoring a registry node's generation records", "peer", from, "error", err)
@@ -140,35 +146,6 @@ func (s *Server) shareTable(peer network.Identity) {
 	if data, _, err := s.encodeTable(); err == nil {
 		s.runtime.Mesh.Send(peer, transport.KindGenerationTable, data)
 	}
-}
-
-func (s *Server) serveGateway(ctx context.Context, gateway network.Identity, payload []byte) ([]byte, error) {
-	var request peerpb.GenerationRequest
-	if err := proto.Unmarshal(payload, &request); err != nil {
-		return nil, err
-	}
-	if err := checkRecord(request.GetRecord()); err != nil {
-		return nil, err
-	}
-	market := s.runtime.Mesh.GetPeerMarket(gateway)
-	if market == (network.Hash{}) {
-		return nil, fmt.Errorf("%s is not a gateway of any market", gateway)
-	}
-	s.mutex.Lock()
-	merged := s.mergeRecord(market.String(), request.GetRecord())
-	changeCount := s.changeCount
-	// Concurrent calls can overtake each other, and a gateway's generation falls only with a restart.
-	generation := replication.Generation{Number: request.GetReplicaNumber(), GroupID: request.GetReplicaGroupId()}
-	if generation.Compare(s.announced[gateway]) > 0 {
-		s.announced[gateway] = generation
-	}
-	s.mutex.Unlock()
-	if request.GetWaitForSync() {
-		if err := s.waitForSync(ctx, changeCount); err != nil {
-			return nil, err
-		}
-	}
-	return proto.Marshal(&peerpb.GenerationResponse{Record: merged, RosterVersion: s.follower.GetChain().GetLatestRoster().Version})
 }
 
 func (s *Server) getSyncedCount() uint64 {

@@ -170,10 +170,12 @@ type GenerationRequest struct {
 	// The generation for which the gateway sends probes and offers.
 	ReplicaNumber  uint64 `protobuf:"varint,2,opt,name=replica_number,json=replicaNumber,proto3" json:"replica_number,omitempty"`
 	ReplicaGroupId uint64 `protobuf:"varint,3,opt,name=replica_group_id,json=replicaGroupId,proto3" json:"replica_group_id,omitempty"`
-	// The response waits until the merged record is synced.
-	WaitForSync   bool `protobuf:"varint,4,opt,name=wait_for_sync,json=waitForSync,proto3" json:"wait_for_sync,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first and last round of each range for which the gateway may propose bids.
+	ReservedRounds []uint64 `protobuf:"varint,5,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
+	// `reserved_rounds` includes the rounds of all bids that are stored.
+	HasAllReservations bool `protobuf:"varint,6,opt,name=has_all_reservations,json=hasAllReservations,proto3" json:"has_all_reservations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GenerationRequest) Reset() {
@@ -227,19 +229,32 @@ func (x *GenerationRequest) GetReplicaGroupId() uint64 {
 	return 0
 }
 
-func (x *GenerationRequest) GetWaitForSync() bool {
+func (x *GenerationRequest) GetReservedRounds() []uint64 {
 	if x != nil {
-		return x.WaitForSync
+		return x.ReservedRounds
+	}
+	return nil
+}
+
+func (x *GenerationRequest) GetHasAllReservations() bool {
+	if x != nil {
+		return x.HasAllReservations
 	}
 	return false
 }
 
+// The response to a GenerationRequest, to TraderRevocations, and to a claim, which is a GenerationRecord.
 type GenerationResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *GenerationRecord      `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	RosterVersion uint64                 `protobuf:"varint,2,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node has had a request with `has_all_reservations` since it started.
+	HasAllReservations bool `protobuf:"varint,3,opt,name=has_all_reservations,json=hasAllReservations,proto3" json:"has_all_reservations,omitempty"`
+	// Only the response to a claim has these.
+	ReservedRounds []uint64            `protobuf:"varint,4,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
+	Revocations    []*TraderRevocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GenerationResponse) Reset() {
@@ -286,6 +301,133 @@ func (x *GenerationResponse) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *GenerationResponse) GetHasAllReservations() bool {
+	if x != nil {
+		return x.HasAllReservations
+	}
+	return false
+}
+
+func (x *GenerationResponse) GetReservedRounds() []uint64 {
+	if x != nil {
+		return x.ReservedRounds
+	}
+	return nil
+}
+
+func (x *GenerationResponse) GetRevocations() []*TraderRevocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+type TraderRevocation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Trader []byte                 `protobuf:"bytes,1,opt,name=trader,proto3" json:"trader,omitempty"`
+	// The number of a generation in which the trader was revoked at `revision`.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderRevocation) Reset() {
+	*x = TraderRevocation{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderRevocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderRevocation) ProtoMessage() {}
+
+func (x *TraderRevocation) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderRevocation.ProtoReflect.Descriptor instead.
+func (*TraderRevocation) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TraderRevocation) GetTrader() []byte {
+	if x != nil {
+		return x.Trader
+	}
+	return nil
+}
+
+func (x *TraderRevocation) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TraderRevocation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// A gateway's request, and a registry node's file.
+type TraderRevocations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revocations   []*TraderRevocation    `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TraderRevocations) Reset() {
+	*x = TraderRevocations{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TraderRevocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TraderRevocations) ProtoMessage() {}
+
+func (x *TraderRevocations) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TraderRevocations.ProtoReflect.Descriptor instead.
+func (*TraderRevocations) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TraderRevocations) GetRevocations() []*TraderRevocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 // A registry node's file, and its message to the other registry nodes.
 type GenerationTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -297,7 +439,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +451,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +464,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -347,15 +489,27 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0fGenerationStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\"\xc2\x01\n" +
+	"firstRound\"\xf9\x01\n" +
 	"\x11GenerationRequest\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0ereplica_number\x18\x02 \x01(\x04R\rreplicaNumber\x12(\n" +
-	"\x10replica_group_id\x18\x03 \x01(\x04R\x0ereplicaGroupId\x12\"\n" +
-	"\rwait_for_sync\x18\x04 \x01(\bR\vwaitForSync\"u\n" +
+	"\x10replica_group_id\x18\x03 \x01(\x04R\x0ereplicaGroupId\x12'\n" +
+	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
+	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\"\x94\x02\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
-	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\"\xb7\x01\n" +
+	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
+	"\x14has_all_reservations\x18\x03 \x01(\bR\x12hasAllReservations\x12'\n" +
+	"\x0freserved_rounds\x18\x04 \x03(\x04R\x0ereservedRounds\x12B\n" +
+	"\vrevocations\x18\x05 \x03(\v2 .tuvalo.peer.v1.TraderRevocationR\vrevocations\"f\n" +
+	"\x10TraderRevocation\x12\x16\n" +
+	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"W\n" +
+	"\x11TraderRevocations\x12B\n" +
+	"\vrevocations\x18\x01 \x03(\v2 .tuvalo.peer.v1.TraderRevocationR\vrevocations\"\xb7\x01\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
@@ -374,26 +528,30 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*GenerationStart)(nil),    // 1: tuvalo.peer.v1.GenerationStart
 	(*GenerationRequest)(nil),  // 2: tuvalo.peer.v1.GenerationRequest
 	(*GenerationResponse)(nil), // 3: tuvalo.peer.v1.GenerationResponse
-	(*GenerationTable)(nil),    // 4: tuvalo.peer.v1.GenerationTable
-	nil,                        // 5: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	(*TraderRevocation)(nil),   // 4: tuvalo.peer.v1.TraderRevocation
+	(*TraderRevocations)(nil),  // 5: tuvalo.peer.v1.TraderRevocations
+	(*GenerationTable)(nil),    // 6: tuvalo.peer.v1.GenerationTable
+	nil,                        // 7: tuvalo.peer.v1.GenerationTable.RecordsEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	1, // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
 	0, // 1: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	0, // 2: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	5, // 3: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	0, // 4: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4, // 3: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
+	4, // 4: tuvalo.peer.v1.TraderRevocations.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
+	7, // 5: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	0, // 6: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -407,7 +565,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,126 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const callTimeout = 5 * time.Second
+
+type response = peerpb.GenerationResponse
+
+// caller is a gateway with the ID of its market, in hexadecimal.
+type caller struct {
+	identity network.Identity
+	market   string
+}
+
+// handleCall lets a gateway reach only the records of its own market.
+func handleCall[R any, P interface {
+	*R
+	proto.Message
+}](s *Server, kind transport.Kind, serve func(context.Context, caller, P) (*response, error)) {
+	s.runtime.Mesh.HandleCall(kind, func(ctx context.Context, gateway network.Identity, payload []byte) ([]byte, error) {
+		request, market := P(new(R)), s.runtime.Mesh.GetPeerMarket(gateway)
+		if market == (network.Hash{}) {
+			return nil, fmt.Errorf("%s is not a gateway of any market", gateway)
+		}
+		if err := proto.Unmarshal(payload, request); err != nil {
+			return nil, err
+		}
+		result, err := serve(ctx, caller{gateway, market.String()}, request)
+		if err != nil {
+			return nil, err
+		}
+		result.RosterVersion = s.follower.GetChain().GetLatestRoster().Version
+		return proto.Marshal(result)
+	})
+}
+
+func (s *Server) serveReport(_ context.Context, from caller, request *peerpb.GenerationRequest) (*response, error) {
+	if err := checkRecord(request.GetRecord()); err != nil {
+		return nil, err
+	}
+	generation := replication.Generation{Number: request.GetReplicaNumber(), GroupID: request.GetReplicaGroupId()}
+	rounds := decodeRounds(request.GetReservedRounds())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Concurrent calls can overtake each other, and a gateway's generation falls only with a restart.
+	if generation.Compare(s.announced[from.identity]) > 0 {
+		s.announced[from.identity] = generation
+	}
+	reserved := s.reservations[from.market]
+	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
+	s.reservations[from.market] = reserved
+	return &response{Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete}, nil
+}
+
+// serveClaim merges the claim before it reads anything. A reservation or a revocation
+// that it misses is therefore answered with the claim, and its sender does not rely on it.
+func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (*response, error) {
+	if err := checkRecord(claimed); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	merged := s.mergeRecord(from.market, claimed)
+	changeCount, reserved := s.changeCount, s.reservations[from.market]
+	s.mutex.Unlock()
+	revocations, err := s.revocations.addRevocations(from.market, nil)
+	return &response{
+		Record: merged, Revocations: revocations,
+		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.isComplete,
+	}, errors.Join(err, s.waitForSync(ctx, changeCount))
+}
+
+func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.TraderRevocations) (*response, error) {
+	_, err := s.revocations.addRevocations(from.market, request.GetRevocations())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &response{Record: s.table.GetRecords()[from.market]}, err
+}
+
+// callRegistry sends request to the registry nodes of roster, learns their records and yields the responses that count
+// toward a majority. With countsPreviousVersion, a node that does not know kind yields a nil response.
+func (c *Client) callRegistry(
+	ctx context.Context, roster *network.Roster, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
+) iter.Seq[*response] {
+	return func(yield func(*response) bool) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		registries := convert.Map(roster.Registries, func(member network.Member) network.Identity { return member.Identity })
+		for result := range transport.CallAll(ctx, registries, transport.NewCall[response](c.runtime.Mesh, kind, request)) {
+			c.learnRecord(result.Value.GetRecord())
+			// A majority of roster need not intersect one of a later version.
+			counts := result.Err == nil && result.Value.GetRosterVersion() <= roster.Version ||
+				countsPreviousVersion && errors.Is(result.Err, transport.ErrUnsupportedKind)
+			if counts && !yield(result.Value) {
+				return
+			}
+		}
+	}
+}
+
+// callMajority returns the first responses of a registry majority.
+func (c *Client) callMajority(
+	ctx context.Context, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
+) (responses []*response, err error) {
+	roster := c.follower.GetChain().GetLatestRoster()
+	for next := range c.callRegistry(ctx, roster, kind, request, countsPreviousVersion) {
+		if responses = append(responses, next); len(responses) == roster.GetRegistryMajority() {
+			return responses, nil
+		}
+	}
+	return nil, fmt.Errorf("store the %s: %d upgraded registry nodes answered, expected %d",
+		kind, len(responses), roster.GetRegistryMajority())
+}

@@ -1,0 +1,130 @@
+package witness
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A lost log may hold a bid for any scheduled round, which is hours of rounds. So that a recovery has to mark fewer, a
+// gateway proposes a bid only after a registry majority has heard that its round is reserved.
+//
+// The registry nodes keep reservations in memory, so no bid waits for their disks. A node that has started
+// knows all of them only once a leader has told it the rounds of the bids that are already stored.
+
+const (
+	// reservationUnit is the granularity of reservations, and the least by which they are ahead of a bid.
+	reservationUnit = 15 * time.Second
+	// maxRangeCount bounds a set of reservations. Further ranges are joined to the last one.
+	maxRangeCount = 256
+	// reservationRetryInterval is that of a probe, which the same bids wait for.
+	reservationRetryInterval = 100 * time.Millisecond
+)
+
+func uniteRounds(set, other roundset.Set) roundset.Set {
+	united := set.Union(other)
+	if len(united) <= maxRangeCount {
+		return united
+	}
+	return united.Union(roundset.New(united[maxRangeCount-1].First, united.GetHighest()))
+}
+
+func encodeRounds(set roundset.Set) (bounds []uint64) {
+	for _, span := range set {
+		bounds = append(bounds, uint64(span.First), uint64(span.Last))
+	}
+	return bounds
+}
+
+func decodeRounds(bounds []uint64) (set roundset.Set) {
+	for pair := range slices.Chunk(bounds, 2) {
+		first, last := network.Round(pair[0]), network.Round(pair[len(pair)-1])
+		set = uniteRounds(set, roundset.New(first, min(last, roundset.MaxRound)))
+	}
+	return set
+}
+
+// marketReservations is what a registry node knows of one market.
+type marketReservations struct {
+	rounds     roundset.Set
+	isComplete bool
+}
+
+// reserver is a gateway's side.
+type reserver struct {
+	roundsPerUnit network.Round
+	// reportDue asks the client for a report.
+	reportDue        chan struct{}
+	confirmedChanged wakeup.Broadcast
+
+	mutex                sync.Mutex
+	requested, confirmed roundset.Set
+}
+
+func newReserver(period time.Duration) *reserver {
+	return &reserver{roundsPerUnit: network.Round(max(1, reservationUnit/period)), reportDue: make(chan struct{}, 1)}
+}
+
+// widenRound returns the unit of round and the next one, so that a steady flow of bids finds its rounds reserved.
+func (r *reserver) widenRound(round network.Round) roundset.Range {
+	first := round - round%r.roundsPerUnit
+	return roundset.Range{First: max(first, 1), Last: first + 2*r.roundsPerUnit - 1}
+}
+
+// requestThrough requests every round up to the units of closedRound, and returns all that are requested.
+func (r *reserver) requestThrough(closedRound network.Round) roundset.Set {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.requested = uniteRounds(r.requested, roundset.New(1, r.widenRound(closedRound).Last))
+	return r.requested
+}
+
+// requestRounds reports whether all of rounds are confirmed.
+func (r *reserver) requestRounds(rounds []network.Round) (areConfirmed bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	areConfirmed = true
+	for _, round := range rounds {
+		if span := r.widenRound(round); !r.requested.ContainsRange(span) {
+			r.requested = uniteRounds(r.requested, roundset.Set{span})
+		}
+		areConfirmed = areConfirmed && r.confirmed.Contains(round)
+	}
+	return areConfirmed
+}
+
+func (r *reserver) confirmRounds(rounds roundset.Set) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.confirmed = r.confirmed.Union(rounds)
+	r.confirmedChanged.Notify()
+}
+
+// forgetConfirmations follows the loss of a connection, after which a registry node may have restarted.
+func (r *reserver) forgetConfirmations() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.confirmed = nil
+	wakeup.Signal(r.reportDue)
+}
+
+// ReserveRounds returns once a registry majority knows that rounds may get bids. That
+// takes a round trip only for a round far from the closed one and from earlier bids.
+func (c *Client) ReserveRounds(ctx context.Context, rounds []network.Round) error {
+	for {
+		changed := c.reserver.confirmedChanged.GetChannel()
+		if c.reserver.requestRounds(rounds) {
+			return nil
+		}
+		wakeup.Signal(c.reserver.reportDue)
+		if !wakeup.Wait(ctx, changed, reservationRetryInterval) {
+			return fmt.Errorf("no registry majority reserved the bids' rounds: %w", ctx.Err())
+		}
+	}
+}
