@@ -43,3 +43,9 @@ One query per round: a call to each registry node. A backlog shares queries, at 
 The simulation compares every attested time with the true moment of the release: never earlier, and within two round trips once healed.
 Both planted bugs are found (the lowest clock is attested; a fast clock is not outvoted). The checker now has no slack, covers registry
 outages, and reports an `opened_at` more than 1 s after a client saw the release.
+
+## A release behind a gap
+
+`opened_at` was up to 4.1 s early when a second outage interrupted a backlog. A backlog's rounds finish out of order. Keypers dated each one as soon as they held it,
+but serve none behind an unfinished round. They now date only what they serve. The simulation had compared the attested time with the time of holding, which is the same mistake.
+It now also fails if a keyper dates a round that it does not serve, which several of its default seeds showed at once.

@@ -23,8 +23,8 @@ func (i Identity) Verify(digest Hash, signature Signature) bool {
 }
 
 // VerifyCofactorless is Verify, and also demands the equation of crypto/ed25519, which every honest signer meets.
-// A node uses it before it admits a signature to the registry or to a proof. Released programs check those with
-// crypto/ed25519, so a lying keyper could otherwise publish a value that stops only them.
+// A node uses it before it admits a signature to the registry. Replicas of earlier versions apply the log
+// under this rule, so a lying keyper could otherwise make them diverge.
 func (i Identity) VerifyCofactorless(digest Hash, signature Signature) bool {
 	return !eddsa.HasSmallOrder(i) && ed25519.Verify(i[:], digest[:], signature[:])
 }

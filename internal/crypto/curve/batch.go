@@ -11,7 +11,8 @@ import (
 
 // Hashing to G2 and parsing G2 points are two thirds of the work on a backlog. Both are mostly square roots and
 // multiplications by the curve parameter z, which the vector kernel computes for several points at once.
-// Every exceptional case is left to the functions for one point. All inputs must be public.
+// Every exceptional case is left to the functions for one point. The inputs of this file are public, except that
+// convertAllToAffine also takes the products of a blinded multiplication.
 
 // minKernelBatch is the smallest batch for which the kernel is faster, although some of its lanes stay empty.
 const minKernelBatch = 4
