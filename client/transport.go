@@ -35,10 +35,10 @@ func newHTTPClient(options Options) *http.Client {
 	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := options.Dial(ctx, network, address)
-		if err == nil {
-			congestion.SelectForThroughput(conn) // The connection may carry bids to another region.
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		return congestion.NewBidConn(conn), nil
 	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{

@@ -29,7 +29,7 @@ func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error
 				g.proposeClose(ctx, last)
 				// A transfer that starts now has a whole period to end before the next cutoff. While the links
 				// limit the intake, the gateways' rates show their windows and not where the traders are.
-				if !g.admitter.GetIntake().IsLimited {
+				if !g.admitter.GetIntake().IsShedding {
 					g.group.RebalanceLeadership(ctx)
 				}
 			} else if status.CaughtUp && isOverdue {

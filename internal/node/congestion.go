@@ -20,6 +20,6 @@ func (r *Runtime) checkCongestionControl() {
 // ExpectLargeResponses prepares the connection of the request that has ctx for sending many bytes over a lossy link.
 func ExpectLargeResponses(ctx context.Context) {
 	if source, found := ctx.Value(connectionKey{}).(*connection); found {
-		congestion.SelectForThroughput(source.socket)
+		source.socket.PrepareWrite()
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -69,7 +70,7 @@ func newLimit(listener, resource string, capacity int64, metrics prometheus.Regi
 
 // connection is what the requests of one accepted connection share.
 type connection struct {
-	socket net.Conn
+	socket *congestion.BidConn
 	client fairshare.Client
 	lease  *fairshare.Lease
 	// uncountedResponses have been left to the server to send since the connection was last idle.
@@ -87,7 +88,7 @@ func limitConnections(server *http.Server, pool *fairshare.Pool) {
 			socket = stream.NetConn() // Closing the TLS stream would wait to send an alert.
 		}
 		client := fairshare.ParseClient(conn.RemoteAddr().String())
-		accepted := &connection{socket: socket, client: client, lease: pool.NewLease(client, func() { socket.Close() })}
+		accepted := &connection{socket: congestion.NewBidConn(socket), client: client, lease: pool.NewLease(client, func() { socket.Close() })}
 		connections.Store(conn, accepted)
 		accepted.lease.Grow(1)
 		return context.WithValue(ctx, connectionKey{}, accepted)

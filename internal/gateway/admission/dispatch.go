@@ -106,10 +106,8 @@ func (a *Admitter) getDispatchLimits() (batchWeight, preparingBytes int) {
 	if !a.window.isFull() {
 		return fullBatchWeight, maxPreparingBytes
 	}
-	size := a.window.getSize()
-	bytesPerSecond := float64(size) / a.GetTiming().getTargetLatency().Seconds()
 	preparationTime := time.Duration(a.probeDuration.Load()) + preparationSlack
-	return min(size/batchesPerWindow, fullBatchWeight), min(int(bytesPerSecond*preparationTime.Seconds()), maxPreparingBytes)
+	return min(a.window.getSize()/batchesPerWindow, fullBatchWeight), min(a.window.estimateCommittedBytes(preparationTime), maxPreparingBytes)
 }
 
 // waitForRoom returns once another batch may be prepared. Refusals do not wait for that.

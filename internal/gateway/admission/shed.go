@@ -19,14 +19,18 @@ const (
 // Intake describes how the log limits admission.
 type Intake struct {
 	WindowBytes int
-	// IsLimited is set if bids were recently shed while the window was full.
-	IsLimited bool
+	// IsShedding is set while bids are shed because the window is full. IsLimited lasts longer, for an operator to see.
+	IsShedding, IsLimited bool
 }
 
 // GetIntake returns the current limit.
 func (a *Admitter) GetIntake() Intake {
-	limitedAt := a.limitedAt.Load()
-	return Intake{WindowBytes: a.window.getSize(), IsLimited: limitedAt != nil && time.Since(*limitedAt) < limitedDuration}
+	intake := Intake{WindowBytes: a.window.getSize()}
+	if limitedAt := a.limitedAt.Load(); limitedAt != nil {
+		age := time.Since(*limitedAt)
+		intake.IsShedding, intake.IsLimited = age < fullDuration, age < limitedDuration
+	}
+	return intake
 }
 
 // reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival, or whose round has closed.

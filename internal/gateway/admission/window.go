@@ -86,8 +86,8 @@ type window struct {
 	decayedAt    time.Time
 	chargedBytes int
 	// startTimes has the time.Time of each charge, oldest first.
-	startTimes   list.List
-	usualLatency time.Duration
+	startTimes                list.List
+	usualLatency, lastLatency time.Duration
 	// committedBytes only grows.
 	committedBytes int
 	// advancedAt is the time of the last release, or of the first charge since the window was empty.
@@ -120,6 +120,13 @@ func (w *window) getSize() int {
 	defer w.mutex.Unlock()
 	w.applyDecay(time.Now())
 	return int(w.size)
+}
+
+// estimateCommittedBytes returns how much of a full window the log commits within duration.
+func (w *window) estimateCommittedBytes(duration time.Duration) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return int(w.size * float64(duration) / float64(max(w.lastLatency, duration)))
 }
 
 func (w *window) isFull() bool {
@@ -190,6 +197,7 @@ func (w *window) releaseCharge(released charge, isCommitted bool) {
 	if !isCommitted {
 		return
 	}
+	w.lastLatency = latency
 	w.committedBytes += released.byteCount
 	w.usualLatency += time.Duration(float64(latency-w.usualLatency) * float64(busyTime) / float64(usualLatencyTime))
 	// A log that commits byteCount within latency commits the result within the target.

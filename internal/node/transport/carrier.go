@@ -33,8 +33,13 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	if err != nil {
 		return nil, err
 	}
-	if lane == Live {
+	switch lane {
+	case Live:
 		m.waitToDial(ctx, target)
+	case Raft:
+		socket = congestion.NewBidConn(socket)
+	case Bulk:
+		congestion.SelectForThroughput(socket)
 	}
 	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == target.Identity })
 	config.NextProtos = m.listProtocols(lane)
@@ -61,9 +66,6 @@ func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, er
 	if err != nil {
 		conn.close()
 		return nil, err
-	}
-	if lane != Live {
-		congestion.SelectForThroughput(socket)
 	}
 	return conn, nil
 }

@@ -25,6 +25,7 @@ func SelectForLatency(_, _ string, raw syscall.RawConn) error {
 }
 
 // SelectForThroughput makes what this end of an established connection sends tolerate packet loss.
+// A connection that already has BBR keeps its congestion window, and returns to the start-up phase.
 func SelectForThroughput(conn net.Conn) { selectIfDistant(conn, minDistantRoundTrip) }
 
 func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
@@ -39,9 +40,12 @@ func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
 	// The next read reports a closed socket, and CheckAlgorithm a refusal.
 	_ = raw.Control(func(socket uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil && time.Duration(info.Min_rtt)*time.Microsecond >= minRoundTrip {
-			_ = setAlgorithm(int(socket), BBR)
+		if err != nil || time.Duration(info.Min_rtt)*time.Microsecond < minRoundTrip || setAlgorithm(int(socket), BBR) != nil {
+			return
 		}
+		// The kernel resets an algorithm's state only on a change. Every host allows Reno.
+		_ = setAlgorithm(int(socket), "reno")
+		_ = setAlgorithm(int(socket), BBR)
 	})
 }
 
