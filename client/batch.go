@@ -146,6 +146,7 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	sender := &batchSender{client: c, hedges: rate.NewLimiter(hedgedBidsPerSecond, hedgeBurstBids)}
+	sender.firstHedges = rate.NewLimiter(rate.Every(hedgeDelay/2), 1)
 	sender.latency.gateways = map[*endpoint]gatewayLatency{}
 	sender.maxBytes.Store(maxBatchBytes)
 	slots := make(chan struct{}, maxActiveBatches)
@@ -166,6 +167,9 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 			}
 		}
 		next.leave()
+		if len(slots) > pacedBatchCount/4 {
+			c.distances.requestMeasurement() // Before the first answers, which may be seconds away.
+		}
 		senders.Go(func() {
 			sender.sendBids(next, next.submissions)
 			next.cancel()
@@ -185,6 +189,8 @@ type batchSender struct {
 	client  *Client
 	latency submitLatencies
 	hedges  *rate.Limiter
+	// firstHedges replaces hedges until a gateway has answered.
+	firstHedges *rate.Limiter
 	// maxBytes is maxBatchBytes until a proxy refuses a smaller request.
 	maxBytes atomic.Int64
 	// overloadedAt is when a gateway last shed a bid.
@@ -208,10 +214,11 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		isTooLarge bool
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
+	start := time.Now()
 	plan := callPlan{
 		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
-		allowHedge: func() bool { return !s.isOverloaded() && s.hedges.AllowN(time.Now(), len(items)) },
+		allowHedge: func() bool { return s.allowHedge(len(items), time.Since(start)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
 		addCopies(1)
@@ -262,6 +269,16 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		s.overloadedAt.Store(new(time.Now()))
 	}
 	return verdicts, nil
+}
+
+// allowHedge reports whether a request of bidCount bids that has been unanswered for silence may also go to another gateway.
+func (s *batchSender) allowHedge(bidCount int, silence time.Duration) bool {
+	meanLatency := s.latency.getMean()
+	if meanLatency == 0 {
+		// The silence may be mere distance. One hedge at a time finds a working gateway without doubling the load.
+		return s.firstHedges.Allow()
+	}
+	return silence > 2*meanLatency && !s.isOverloaded() && s.hedges.AllowN(time.Now(), bidCount)
 }
 
 // isOverloaded reports whether a gateway has shed a bid within the last second. Silence is then a queue, not a failure.

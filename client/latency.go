@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// resampleInterval is how often one request measures a gateway that is not near.
+// resampleInterval is how often one request measures a gateway that was slow.
 const resampleInterval = 5 * time.Second
 
 // submitLatencies tracks how long submissions take, so that a client in one
@@ -27,10 +27,8 @@ type gatewayLatency struct {
 	windowStartedAt, chosenAt time.Time
 }
 
-// getCost counts the distance twice. A remote leader answers as fast as a local follower that
-// forwards to it, but only bids at the follower make the leadership move to the client's region.
-func (g gatewayLatency) getCost(gateway *endpoint) time.Duration {
-	return min(g.minimum, g.previousMinimum) + gateway.getRoundTrip()
+func (g gatewayLatency) getMinimum() time.Duration {
+	return min(g.minimum, g.previousMinimum, attemptTimeout)
 }
 
 func (l *submitLatencies) getMean() time.Duration {
@@ -52,34 +50,55 @@ func (l *submitLatencies) addSample(gateway *endpoint, sample time.Duration) {
 		latency.chosenAt = now
 	}
 	latency.minimum = min(latency.minimum, sample)
+	l.mean = cmp.Or(l.mean, sample)
 	l.mean, l.gateways[gateway] = l.mean+(sample-l.mean)/16, latency
 }
 
-// preferNear moves to the front the healthy gateway with the fewest pending bids among those that
-// are near, have no sample yet or are due for one. The other candidates keep their order.
-// A gateway is near if its cost is within nearMargin, or an eighth, of the lowest.
+// preferNear puts the healthy gateways of the nearest region first. Bids for a farther one would cross the
+// link between the regions once more, and no admission window limits what a client sends over it.
 func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
+	getRoundTrip := func(gateway *endpoint) time.Duration { return cmp.Or(gateway.getRoundTrip(), attemptTimeout) }
+	lowest := attemptTimeout
+	for _, gateway := range candidates {
+		if gateway.isHealthy() {
+			lowest = min(lowest, getRoundTrip(gateway))
+		}
+	}
+	var near, others []*endpoint
+	for _, gateway := range candidates {
+		if gateway.isHealthy() && getRoundTrip(gateway) <= lowest+nearMargin {
+			near = append(near, gateway)
+		} else {
+			others = append(others, gateway)
+		}
+	}
+	if len(near) > 0 {
+		index := slices.Index(near, l.chooseGateway(near))
+		near[0], near[index] = near[index], near[0]
+	}
+	return append(near, others...)
+}
+
+// chooseGateway returns the gateway with the fewest pending bids among those that are fast, have no sample
+// yet or are due for one. A gateway is fast if its latency is within nearMargin, or an eighth, of the lowest.
+func (l *submitLatencies) chooseGateway(gateways []*endpoint) *endpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	lowest, now := attemptTimeout, time.Now()
-	for _, gateway := range candidates {
-		if latency, found := l.gateways[gateway]; found && gateway.isHealthy() {
-			lowest = min(lowest, latency.getCost(gateway))
+	for _, gateway := range gateways {
+		if latency, found := l.gateways[gateway]; found {
+			lowest = min(lowest, latency.getMinimum())
 		}
 	}
-	eligible := slices.DeleteFunc(slices.Clone(candidates), func(gateway *endpoint) bool {
+	eligible := slices.DeleteFunc(slices.Clone(gateways), func(gateway *endpoint) bool {
 		latency := l.gateways[gateway]
-		return !gateway.isHealthy() || (latency.getCost(gateway) > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval)
+		return latency.getMinimum() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval
 	})
-	if len(eligible) == 0 {
-		return candidates
-	}
 	rand.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
 	chosen := slices.MinFunc(eligible, func(a, b *endpoint) int { return cmp.Compare(a.pendingBidCount.Load(), b.pendingBidCount.Load()) })
 	if latency, found := l.gateways[chosen]; found {
 		latency.chosenAt = now
 		l.gateways[chosen] = latency
 	}
-	index := slices.Index(candidates, chosen)
-	return slices.Insert(slices.Delete(candidates, index, index+1), 0, chosen)
+	return chosen
 }
