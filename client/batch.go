@@ -30,7 +30,7 @@ const (
 	// With distant gateways the spacing grows, up to maxBatchSpacing, so that about pacedBatchCount
 	// requests are in flight. Otherwise maxActiveBatches would leave at once, and then none for a round trip.
 	pacedBatchCount = 40
-	maxBatchSpacing = 10 * time.Millisecond
+	maxBatchSpacing = 25 * time.Millisecond
 	// fullBatchBids queued bids are worth a request without waiting for more.
 	fullBatchBids = 64
 	maxBatchBids  = 1024

@@ -15,9 +15,10 @@ import (
 
 const (
 	// A queue that has not been empty for burstTolerance holds an overload, not a burst. From then on it refuses
-	// the bids that have waited for longer than maxOverloadDelay.
+	// the bids that have waited for longer than maxOverloadDelay, until it has refused none for burstTolerance. Shedding
+	// can empty the queue, and clients that wait for their answers send in bursts, so one empty moment ends no overload.
 	burstTolerance   = time.Second
-	maxOverloadDelay = 200 * time.Millisecond
+	maxOverloadDelay = 100 * time.Millisecond
 	// Beyond sharedQueueWeight only a flow within its equal share may add bids, which bounds the queue's memory.
 	sharedQueueWeight = 64 << 20
 	// minBidWeight is the least number of bytes that a bid counts for.
@@ -60,6 +61,8 @@ type fairQueue struct {
 	rotation         []*flow
 	weight, bidCount int
 	nonEmptySince    time.Time
+	// overdueAt is when a bid was last refused for having waited too long.
+	overdueAt time.Time
 }
 
 func newFairQueue() *fairQueue {
@@ -132,9 +135,10 @@ func (q *fairQueue) removeHead(source *flow) group {
 
 // shedFlow refuses the bids of source that have waited for too long. It requires the mutex.
 func (q *fairQueue) shedFlow(source *flow, now time.Time) {
-	isOverloaded := now.Sub(q.nonEmptySince) > burstTolerance
+	isOverloaded := now.Sub(q.nonEmptySince) > burstTolerance || now.Sub(q.overdueAt) < burstTolerance
 	for isOverloaded && len(source.groups) > 0 && now.Sub(source.groups[0].arrivedAt) > maxOverloadDelay {
 		q.shedGroup(q.removeHead(source))
+		q.overdueAt = now
 	}
 }
 

@@ -76,7 +76,7 @@ func (t Timing) getOpenShare() float64 {
 
 // window is safe for concurrent use.
 type window struct {
-	getTiming func() Timing
+	measureTiming func() Timing
 	// turn is full while a proposal waits for room. A channel serves its senders in order.
 	turn     chan struct{}
 	released wakeup.Broadcast
@@ -93,6 +93,8 @@ type window struct {
 	// advancedAt is the time of the last release, or of the first charge since the window was empty.
 	advancedAt time.Time
 	heldBackAt time.Time
+	// timing is the last result of updateTiming.
+	timing Timing
 }
 
 // charge is one proposal's part of the window.
@@ -105,8 +107,21 @@ type charge struct {
 	start          *list.Element
 }
 
-func newWindow(getTiming func() Timing) *window {
-	return &window{getTiming: getTiming, turn: make(chan struct{}, 1), size: minWindowBytes, decayedAt: time.Now()}
+func newWindow(measureTiming func() Timing) *window {
+	return &window{measureTiming: measureTiming, turn: make(chan struct{}, 1), size: minWindowBytes, decayedAt: time.Now()}
+}
+
+// updateTiming keeps a longer round trip out of the target while this window may be its cause: control
+// messages have their own connection, but share the network's queues with the bids.
+func (w *window) updateTiming() Timing {
+	timing := w.measureTiming()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if time.Since(w.heldBackAt) < fullDuration && w.size > 2*minWindowBytes {
+		timing.MajorityRoundTrip = min(timing.MajorityRoundTrip, w.timing.MajorityRoundTrip)
+	}
+	w.timing = timing
+	return timing
 }
 
 // applyDecay requires the mutex.
@@ -151,7 +166,7 @@ func (w *window) acquireBytes(ctx context.Context, byteCount int) (charge, error
 		return charge{}, ctx.Err()
 	}
 	for {
-		released, timing := w.released.GetChannel(), w.getTiming()
+		released, timing := w.released.GetChannel(), w.updateTiming()
 		if added, hasRoom := w.tryCharge(byteCount, timing); hasRoom {
 			return added, nil
 		}
@@ -187,7 +202,7 @@ func (w *window) isOldestOverdue(now time.Time, timing Timing) bool {
 // releaseCharge adapts the size to the latency of a proposal that was committed.
 func (w *window) releaseCharge(released charge, isCommitted bool) {
 	defer w.released.Notify()
-	target := w.getTiming().getTargetLatency()
+	target := w.updateTiming().getTargetLatency()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
