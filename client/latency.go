@@ -80,7 +80,7 @@ func (l *submitLatencies) preferNear(candidates []*endpoint) []*endpoint {
 }
 
 // chooseGateway returns the gateway with the fewest pending bids among those that are fast, have no sample
-// yet or are due for one. A gateway is fast if its latency is within nearMargin, or an eighth, of the lowest.
+// yet or are due for one. A gateway is fast if its latency is within nearMargin, or an eighth, of the usual one.
 func (l *submitLatencies) chooseGateway(gateways []*endpoint) *endpoint {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -90,9 +90,11 @@ func (l *submitLatencies) chooseGateway(gateways []*endpoint) *endpoint {
 			lowest = min(lowest, latency.getMinimum())
 		}
 	}
+	// The gateway in use has far more samples, so its minimum alone would keep the others out under load.
+	usual := max(lowest, l.mean)
 	eligible := slices.DeleteFunc(slices.Clone(gateways), func(gateway *endpoint) bool {
 		latency := l.gateways[gateway]
-		return latency.getMinimum() > lowest+max(nearMargin, lowest/8) && now.Sub(latency.chosenAt) < resampleInterval
+		return latency.getMinimum() > usual+max(nearMargin, usual/8) && now.Sub(latency.chosenAt) < resampleInterval
 	})
 	rand.Shuffle(len(eligible), func(i, j int) { eligible[i], eligible[j] = eligible[j], eligible[i] })
 	chosen := slices.MinFunc(eligible, func(a, b *endpoint) int { return cmp.Compare(a.pendingBidCount.Load(), b.pendingBidCount.Load()) })

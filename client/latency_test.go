@@ -75,6 +75,30 @@ func TestQueuesDoNotMakeAGatewayFar(t *testing.T) {
 	})
 }
 
+func TestBusyGatewayDoesNotKeepAnEqualOneOut(t *testing.T) {
+	busy, idle := &endpoint{}, &endpoint{}
+	latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
+	latencies.addSample(idle, 500*time.Millisecond)
+	latencies.addSample(busy, 100*time.Millisecond)
+	for range 50 {
+		latencies.addSample(busy, 500*time.Millisecond)
+	}
+	busy.pendingBidCount.Store(100)
+	require.Same(t, idle, latencies.preferNear([]*endpoint{busy, idle})[0])
+}
+
+func TestOverloadSendsNoBidToAnotherRegion(t *testing.T) {
+	near, far := &endpoint{}, &endpoint{}
+	latencies := submitLatencies{gateways: map[*endpoint]gatewayLatency{}}
+	near.addRoundTrip(2 * time.Millisecond)
+	far.addRoundTrip(80 * time.Millisecond)
+	latencies.addSample(near, time.Second)
+	near.pendingBidCount.Store(1000)
+	require.Same(t, near, latencies.preferNear([]*endpoint{far, near})[0])
+	near.markFailed()
+	require.Same(t, far, latencies.preferNear([]*endpoint{far, near})[0])
+}
+
 func TestReleasesAreReadFromNearGatewaysFirst(t *testing.T) {
 	far, near, failed, keyper := &endpoint{}, &endpoint{}, &endpoint{}, &endpoint{}
 	far.addRoundTrip(80 * time.Millisecond)
