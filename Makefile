@@ -46,7 +46,7 @@ dist:
 # Needs promtool.
 check-alerts:
 	promtool check rules --lint-fatal deploy/prometheus/alerts.yml
-	promtool test rules deploy/prometheus/alerts_test.yml
+	promtool test rules deploy/prometheus/*_test.yml
 
 # Needs systemd-analyze.
 check-units: build

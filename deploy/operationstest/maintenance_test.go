@@ -24,10 +24,13 @@ func TestEveryAlertHasAUnitTestAndARunbookEntry(t *testing.T) {
 	if len(alerts) == 0 {
 		t.Fatalf("%s has no alert", rulesFile)
 	}
-	for _, path := range []string{"../prometheus/alerts_test.yml", "../../docs/guides/runbook.md"} {
+	for name, text := range map[string][]byte{
+		"promtool's test suite": slices.Concat(d.readFile("../prometheus/alerts_test.yml"), d.readFile("../prometheus/stalls_test.yml")),
+		"the runbook":           d.readFile("../../docs/guides/runbook.md"),
+	} {
 		for _, alert := range alerts {
-			if !bytes.Contains(d.readFile(path), alert[1]) {
-				t.Errorf("%s does not mention %s", path, alert[1])
+			if !bytes.Contains(text, alert[1]) {
+				t.Errorf("%s does not mention %s", name, alert[1])
 			}
 		}
 	}

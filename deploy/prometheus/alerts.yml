@@ -1,6 +1,29 @@
-# Alerts for nodes that are scraped under the job "tuvalo", at least every 30 s.
+# Alerts for nodes that are scraped under the job "tuvalo", every 15 s.
 # docs/guides/runbook.md says what to do about each.
+# The alerts of a named market's gateway have the label "market".
 groups:
+  # A stall alerts after at most 8 s, plus the scrape interval, plus this group's interval, with any period.
+  - name: tuvalo-stalls
+    interval: 5s
+    rules:
+      # The highest round that had been due for 8 s when the node was scraped. A restarted node has 10 s to catch up.
+      - record: tuvalo:overdue_round
+        expr: >-
+          1 + floor((timestamp(tuvalo_period_seconds) - 8 - tuvalo_genesis_time_seconds) / tuvalo_period_seconds)
+          unless on (instance) tuvalo_node_retired == 1
+          unless on (instance) timestamp(process_start_time_seconds) - process_start_time_seconds < 10
+      - alert: TuvaloNoTriggers
+        expr: tuvalo_triggered_round < tuvalo:overdue_round and tuvalo_triggered_round > 0
+        labels: {severity: critical}
+        annotations: {summary: "The node has no trigger for a round that was due over 8 s ago."}
+      - alert: TuvaloReleasesStalled
+        expr: tuvalo_released_round < tuvalo:overdue_round and tuvalo_release_lag_rounds > 0
+        labels: {severity: critical}
+        annotations: {summary: "Rounds are triggered but not released."}
+      - alert: TuvaloOpeningStalled
+        expr: tuvalo_gateway_closed_round < tuvalo:overdue_round and tuvalo_gateway_closed_round < tuvalo_released_round
+        labels: {severity: critical}
+        annotations: {summary: "Rounds are released but not closed, so they cannot open."}
   - name: tuvalo
     rules:
       - alert: TuvaloNodeDown
@@ -23,21 +46,6 @@ groups:
         expr: tuvalo_node_retired == 1
         labels: {severity: info}
         annotations: {summary: "The node was removed from the roster and can be stopped."}
-      # Widen the range if the period exceeds 30 s.
-      - alert: TuvaloNoTriggers
-        expr: >-
-          changes(tuvalo_triggered_round[1m]) == 0 and tuvalo_triggered_round > 0
-          unless on (instance) tuvalo_node_retired == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "The node has received no trigger for over a minute."}
-      - alert: TuvaloReleasesStalled
-        expr: >-
-          tuvalo_release_lag_rounds > 0 and changes(tuvalo_released_round[1m]) == 0
-          unless on (instance) tuvalo_node_retired == 1
-        for: 1m
-        labels: {severity: critical}
-        annotations: {summary: "Rounds are triggered but not released."}
       - alert: TuvaloReleasesLate
         expr: >-
           increase(tuvalo_release_latency_seconds_count[5m]) > ignoring (le) increase(tuvalo_release_latency_seconds_bucket{le="2.048"}[5m])
@@ -167,6 +175,34 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "More than 5% of the rounds get no anchor."}
+      - alert: TuvaloAnchorsStopped
+        expr: >-
+          increase(tuvalo_gateway_anchors_total[45s]) == 0 and delta(tuvalo_gateway_closed_round[45s]) >= 3
+          and tuvalo_gateway_cutoff_margin_seconds > 0
+        labels: {severity: critical}
+        annotations: {summary: "Rounds close, but none gets an anchor."}
+      # A registry of up to three nodes never has a spare signer, so only the loss of one alerts.
+      - alert: TuvaloNoSpareAnchorSigners
+        expr: >-
+          (tuvalo_gateway_spare_anchor_signers < 0
+          or tuvalo_gateway_spare_anchor_signers == 0 and max_over_time(tuvalo_gateway_spare_anchor_signers[1d]) > 0)
+          and tuvalo_gateway_cutoff_margin_seconds > 0
+          unless on (instance) tuvalo_node_retired == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Anchors stop if one more registry node fails, or have stopped."}
+      # One gateway's offer is enough for an anchor.
+      - alert: TuvaloCutoffMarginTight
+        expr: >-
+          min by (job, market) ((tuvalo_gateway_needed_margin_seconds > 0) / (tuvalo_gateway_cutoff_margin_seconds > 0)) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Rounds need more than 80% of the market's cutoff margin."}
+      - alert: TuvaloIntakeLimited
+        expr: tuvalo_gateway_intake_limited == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The gateway refuses bids because a link or disk of its group is too slow."}
       - alert: TuvaloAnchorConflict
         expr: increase(tuvalo_gateway_conflicting_anchors_total[1h]) > 0
         labels: {severity: critical}

@@ -44,33 +44,6 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: info}
             exp_annotations: {summary: "The node was removed from the roster and can be stopped."}
-  - interval: 30s
-    input_series:
-      - {series: 'tuvalo_triggered_round{instance="healthy"}', values: '1+60x180'}
-      - {series: 'tuvalo_triggered_round{instance="failing"}', values: '60x180'}
-      - {series: 'tuvalo_triggered_round{instance="retired"}', values: '60x180'}
-      - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x180'}
-    alert_rule_test:
-      - eval_time: 61m
-        alertname: TuvaloNoTriggers
-        exp_alerts:
-          - exp_labels: {instance: failing, severity: critical}
-            exp_annotations: {summary: "The node has received no trigger for over a minute."}
-  - interval: 30s
-    input_series:
-      - {series: 'tuvalo_release_lag_rounds{instance="healthy"}', values: '1x180'}
-      - {series: 'tuvalo_release_lag_rounds{instance="failing"}', values: '1+60x180'}
-      - {series: 'tuvalo_release_lag_rounds{instance="retired"}', values: '1x180'}
-      - {series: 'tuvalo_released_round{instance="healthy"}', values: '1+60x180'}
-      - {series: 'tuvalo_released_round{instance="failing"}', values: '1x180'}
-      - {series: 'tuvalo_released_round{instance="retired"}', values: '1x180'}
-      - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x180'}
-    alert_rule_test:
-      - eval_time: 61m
-        alertname: TuvaloReleasesStalled
-        exp_alerts:
-          - exp_labels: {instance: failing, severity: critical}
-            exp_annotations: {summary: "Rounds are triggered but not released."}
   - interval: 1m
     input_series:
       - {series: 'tuvalo_release_latency_seconds_count{instance="healthy"}', values: '0+60x90'}
@@ -347,3 +320,59 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: critical}
             exp_annotations: {summary: "A gateway has had a false bid set anchored."}
+  - interval: 15s
+    input_series:
+      - {series: 'tuvalo_gateway_closed_round{instance="healthy"}', values: '0+15x20'}
+      - {series: 'tuvalo_gateway_closed_round{instance="failing"}', values: '0+15x20'}
+      - {series: 'tuvalo_gateway_closed_round{instance="off"}', values: '0+15x20'}
+      - {series: 'tuvalo_gateway_anchors_total{instance="healthy"}', values: '0+14x20'}
+      - {series: 'tuvalo_gateway_anchors_total{instance="failing"}', values: '0+15x4 60x15'}
+      - {series: 'tuvalo_gateway_anchors_total{instance="off"}', values: '0x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="healthy"}', values: '0.2x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="failing"}', values: '0.2x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="off"}', values: '0x20'}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TuvaloAnchorsStopped
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: critical}
+            exp_annotations: {summary: "Rounds close, but none gets an anchor."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_gateway_spare_anchor_signers{instance="healthy"}', values: '1x7 0x2'}
+      - {series: 'tuvalo_gateway_spare_anchor_signers{instance="small"}', values: '0x10'}
+      - {series: 'tuvalo_gateway_spare_anchor_signers{instance="failing"}', values: '1 0x9'}
+      - {series: 'tuvalo_gateway_spare_anchor_signers{instance="short"}', values: '-1x10'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="healthy"}', values: '0.2x10'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="small"}', values: '0.2x10'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="failing"}', values: '0.2x10'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="short"}', values: '0.2x10'}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: TuvaloNoSpareAnchorSigners
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: warning}
+            exp_annotations: {summary: "Anchors stop if one more registry node fails, or have stopped."}
+          - exp_labels: {instance: short, severity: warning}
+            exp_annotations: {summary: "Anchors stop if one more registry node fails, or have stopped."}
+  - interval: 1m
+    input_series:
+      - {series: 'tuvalo_gateway_needed_margin_seconds{instance="leader"}', values: '0.12x20'}
+      - {series: 'tuvalo_gateway_needed_margin_seconds{instance="follower"}', values: '0.19x20'}
+      - {series: 'tuvalo_gateway_needed_margin_seconds{instance="failing", market="close"}', values: '0.9x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="leader"}', values: '0.2x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="follower"}', values: '0.2x20'}
+      - {series: 'tuvalo_gateway_cutoff_margin_seconds{instance="failing", market="close"}', values: '1x20'}
+      - {series: 'tuvalo_gateway_intake_limited{instance="leader"}', values: '0x14 1 0x4'}
+      - {series: 'tuvalo_gateway_intake_limited{instance="failing", market="close"}', values: '1x20'}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: TuvaloCutoffMarginTight
+        exp_alerts:
+          - exp_labels: {market: close, severity: warning}
+            exp_annotations: {summary: "Rounds need more than 80% of the market's cutoff margin."}
+      - eval_time: 15m
+        alertname: TuvaloIntakeLimited
+        exp_alerts:
+          - exp_labels: {instance: failing, market: close, severity: warning}
+            exp_annotations: {summary: "The gateway refuses bids because a link or disk of its group is too slow."}

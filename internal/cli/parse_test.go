@@ -23,7 +23,7 @@ func TestParseTraderList(t *testing.T) {
 		"$1 50\n$2",
 		"sep=;\r\n$1;50\r\n$2;",
 		"\ufeff\"SEP=|\"\nName, legal|identity|rate\nAcme, Inc.|$1|50\n|$2|",
-		"Identity list, desk A;;\nExported 2027-01-08;;\n;;\n\"Name, legal\";Identity;Rate\nAcme;$1;50\n;$2;",
+		"Identity list, desk A;;\nExported 2027-01-08;;\n;;\n\"Name, legal\";Identity;Rate\nAcme;$1;50.0\n;$2;",
 		"Trader identity list\n\nidentity rate\n$1 50\n$2",
 		"Name,Bids per second,Identity,Desk\r\n\"Acme, Inc.\",50,$1,4\r\n,,,\r\n# left\r\n\"Two\nlines\",,$2,9\r\n",
 		"desk\tidentity\trate\n\t$1\t50\n7\t$2",

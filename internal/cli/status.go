@@ -22,10 +22,12 @@ const (
 )
 
 type nodeOutput struct {
-	Name  string       `json:"name"`
-	Role  network.Role `json:"role"`
-	URL   string       `json:"url"`
-	State string       `json:"state"`
+	Name string       `json:"name"`
+	Role network.Role `json:"role"`
+	// Market is set for the gateways of a named market.
+	Market string `json:"market,omitempty"`
+	URL    string `json:"url"`
+	State  string `json:"state"`
 	// Lag is the number of rounds by which the node is behind the network's trigger.
 	Lag           *uint64  `json:"lag,omitempty"`
 	Round         uint64   `json:"round"`
@@ -53,13 +55,15 @@ type statusOutput struct {
 	Threshold          int               `json:"threshold"`
 	SpareKeyperCount   int               `json:"spare_keypers"`
 	Committees         []committeeOutput `json:"committees"`
-	IncompleteRounds   roundRanges       `json:"incomplete_rounds,omitempty"`
-	Nodes              []nodeOutput      `json:"nodes"`
+	// IncompleteRounds are those of the selected market.
+	IncompleteRounds roundRanges          `json:"incomplete_rounds,omitempty"`
+	Nodes            []nodeOutput         `json:"nodes"`
+	Markets          []marketStatusOutput `json:"markets"`
 }
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "status", Short: "Show every node's state, lag and epoch, and the number of spare keypers", Args: cobra.NoArgs,
+		Use: "status", Short: "Show the state of every node and market, and how many more nodes may fail", Args: cobra.NoArgs,
 		Long: "The reports are the nodes' own and unsigned. The command fails only if no node answers.",
 	}
 	nodeTimeout := command.Flags().Duration("timeout", 3*time.Second, "how long to wait for a node")
@@ -103,9 +107,12 @@ func summarizeStatus(chain *network.Chain, servingVersion uint64, reports []clie
 			output.LastScheduledRound = max(output.LastScheduledRound, status.GetLastScheduledRound())
 			output.Epoch = max(output.Epoch, status.GetEpoch())
 			output.DKGPhase = cmp.Or(output.DKGPhase, status.GetDkg().GetPhase())
-			if ranges := status.GetIncompleteRounds(); len(ranges) > 0 {
-				output.IncompleteRounds = readRoundRanges(ranges)
-			}
+		}
+	}
+	output.Markets = summarizeMarkets(chain, reports)
+	for _, market := range output.Markets {
+		if market.ID == chain.MarketID {
+			output.IncompleteRounds = market.IncompleteRounds
 		}
 	}
 	for _, report := range reports {
@@ -115,8 +122,8 @@ func summarizeStatus(chain *network.Chain, servingVersion uint64, reports []clie
 			MissingCount: status.GetMissingRoundCount(), RaftState: status.GetRaftState(), Version: status.GetVersion(), Problems: status.GetProblems(),
 			PairingKernel: status.GetPairingKernel(), Warnings: status.GetWarnings(), ActiveFormat: status.GetActiveFormat(),
 		}
-		_, isListed := roster.FindMember(report.Role, report.Member.Identity)
-		entry.IsRemoved = !isListed
+		_, isListed := chain.SelectMarket(report.Market).FindMember(roster, report.Role, report.Member.Identity)
+		entry.Market, entry.IsRemoved = report.Market, !isListed
 		if report.Role == network.RoleRegistry {
 			entry.Round = status.GetTriggeredRound()
 		}
@@ -161,7 +168,7 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 		if entry.Lag != nil {
 			position = fmt.Sprintf("%d\t%d\t%d", entry.Round, *entry.Lag, entry.Epoch)
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.Name, entry.Role, entry.State, position, strings.Join(strings.Fields(strings.Join(notes, "; ")), " "))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.Name, entry.Role, entry.State, position, joinNotes(notes))
 	}
 	if err := table.Flush(); err != nil {
 		return err
@@ -174,6 +181,13 @@ func printStatus(command *cobra.Command, output statusOutput) error {
 	if len(output.IncompleteRounds) > 0 {
 		fmt.Fprintf(&text, "\nincomplete     rounds %s may lack acknowledged bids", output.IncompleteRounds)
 	}
-	return printResult(command, output, "%s\nnetwork        %s (roster version %d)\nround          %d (epoch %d), scheduled through %d\nDKG            %s\nspare keypers  %d (threshold %d)",
-		&text, output.NetworkID, output.RosterVersion, output.TriggeredRound, output.Epoch, output.LastScheduledRound, cmp.Or(output.DKGPhase, "unknown"), output.SpareKeyperCount, output.Threshold)
+	fmt.Fprintf(&text, "\nnetwork        %s (roster version %d)\n", output.NetworkID, output.RosterVersion)
+	fmt.Fprintf(&text, "round          %d (epoch %d), scheduled through %d\n", output.TriggeredRound, output.Epoch, output.LastScheduledRound)
+	fmt.Fprintf(&text, "DKG            %s\n", cmp.Or(output.DKGPhase, "unknown"))
+	fmt.Fprintf(&text, "spare keypers  %d (threshold %d)\n\n", output.SpareKeyperCount, output.Threshold)
+	writeMarketRows(table, output.Markets)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return printResult(command, output, "%s", strings.TrimSpace(text.String()))
 }

@@ -25,6 +25,8 @@ var (
 	separatorLinePattern = regexp.MustCompile(`(?i)^"?sep=([,;\t|])"?[,;\t ]*$`)
 	// identityPattern also matches a truncated identity, so that its line is never skipped as a title.
 	identityPattern = regexp.MustCompile(`[[:xdigit:]]{16}`)
+	// zeroFractionPattern matches the end of 50.0 but not of 1.000, whose point may separate thousands.
+	zeroFractionPattern = regexp.MustCompile(`\.00?$`)
 )
 
 // defaultRateName is the rate of a trader to whom the gateway's default applies.
@@ -217,7 +219,7 @@ func parseTrader(fields []string, defaultRate uint32) (client.Trader, error) {
 	if len(fields) == 2 && strings.EqualFold(fields[1], defaultRateName) {
 		return client.Trader{Identity: trader.Identity}, nil
 	}
-	rate, err := strconv.ParseUint(fields[1], 10, 32)
+	rate, err := strconv.ParseUint(zeroFractionPattern.ReplaceAllString(fields[1], ""), 10, 32)
 	if err != nil || len(fields) > 2 {
 		return trader, fmt.Errorf("rate %q is not one whole number without separators", strings.Join(fields[1:], " "))
 	}

@@ -97,6 +97,7 @@ func (r *Runtime) registerOperations() {
 		status, _ := process.NewStatus()
 		return float64(status.VmHWM)
 	})
+	r.registerScheduleMetrics()
 	r.Admin.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	r.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
 	r.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -119,7 +119,7 @@ func summarizeCoverage(isAnchored []bool, signerCount, threshold int) *tuvalov1.
 		}
 	}
 	if signerCount < threshold {
-		status.FailureCause = fmt.Sprintf("an anchor needs %d registry nodes, and this gateway reaches %d", threshold, signerCount)
+		status.FailureCause = fmt.Sprintf("an anchor needs %d registry nodes, and %d are reachable", threshold, signerCount)
 	} else if missingCount >= failureCount {
 		status.FailureCause = fmt.Sprintf("%d of the last %d rounds have no anchor", missingCount, recentCount)
 	}

@@ -16,5 +16,5 @@ func TestOnlyRecentRepeatedFailuresAreReported(t *testing.T) {
 
 	isAnchored[55] = false
 	require.Equal(t, "3 of the last 10 rounds have no anchor", summarizeCoverage(isAnchored, 4, 4).GetFailureCause())
-	require.Equal(t, "an anchor needs 4 registry nodes, and this gateway reaches 3", summarizeCoverage(nil, 3, 4).GetFailureCause())
+	require.Equal(t, "an anchor needs 4 registry nodes, and 3 are reachable", summarizeCoverage(nil, 3, 4).GetFailureCause())
 }

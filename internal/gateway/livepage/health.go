@@ -6,15 +6,12 @@ import (
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const (
-	// roundDeadline is the bound of promises 3 and 8. Beyond it a round is late.
-	roundDeadline = 3 * time.Second
-	// startTimeout is how long a gateway may take to connect before the page believes what it sees.
-	startTimeout = 10 * time.Second
-)
+// startTimeout is how long a gateway may take to connect before the page believes what it sees.
+const startTimeout = 10 * time.Second
 
 // groupState says how many nodes of one role this gateway reaches.
 type groupState struct {
@@ -67,7 +64,7 @@ func (s *server) assessHealth(state *snapshot, status *tuvalov1.NodeStatus, last
 	}
 	registryShortage := state.Registry.explainShortage("registry nodes")
 	period := time.Duration(state.PeriodMillis) * time.Millisecond
-	if time.Since(cmp.Or(lastReleaseAt, s.startedAt)) > period+roundDeadline {
+	if time.Since(cmp.Or(lastReleaseAt, s.startedAt)) > period+node.RoundDeadline {
 		cause := "no release has reached this gateway"
 		if state.TriggeredRound > state.ScheduledRound {
 			cause = "no key is scheduled for the due rounds"
@@ -76,7 +73,7 @@ func (s *server) assessHealth(state *snapshot, status *tuvalov1.NodeStatus, last
 	}
 	gatewayShortage := state.Gateways.explainShortage("voting gateways")
 	unclosedCount := status.GetUnclosedRoundCount()
-	if gatewayShortage != "" || unclosedCount > 1+uint64(roundDeadline/period) {
+	if gatewayShortage != "" || node.IsBacklogLate(s.Schedule.GetChain().Genesis, unclosedCount) {
 		cause := fmt.Sprintf("the gateways have not closed %d rounds whose keys are released", unclosedCount)
 		addFinding("not_opening", "rounds have stopped opening: "+cmp.Or(gatewayShortage, cause))
 	}
@@ -84,8 +81,8 @@ func (s *server) assessHealth(state *snapshot, status *tuvalov1.NodeStatus, last
 		addFinding("refusing", "bids are not being accepted: "+cause)
 	}
 	if status.GetIntakeLimited() {
-		addFinding("limited", "some bids are being refused: intake is limited by the link to "+
-			cmp.Or(status.GetIntakeLimitingPeer(), "the other gateways"))
+		addFinding("limited", "some bids are being refused: intake is limited by the link or disk of "+
+			cmp.Or(status.GetIntakeLimitingPeer(), "a gateway"))
 	}
 	if cause := status.GetAnchors().GetFailureCause(); cause != "" {
 		addFinding("unanchored", "rounds are not being anchored: "+cause)

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -151,7 +152,7 @@ func (s *server) describeRound(ctx context.Context, request *http.Request) ([]by
 		return nil, err
 	}
 	return json.Marshal(roundDetails{
-		State: stateOpened, Opening: opening, Late: opening.OpenedAt.After(opening.TriggerTime.Add(roundDeadline)),
+		State: stateOpened, Opening: opening, Late: opening.OpenedAt.After(opening.TriggerTime.Add(node.RoundDeadline)),
 		BidCount: root.BidCount, MayBeIncomplete: root.MayBeIncomplete,
 	})
 }
@@ -201,13 +202,20 @@ func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byt
 		err = receipt.Verify(chain)
 	}
 	if err != nil {
-		return nil, requestError{fmt.Errorf("this is not a valid receipt of this network: %w", err)}
+		return nil, requestError{fmt.Errorf("this is not a valid receipt of %s: %w", describeMarket(chain), err)}
 	}
 	verdict, err := s.findVerdict(ctx, receipt)
 	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(verdict)
+}
+
+func describeMarket(chain *network.Chain) string {
+	if len(chain.GetLatestRoster().Markets) == 0 {
+		return "this network"
+	}
+	return "market " + chain.GetMarketName()
 }
 
 func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (receiptVerdict, error) {

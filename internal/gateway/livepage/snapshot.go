@@ -6,6 +6,7 @@ import (
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -183,7 +184,7 @@ func (s *server) listRounds(reports []releasedriver.Report) []roundState {
 		// If this gateway's clock is slow, the time since the trigger's arrival is the better bound.
 		latency := max(report.Latency, report.ReleasedAt.Sub(s.Schedule.GetChain().Genesis.GetTriggerTime(report.Round)))
 		rounds[position].LatencyMillis = new(float64(latency.Microseconds()) / 1000)
-		rounds[position].IsLate = latency > roundDeadline
+		rounds[position].IsLate = latency > node.RoundDeadline
 		if position >= len(reports)-listedRounds {
 			if release, err := s.Releases.WaitRelease(ended, report.Round); err == nil {
 				rounds[position].Key = release.Key

@@ -120,7 +120,7 @@ function drawAnchors({ anchors = {}, cutoff_margin_ms: marginMs, needed_margin_m
   else setFigure("anchored", share, `${anchoredCount} of the last ${roundCount}`, anchoredCount < roundCount);
 
   const isMeasured = marginMs > 0 && neededMs > 0;
-  const detail = isMeasured ? `recent rounds needed up to ${formatCount(neededMs)}\u00a0ms` : "from a round's cutoff to its due time";
+  const detail = isMeasured ? `this gateway recently needed up to ${formatCount(neededMs)}\u00a0ms` : "from a round's cutoff to its due time";
   setFigure("margin", `${formatCount(marginMs)}\u00a0ms`, detail, isMeasured && neededMs > marginMs && anchoredCount < roundCount);
 }
 

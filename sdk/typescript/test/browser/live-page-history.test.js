@@ -36,10 +36,11 @@ test("without enough registry nodes for anchors, the page and status say so", as
   await waitForText("#spare-registry-detail", /3 of 3 up, 2 needed; 0 spare for anchors/);
   process.kill(registries[2].pid, "SIGSTOP");
   try {
-    await waitForText("#notice", /Rounds are not being anchored: an anchor needs 3 registry nodes, and this gateway reaches 2/);
+    await waitForText("#notice", /Rounds are not being anchored: an anchor needs 3 registry nodes, and 2 are reachable/);
     await waitForText("#spare-registry-detail", /1 short for anchors/);
     await waitForText("#anchored", /^\d\d?%$/);
-    assert.match(await devnet.runTuvalo("status --timeout 1s"), /gateway-0 .*rounds are not being anchored/);
+    const expected = /^gateway-0 .*rounds are not being anchored[^]*^default +unanchored +1 +\d+\/\d+ +-1 +200ms +\d+ms/m;
+    await waitUntil(`status matches ${expected}`, async () => expected.test(await devnet.runTuvalo("status --timeout 1s")));
   } finally {
     process.kill(registries[2].pid, "SIGCONT");
   }

@@ -32,7 +32,7 @@ async function assertRoundIsShown(round) {
 
 before(async () => {
   browser = await launchBrowser();
-  devnet = await startDevnet({ gatewayCount: 1 });
+  devnet = await startDevnet({ gatewayCount: 1, markets: "close" });
   [gateway] = devnet.gateways;
   ({ page, waitForText, checkReceipt } = await openLivePage(browser, gateway.url, { viewport: { width: 360, height: 640 } }));
 });
@@ -95,6 +95,31 @@ test("a verdict is shown only beside its own receipt", async () => {
   const [round] = await waitForText("#latest-round", /\d+/);
   await waitUntil("two more rounds are released", async () => Number(await page.textContent("#latest-round")) > Number(round) + 1);
   assert.match(await page.textContent("#receipt-message"), /not a valid receipt/);
+});
+
+test("a receipt with an altered trigger time is refused", async () => {
+  await checkReceipt({ ...receipt, trigger_time: "2031-01-01T00:00:00Z" }, /not a valid receipt.*trigger.time/);
+});
+
+test("each market has its own page, which refuses the receipts of another", async () => {
+  const other = JSON.parse(await devnet.runTuvalo("bid submit --market close --key trader.key --round +4 --json", "7"));
+  await checkReceipt(other, /not a valid receipt of market default/);
+  await page.click("#markets a:text('close')");
+  await waitForText("#source", /^close-gateway-0 · market close/);
+  await checkReceipt(receipt, /not a valid receipt of market close/);
+  await checkReceipt(other, new RegExp(`is in round ${other.round}`));
+  await lookUpRound(receipt.round);
+  await assertRoundIsShown(receipt.round);
+  assert.equal(await page.textContent("#round-bids"), "0");
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("#round-proof")]);
+  assert.match(await devnet.runTuvalo(`verify --market close ${await download.path()}`), new RegExp(`round ${receipt.round} opened by`));
+  await page.click("#markets a:text('default')");
+  await waitForText("#source", /^gateway-0 · market default/);
+
+  const status = JSON.parse(await devnet.runTuvalo("status --json"));
+  assert.deepEqual(status.markets.map(({ market }) => market), ["default", "close"]);
+  const { market, removed } = status.nodes.at(-1);
+  assert.deepEqual({ market, removed }, { market: "close", removed: undefined });
 });
 
 test("the text output of a submission gets the command that prints a receipt", async () => {

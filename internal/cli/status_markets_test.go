@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestMarketHealthNamesItsCause(t *testing.T) {
+	chain := networktest.New(t, networktest.Options{}).Chain
+	for _, test := range []struct {
+		health string
+		causes []string
+		mutate func(reports []client.NodeReport)
+	}{
+		{healthOK, nil, func(reports []client.NodeReport) { reports[1].Status.Anchors.FailureCause = "cut off" }},
+		{healthUnanchored, []string{"late"}, func(reports []client.NodeReport) {
+			reports[0].Status.Anchors.FailureCause, reports[1].Status.Anchors.FailureCause = "late", "late"
+		}},
+		{healthLimited, []string{"intake is limited by the link or disk of gateway-2"}, func(reports []client.NodeReport) {
+			reports[0].Status.IntakeLimited, reports[0].Status.IntakeLimitingPeer = true, "gateway-2"
+		}},
+		{healthNotOpening, []string{"9 released rounds are not closed"}, func(reports []client.NodeReport) { reports[0].Status.UnclosedRoundCount = 9 }},
+		{healthNotOpening, []string{"the gateways have no leader"}, func(reports []client.NodeReport) { reports[0].Status.RaftState = "follower" }},
+		{healthNotOpening, []string{"1 gateways can vote, and 2 are needed"}, func(reports []client.NodeReport) {
+			reports[1].Err, reports[2].Status.RaftState = errors.New("unreachable"), "recovering"
+		}},
+	} {
+		reports := make([]client.NodeReport, 3)
+		for index, state := range []string{"leader", "follower", "follower"} {
+			reports[index] = client.NodeReport{Role: network.RoleGateway, Status: &tuvalov1.NodeStatus{
+				RaftState: state, NeededMarginMs: uint32(90 + 40*index),
+				Anchors: &tuvalov1.AnchorStatus{RoundCount: 60, AnchoredCount: uint32(58 - index), SignerCount: uint32(5 - index), Threshold: 4},
+			}}
+		}
+		test.mutate(reports)
+		market := summarizeMarkets(chain, reports)[0]
+		require.Equal(t, test.health, market.Health)
+		require.Equal(t, test.causes, market.Causes)
+		require.Equal(t, []int{58, 1, 90}, []int{int(market.AnchoredCount), *market.SpareSignerCount, *market.NeededMarginMillis})
+	}
+}
