@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"connectrpc.com/connect"
@@ -47,9 +48,11 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := s.cancelOnFullDisk(ctx)
+	defer cancel()
 	proofs, err := s.proofs.WaitProofs(ctx, first, int(min(max(request.Msg.GetCount(), 1), maxResponseProofs)))
 	if err != nil {
-		return nil, convertError(err)
+		return nil, convertError(cmp.Or(context.Cause(ctx), err))
 	}
 	anchors, err := s.anchors.ListAnchors(ctx, first, len(proofs))
 	if err != nil {

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -26,6 +28,24 @@ const (
 func reserveSpace(runtime *node.Runtime) {
 	runtime.Data.EnableReserve("replication", "rounds", "schedule", "history", "history/bids", "history/archive", "history/ids")
 	runtime.Go("disk reserve", runtime.Data.KeepReserve)
+}
+
+// cancelOnFullDisk ends a call that waits for the log while this gateway cannot store it, so that the
+// caller tries another one. A call for what the gateway already has is over before the first check.
+func (g *gateway) cancelOnFullDisk(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var checks sync.WaitGroup
+	checks.Go(func() {
+		for wakeup.Sleep(ctx, spacePollInterval) {
+			if g.runtime.Data.IsBlocked() {
+				cancel(replication.ErrDiskFull)
+			}
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		checks.Wait()
+	}
 }
 
 // spaceMonitor turns the disks' free space into limits on new bids.

@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/admission"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -74,6 +75,9 @@ func (s bidService) SubmitBids(
 func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
 	start := time.Now()
 	rosterVersion, err := s.findRosterVersion()
+	if s.runtime.Data.IsBlocked() {
+		err = replication.ErrDiskFull
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
 	}

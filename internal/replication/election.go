@@ -49,8 +49,9 @@ func (r *replica) forgetLeader() {
 	_ = r.node.ForgetLeader() // Fails only with lease-based reads.
 }
 
+// isDiskStalled needs a timeout only for a slow disk. A full one says so itself.
 func (r *replica) isDiskStalled() bool {
-	return r.storage.getAppendDuration() > diskStallTimeout
+	return r.storage.getAppendDuration() > diskStallTimeout || r.group.config.Directory.IsBlocked()
 }
 
 // checkDiskStall deposes a leader that still sends heartbeats but cannot apply.
@@ -58,6 +59,8 @@ func (r *replica) checkDiskStall() {
 	if r.isDiskStalled() && len(listVoters(r.membership)) > 1 {
 		r.log.Error("stepping down: the Raft log write is stalled", "duration", r.storage.getAppendDuration())
 		r.advanceTerm(r.term + 1)
+		// The followers may commit them, but this replica applies only what it has stored.
+		r.pending.abandonProposals()
 	}
 }
 

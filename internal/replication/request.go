@@ -20,6 +20,7 @@ var (
 	ErrOverloaded     = errors.New("replication queue is full")
 	ErrUnknownOutcome = errors.New("outcome of the replicated command is unknown")
 	ErrUnavailable    = errors.New("replica is stopped or is replacing its files")
+	ErrDiskFull       = errors.New("this node's disk is full, so it cannot follow the log")
 )
 
 // outcome is the first byte of the response to a forwarded request.
@@ -80,8 +81,12 @@ func (g *Group) WaitReadIndex(ctx context.Context) error {
 		if appliedIndex >= binary.BigEndian.Uint64(result) {
 			return nil
 		}
+		if g.config.Directory.IsBlocked() {
+			return ErrDiskFull
+		}
 		select {
 		case <-changed:
+		case <-time.After(tickInterval):
 		case <-g.stopped:
 			return ErrUnavailable
 		case <-ctx.Done():

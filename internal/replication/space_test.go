@@ -3,9 +3,13 @@ package replication
 import (
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -95,6 +99,26 @@ func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 		})
 		c.waitUntil("the removal of damaged files during the transfer", isRemoved)
 		c.network.heal()
+		c.checkConverged()
+	})
+}
+
+func TestLeaderWithAFullDiskHoldsUpNoRequest(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		c.nodes[leader].directory.RetryWhileFull(c.t.Context())
+		c.nodes[leader].disk.SetHook(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		start, follower := time.Now(), c.listOthers(leader)[0]
+		_, _, _ = c.tryPropose(follower) // Its outcome is unknown.
+		c.propose(follower, 1)
+		require.ErrorIs(c.t, c.getGroup(leader).WaitReadIndex(c.t.Context()), ErrDiskFull)
+		require.Less(c.t, time.Since(start), time.Second/2, "virtual time")
+		c.nodes[leader].disk.SetHook(nil)
 		c.checkConverged()
 	})
 }

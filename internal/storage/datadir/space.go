@@ -46,12 +46,16 @@ func (d *Directory) IsFull() bool {
 	return d.space.waiterCount.Load() > 0 || d.space.reserve.isDepleted.Load()
 }
 
+// IsBlocked reports whether the reserve is used up, so that even the log's writes wait for space.
+func (d *Directory) IsBlocked() bool { return d.space.blockedCount.Load() > 0 }
+
 // retryingFS repeats the operations that can run out of space.
 type retryingFS struct {
 	vfs.FS
-	reserve     reserve
-	isRetrying  atomic.Bool
-	waiterCount atomic.Int64
+	reserve    reserve
+	isRetrying atomic.Bool
+	// blockedCount of the waiting operations are not of CategoryBulk.
+	waiterCount, blockedCount atomic.Int64
 }
 
 func (r *retryingFS) tryOperation(category vfs.DiskWriteCategory, operation func() error) error {
@@ -72,6 +76,10 @@ func (r *retryingFS) retryOperation(category vfs.DiskWriteCategory, operation fu
 	}
 	r.waiterCount.Add(1)
 	defer r.waiterCount.Add(-1)
+	if category != CategoryBulk {
+		r.blockedCount.Add(1)
+		defer r.blockedCount.Add(-1)
+	}
 	for ; isOutOfSpace(err) && r.isRetrying.Load(); err = r.tryOperation(category, operation) {
 		time.Sleep(spaceRetryInterval)
 	}
