@@ -43,7 +43,7 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 func newStoreCommand() *cobra.Command {
 	verify := &cobra.Command{
 		Use: "verify [DATA_DIRECTORY]", Short: "Check a stopped node's data directory and name what is damaged", Args: cobra.MaximumNArgs(1),
-		Long: "Needs only read access. With --config it also runs the node's start-up on a copy in memory, which checks\n" +
+		Long: "Needs only read access. With --config it also runs the node, without a network, on a copy in memory, which checks\n" +
 			"the keys, the certificate and the network file against the data. A started node repairs damage from its peers.",
 	}
 	configPath := verify.Flags().String("config", "", "take the data directory from this configuration `FILE`")

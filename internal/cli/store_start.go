@@ -8,6 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,7 +18,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -24,28 +29,50 @@ var NodeSetups = map[network.Role]func(*node.Runtime) error{
 	network.RoleRegistry: registry.Setup, network.RoleKeyper: keyper.Setup, network.RoleGateway: gateway.Setup,
 }
 
-// simulateStart runs a node's real setup on overlay and stops before its first task, so that the two
-// can never check different things. It returns the damage that the setup logs, or the error that ends it.
+// simulatedRunDuration covers the first pass of a node's periodic tasks.
+const simulatedRunDuration = time.Second
+
+// simulateStart runs the real node on overlay and without a network, so that the two can never check
+// different things. It returns the damage that the setup logs, or the error that ends the node.
 func simulateStart(
 	ctx context.Context,
 	role network.Role,
 	config node.Config,
 	overlay vfs.FS,
 ) (damages []datadir.Damage, err error) {
-	// The configured addresses may belong to another machine. Nothing accepts a connection on these.
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	// The configured addresses may belong to another machine. No other node knows these.
 	const anyPort = "127.0.0.1:0"
 	config.PeerListen, config.PublicListen, config.AdminListen, config.LogLevel = anyPort, anyPort, anyPort, slog.LevelError
-	environment, errSetUp := node.NewEnvironment(), errors.New("the setup has succeeded")
+	environment := node.NewEnvironment()
 	environment.FS = overlay
+	environment.Dial = func(context.Context, string) (net.Conn, error) { return nil, errors.New("the start is simulated") }
+	errStarted := errors.New("the node has started")
 	var log bytes.Buffer
+	var setupLogSize int
 	err = node.Run(ctx, role, config, environment, func(runtime *node.Runtime) error {
 		runtime.Log = slog.New(slog.NewJSONHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn}))
-		return cmp.Or(NodeSetups[role](runtime), errSetUp)
+		runtime.Go("simulated start", func(ctx context.Context) error {
+			for wakeup.Sleep(ctx, simulatedRunDuration) {
+				if !slices.ContainsFunc(runtime.GetStatus().GetProblems(), replication.IsReplayProblem) {
+					return errStarted
+				}
+			}
+			return nil
+		})
+		// What the tasks log is about the missing network.
+		defer func() { setupLogSize = log.Len() }()
+		return NodeSetups[role](runtime)
 	})
-	if !errors.Is(err, errSetUp) {
+	if errors.Is(err, errStarted) {
+		err = datadir.CheckWritable(config.DataDirectory, config.KeyDirectory) // The overlay allows any write.
+	}
+	if err != nil {
 		return nil, fmt.Errorf("the node would not start: %w", err)
 	}
-	for line := range bytes.Lines(log.Bytes()) {
+	for line := range bytes.Lines(log.Bytes()[:setupLogSize]) {
 		var record struct{ Msg, File, Error string }
 		if err := json.Unmarshal(line, &record); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,7 +15,11 @@ const (
 	waitingLogInterval   = 30 * time.Second
 
 	waitingForLeader = "waiting for a leader"
+	waitingForReplay = "replaying the log"
 )
+
+// IsReplayProblem reports whether a problem in a node's status ends with the Status.Waiting of a replay.
+func IsReplayProblem(problem string) bool { return strings.HasSuffix(problem, waitingForReplay) }
 
 type waitingState struct {
 	// waitingSince is zero while the replica is caught up and has a leader.
@@ -27,7 +32,7 @@ func (r *replica) describeWaiting() string {
 	case r.isCaughtUp:
 		return ""
 	case r.isReplaying():
-		return "replaying the log"
+		return waitingForReplay
 	case r.witnessed.isPending:
 		return "waiting for a majority of the registry to name the current generation"
 	case r.isObsolete(r.membership):

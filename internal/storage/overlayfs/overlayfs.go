@@ -2,13 +2,14 @@
 //
 // The overlay is a file system in memory. Each file of the directory starts as a link: a small file
 // that names the original. Reads follow it, and the first write replaces it with a copy. Renames and
-// removals move only links, so they need no code here.
+// removals move only links.
 package overlayfs
 
 import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -45,6 +46,8 @@ func (o *overlay) addDirectory(directory string) error {
 		// Stat follows an operator's symbolic link to another disk. Only root can read lost+found.
 		info, err := os.Stat(path)
 		switch {
+		case errors.Is(err, fs.ErrNotExist) && entry.Type() == fs.ModeSymlink:
+			err = fmt.Errorf("%s is a symbolic link whose target does not exist", path)
 		case errors.Is(err, fs.ErrNotExist):
 			continue // A running process has removed it. Lock will report that process.
 		case err != nil || datadir.IsFileSystemEntry(entry.Name()):
@@ -61,7 +64,7 @@ func (o *overlay) addDirectory(directory string) error {
 }
 
 func (o *overlay) writeFile(name string, data []byte) error {
-	file, err := o.Create(name, vfs.WriteCategoryUnspecified)
+	file, err := o.FS.Create(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -91,6 +94,28 @@ func (o *overlay) copyOriginal(name string) error {
 		return err
 	}
 	return o.writeFile(name, data)
+}
+
+// checkNoDirectory makes up for the file system in memory, which lets a file replace a directory.
+func (o *overlay) checkNoDirectory(name string) error {
+	if info, err := o.FS.Stat(name); err == nil && info.IsDir() {
+		return &fs.PathError{Op: "open", Path: name, Err: syscall.EISDIR}
+	}
+	return nil
+}
+
+func (o *overlay) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := o.checkNoDirectory(name); err != nil {
+		return nil, err
+	}
+	return o.FS.Create(name, category)
+}
+
+func (o *overlay) Rename(oldName, newName string) error {
+	if err := o.checkNoDirectory(newName); err != nil {
+		return err
+	}
+	return o.FS.Rename(oldName, newName)
 }
 
 func (o *overlay) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -123,6 +148,9 @@ func (o *overlay) ReuseForWrite(oldName, newName string, category vfs.DiskWriteC
 
 // Lock takes a read lock on the original, which excludes a running process and needs no write access.
 func (o *overlay) Lock(name string) (io.Closer, error) {
+	if err := o.checkNoDirectory(name); err != nil {
+		return nil, err
+	}
 	path, isLink := o.findOriginal(name)
 	if !isLink {
 		return io.NopCloser(nil), nil // No process holds a file that does not exist.
