@@ -103,12 +103,12 @@ func (k *keyConnections) connectGateway(ctx context.Context, gateway *endpoint, 
 	k.rotations.LoadOrStore(gateway.member, rotation)
 }
 
-// requestKeys calls request concurrently for every maxWindowKeys of bids, each on the next connection, and concatenates the keys.
-func (r *connectionRotation) requestKeys(ctx context.Context, bids []*heldBid,
-	request func(context.Context, *endpoint, []*heldBid) ([]byte, error),
+// requestKeys calls request concurrently for every maxWindowKeys of indexes, each on the next connection, and concatenates the keys.
+func (r *connectionRotation) requestKeys(ctx context.Context, indexes []uint32,
+	request func(context.Context, *endpoint, []uint32) ([]byte, error),
 ) ([]byte, error) {
 	requests, ctx := errgroup.WithContext(ctx)
-	chunks := slices.Collect(slices.Chunk(bids, maxWindowKeys))
+	chunks := slices.Collect(slices.Chunk(indexes, maxWindowKeys))
 	keys := make([][]byte, len(chunks))
 	for index, chunk := range chunks {
 		connection := r.getNextEndpoint()

@@ -81,11 +81,11 @@ func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 
 	live := newOpening(exchange, n.GetEntry(2), 2, c.bulkNodes.getMembers(network.RoleGateway), newThrottle(unlimited))
 	wait.Until(t, wait.NewCheck("the connections are established", func() bool { return live.getRotation(live.gateways[0]) != nil }))
-	bids := make([]*heldBid, keyConnectionCount*maxWindowKeys-1)
+	bids := make([]uint32, keyConnectionCount*maxWindowKeys-1)
 	for index := range bids {
-		bids[index] = &heldBid{index: uint32(index)}
+		bids[index] = uint32(index)
 	}
-	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), bids)
+	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), keyPart{indexes: bids})
 	require.NoError(t, err)
 	require.Len(t, keys, len(bids)*keypool.KeySize)
 	for index := range bids {

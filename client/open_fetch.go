@@ -29,7 +29,8 @@ const (
 
 // bidRange is consecutive sealed bids of a round.
 type bidRange struct {
-	bids   []heldBid
+	data   []byte
+	sizes  []uint32
 	hashes []network.Hash
 }
 
@@ -94,8 +95,8 @@ func (f *fetcher) fetchRange(ctx context.Context, gateway *endpoint, firstIndex 
 		return bidRange{}, err
 	}
 	fetched, err := parseRange(target, response.Msg.GetSealedBids(), response.Msg.GetSizes())
-	if err == nil && len(fetched.bids) != count {
-		err = fmt.Errorf("answer has %d sealed bids, expected %d", len(fetched.bids), count)
+	if err == nil && len(fetched.sizes) != count {
+		err = fmt.Errorf("answer has %d sealed bids, expected %d", len(fetched.sizes), count)
 	}
 	return fetched, markInvalid(err)
 }
@@ -105,7 +106,7 @@ func parseRange(target *bid.Target, data []byte, sizes []uint32) (parsed bidRang
 	if len(sizes) > maxFetchBids {
 		return parsed, fmt.Errorf("answer has %d sealed bids, limit %d", len(sizes), maxFetchBids)
 	}
-	parsed = bidRange{make([]heldBid, len(sizes)), make([]network.Hash, len(sizes))}
+	parsed = bidRange{data, sizes, make([]network.Hash, len(sizes))}
 	for index, size := range sizes {
 		if uint64(size) > uint64(len(data)) {
 			return parsed, fmt.Errorf("sealed bid %d has the size %d, but %d bytes remain", index, size, len(data))
@@ -118,7 +119,7 @@ func parseRange(target *bid.Target, data []byte, sizes []uint32) (parsed bidRang
 			return parsed, fmt.Errorf("bid %s is for round %d in epoch %d, expected round %d in epoch %d",
 				sealed.ID, sealed.Round, sealed.Epoch, target.Round, target.Epoch)
 		}
-		parsed.bids[index].buffer, parsed.hashes[index], data = sealed.Bytes(), sealed.ComputeHash(), data[size:]
+		parsed.hashes[index], data = sealed.ComputeHash(), data[size:]
 	}
 	if len(data) > 0 {
 		return parsed, fmt.Errorf("%d bytes follow the last sealed bid", len(data))

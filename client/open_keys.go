@@ -9,6 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 )
 
 const (
@@ -33,9 +34,39 @@ type deriver struct {
 	opening *opening
 	job     job
 	workers []keyWorker
-	// requestedCount of the table's leaders are in parts.
+	// requestedCount of the table's key sources are in parts.
 	requestedCount int
-	decryptions    []*keypool.Job
+	// answers wait here until the round has all its bids.
+	answers     []keyAnswer
+	decryptions []*keypool.Job
+}
+
+// keyPart names the bids whose keys one request asks for.
+type keyPart struct {
+	indexes []uint32
+	// held has only these bids.
+	held heldBids
+}
+
+// newKeyPart copies, so that the part keeps no outgrown array of the table alive.
+func newKeyPart(all *heldBids, indexes []uint32) keyPart {
+	bids := convert.Map(indexes, func(index uint32) heldBid { return all.bids[index] })
+	return keyPart{slices.Clone(indexes), heldBids{all.ranges, bids}}
+}
+
+func (p keyPart) encodeEncapsulations() []byte {
+	data := make([]byte, 0, len(p.indexes)*keypool.EncapsulationSize)
+	for position := range uint32(len(p.indexes)) {
+		id := p.held.getEncapsulation(position)
+		data = keypool.AppendEncapsulation(data, id.trader, id.point)
+	}
+	return data
+}
+
+type keyAnswer struct {
+	indexes []uint32
+	keys    []byte
+	worker  int
 }
 
 func newDeriver(o *opening) *deriver {
@@ -49,7 +80,7 @@ func newDeriver(o *opening) *deriver {
 }
 
 func (d *deriver) hasAllKeys() bool {
-	return d.requestedCount == len(d.opening.table.leaders) && d.job.scheduler.HasAllAnswers()
+	return d.requestedCount == len(d.opening.table.keySources) && d.job.scheduler.HasAllAnswers()
 }
 
 func (d *deriver) handleRoundKey() error {
@@ -66,7 +97,7 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 	mayBePartial := hasAllBids || (o.roundKey.Get() != nil && o.fetcher.job.scheduler.HasAllAnswers())
 	unfetchedCount := int(o.fetcher.bidCount) - len(o.table.bids)
 	hasDistantGateway := slices.ContainsFunc(o.gateways, func(gateway *endpoint) bool { return o.getRotation(gateway) != nil })
-	for remaining := o.table.leaders[d.requestedCount:]; len(remaining) > 0; remaining = o.table.leaders[d.requestedCount:] {
+	for remaining := o.table.keySources[d.requestedCount:]; len(remaining) > 0; remaining = o.table.keySources[d.requestedCount:] {
 		share := (len(remaining) + unfetchedCount) / (partsPerWorker * len(d.workers))
 		size := min(max(share/minPartKeys, 1)*minPartKeys, maxPartKeys)
 		if size < maxPartKeys && hasDistantGateway {
@@ -76,25 +107,29 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 		if (size < maxPartKeys && !isDue) || (len(remaining) < size && !mayBePartial) {
 			return
 		}
-		bids := remaining[:min(size, len(remaining))]
-		d.requestedCount += len(bids)
-		d.job.addPart(ctx, len(bids), func(partContext context.Context, worker int) (func(), error) {
-			keys, err := d.workers[worker].deriveKeys(ctx, partContext, bids)
-			if err == nil && len(keys) != len(bids)*keypool.KeySize {
-				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), len(bids)))
+		size = min(size, len(remaining))
+		part := newKeyPart(&o.table.heldBids, remaining[:size])
+		d.requestedCount += size
+		d.job.addPart(ctx, size, func(partContext context.Context, worker int) (func(), error) {
+			keys, err := d.workers[worker].deriveKeys(ctx, partContext, part)
+			if err == nil && len(keys) != size*keypool.KeySize {
+				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), size))
 			}
-			return func() { d.startDecryption(ctx, bids, keys, worker) }, err
+			return func() { d.answers = append(d.answers, keyAnswer{part.indexes, keys, worker}) }, err
 		})
 	}
 }
 
-// startDecryption uses the pool, ahead of its pairings. With a goroutine per part, a large round's
+// startDecryptions uses the pool, ahead of its pairings. With a goroutine per part, a large round's
 // decryptions would keep the next answers from being read, and their workers would look slow.
-func (d *deriver) startDecryption(ctx context.Context, bids []*heldBid, keys []byte, worker int) {
-	priority := keypool.NewPriority(d.opening.target.Round, true, len(bids), time.Time{})
-	d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) {
-		decryptLeaders(bids, keys, worker)
-	}))
+func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
+	for _, answer := range d.answers {
+		priority := keypool.NewPriority(d.opening.target.Round, true, len(answer.indexes), time.Time{})
+		d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) {
+			bids.decryptKeySources(answer.indexes, answer.keys, answer.worker)
+		}))
+	}
+	d.answers = nil
 }
 
 func (d *deriver) handleError(worker int, err error) error {

@@ -42,7 +42,7 @@ func newConflictError(format string, values ...any) error {
 //  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go).
 //  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
 //  3. Their keys are requested in parts, which wait at the workers for the round key (open_keys.go).
-//  4. Each key decrypts its bids, and the client itself decides on those that fail (open_table.go).
+//  4. Each key decrypts its bids, and the client itself decides on those that fail (open_decrypt.go).
 //
 // One goroutine owns the state. The others perform I/O or computation, and send it events.
 type opening struct {
@@ -70,11 +70,12 @@ type opening struct {
 	evidence *roundEvidence
 	// release is set only after evidence.
 	release *network.Release
-	// bids has been checked against bidSet, and has its payloads once isDecrypted is set.
-	bids                                  []OpenedBid
-	isChecking, isDecrypting, isDecrypted bool
-	refused                               refusals
-	lastError                             timedError
+	// bids is set once table has them all, and isChecked once they have been compared with bidSet.
+	bids                                             *decryptedBids
+	isChecking, isChecked, isDecrypting, isDecrypted bool
+
+	refused   refusals
+	lastError timedError
 }
 
 func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, gateways []*endpoint, throttle *throttle) *opening {
@@ -188,7 +189,10 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 		o.fetcher.job.scheduler.Finish()
 		o.tasks.Go(func() { o.checkBids(ctx) })
 	}
-	if o.bids != nil && o.deriver.hasAllKeys() && o.roundKey.Get() != nil && !o.isDecrypting {
+	if o.bids != nil {
+		o.deriver.startDecryptions(ctx, o.bids)
+	}
+	if o.isChecked && o.deriver.hasAllKeys() && o.roundKey.Get() != nil && !o.isDecrypting {
 		o.isDecrypting = true
 		o.deriver.job.scheduler.Finish()
 		o.tasks.Go(func() { o.finishDecryption(ctx) })
@@ -198,7 +202,9 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 
 // checkBids compares the fetched bids with the signed set. With a cutoff margin it ends before the trigger.
 func (o *opening) checkBids(ctx context.Context) {
-	tree, bids := o.table.seal()
+	bids := newDecryptedBids(o.table)
+	o.sendEvent(ctx, func() error { o.bids = bids; return nil })
+	tree := o.table.buildTree()
 	computed, duplicateError := tree.ComputeBidSet(o.target.Round), tree.CheckDistinct(o.target.Round)
 	o.sendEvent(ctx, func() error {
 		if computed != o.bidSet.BidSet {
@@ -208,7 +214,7 @@ func (o *opening) checkBids(ctx context.Context) {
 		if duplicateError != nil {
 			return newConflictError("bid set of gateway %s: %w", o.bidSet.Gateway, duplicateError)
 		}
-		o.bids = bids
+		o.isChecked = true
 		return nil
 	})
 }
@@ -219,10 +225,10 @@ func (o *opening) finishDecryption(ctx context.Context) {
 			return
 		}
 	}
-	failed := o.table.collectPayloads(o.bids)
+	failed := o.bids.decryptRemainingBids()
 	// A trader can cause many second checks, so they do not go before the next round's keys.
 	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())
-	lyingWorkers, err := decideFailedBids(ctx, o.exchange.keyPool, priority, o.roundKey.Get().Opener, failed, o.bids)
+	lyingWorkers, err := o.bids.decideFailedBids(ctx, o.exchange.keyPool, priority, o.roundKey.Get().Opener, failed)
 	o.sendEvent(ctx, func() error {
 		for worker := range lyingWorkers {
 			o.deriver.suspendWorker(worker)
@@ -236,8 +242,8 @@ func (o *opening) createResult() *EarlyRound {
 	roundKey := o.roundKey.Get()
 	return &EarlyRound{client: o.exchange.client, watchEnded: make(chan struct{}), OpenedRound: OpenedRound{
 		Release: network.Release{Round: o.target.Round, Epoch: o.target.Epoch, Key: roundKey.Key},
-		Root:    o.evidence.root, BidSet: *o.bidSet, Anchor: o.evidence.anchor, Bids: o.bids,
-		held: o.table.bids, opener: roundKey.Opener,
+		Root:    o.evidence.root, BidSet: *o.bidSet, Anchor: o.evidence.anchor, Bids: o.bids.opened,
+		decrypted: *o.bids, opener: roundKey.Opener,
 	}}
 }
 

@@ -28,9 +28,9 @@ const (
 type keyWorker struct {
 	name    string
 	profile *scheduler.Profile
-	// deriveKeys waits for the round key and returns the concatenated keys of bids.
+	// deriveKeys waits for the round key and returns the concatenated keys of part.
 	// roundContext lasts as long as the opening, and ctx as long as the request.
-	deriveKeys func(roundContext, ctx context.Context, bids []*heldBid) ([]byte, error)
+	deriveKeys func(roundContext, ctx context.Context, part keyPart) ([]byte, error)
 }
 
 // profileKey names a worker in one kind of job. Replayed rounds queue behind
@@ -52,11 +52,11 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	}
 	distances := convert.Map(o.gateways, o.exchange.client.distances.getDistance)
 	for index, gateway := range o.gateways {
-		deriveKeys := func(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
+		deriveKeys := func(_, ctx context.Context, part keyPart) ([]byte, error) {
 			if rotation := o.getRotation(gateway); rotation != nil {
-				return rotation.requestKeys(ctx, bids, o.deriveAtGateway)
+				return rotation.requestKeys(ctx, part.indexes, o.deriveAtGateway)
 			}
-			return o.deriveAtGateway(ctx, gateway, bids)
+			return o.deriveAtGateway(ctx, gateway, part.indexes)
 		}
 		// All gateways get the round key at about the same time, and the delay counts from the nearest one's copy.
 		profile := getProfile(gateway.member.URL, initialRemoteSpeed)
@@ -90,8 +90,8 @@ func (c *Client) startKeyPool() *keypool.Pool {
 }
 
 // deriveAtGateway names the bids by index, since a gateway holds their decoded points.
-func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bids []*heldBid) ([]byte, error) {
-	indexes := convert.Map(bids, func(held *heldBid) uint64 { return uint64(held.index) })
+func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bidIndexes []uint32) ([]byte, error) {
+	indexes := convert.Map(bidIndexes, func(index uint32) uint64 { return uint64(index) })
 	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.GetBidKeysRequest{Round: uint64(o.target.Round), Indexes: indexes})
 	if err != nil {
 		return nil, err
@@ -103,17 +103,9 @@ func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bids [
 	return response.Msg.GetKeys(), nil
 }
 
-func (o *opening) deriveLocally(_, ctx context.Context, bids []*heldBid) ([]byte, error) {
-	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(bids), time.Now())
-	return o.exchange.keyPool.DeriveKeys(ctx, priority, encodeEncapsulations(bids), o.roundKey.WaitOpener)
-}
-
-func encodeEncapsulations(bids []*heldBid) []byte {
-	data := make([]byte, 0, len(bids)*keypool.EncapsulationSize)
-	for _, held := range bids {
-		data = keypool.AppendEncapsulation(data, held.buffer.GetTrader(), held.buffer.GetPoint())
-	}
-	return data
+func (o *opening) deriveLocally(_, ctx context.Context, part keyPart) ([]byte, error) {
+	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(part.indexes), time.Now())
+	return o.exchange.keyPool.DeriveKeys(ctx, priority, part.encodeEncapsulations(), o.roundKey.WaitOpener)
 }
 
 // openerSession is one opener's part in one round.
@@ -132,9 +124,9 @@ func (s *openerSession) describeRound() *tuvalov1.OpenerRound {
 	return message
 }
 
-func (s *openerSession) deriveKeys(roundContext, ctx context.Context, bids []*heldBid) ([]byte, error) {
+func (s *openerSession) deriveKeys(roundContext, ctx context.Context, part keyPart) ([]byte, error) {
 	o := s.opening
-	request := &tuvalov1.DeriveBidKeysRequest{Round: s.describeRound(), Encapsulations: encodeEncapsulations(bids), IsLive: o.isUrgent()}
+	request := &tuvalov1.DeriveBidKeysRequest{Round: s.describeRound(), Encapsulations: part.encodeEncapsulations(), IsLive: o.isUrgent()}
 	if request.Round.RoundKey == nil {
 		s.forwarding.Do(func() { o.tasks.Go(func() { s.forwardRoundKey(roundContext) }) })
 	}

@@ -16,7 +16,7 @@ type OpenedBid struct {
 	Hash network.Hash
 	// Invalid is set if the trader sealed the bid wrongly. Payload is then empty.
 	Invalid bool
-	// A Payload above 256 bytes shares a buffer of about 256 KiB with its neighbours.
+	// A Payload above 256 bytes shares a buffer of about 256 KiB with its neighbours, and a smaller one 4 KiB.
 	Payload []byte
 }
 
@@ -32,20 +32,19 @@ type OpenedRound struct {
 	// Bids are in the order in which the gateways committed them.
 	Bids []OpenedBid
 
-	held   []*heldBid
-	opener *bid.Opener
+	decrypted decryptedBids
+	opener    *bid.Opener
 }
 
 // GetSealedBid returns the sealed form of Bids[index]. It encrypts the payload again instead
 // of keeping a second copy, so it fails if the caller has reordered Bids or changed the payload.
 func (r *OpenedRound) GetSealedBid(index int) (*bid.Sealed, error) {
-	if count := min(len(r.held), len(r.Bids)); index < 0 || index >= count {
+	if count := min(len(r.decrypted.bids), len(r.Bids)); index < 0 || index >= count {
 		return nil, fmt.Errorf("index is %d, but round %d has %d bids", index, r.Release.Round, count)
 	}
-	held := r.held[index]
-	data := held.buffer
-	if held.payload != nil {
-		data = data.Restore(held.key)
+	data := r.decrypted.getBuffer(uint32(index))
+	if used := r.decrypted.keys[index]; used.isDecrypted {
+		data = data.Restore(used.key)
 	}
 	sealed, err := bid.Parse(data)
 	if err == nil && sealed.ComputeHash() != r.Bids[index].Hash {

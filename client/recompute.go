@@ -21,7 +21,7 @@ import (
 // After an error, Bids may be corrected only in part.
 func (r *OpenedRound) RecomputeRound(ctx context.Context) (changedIndexes []int, err error) {
 	const batchSize = 2 * bid.FinalBatchSize
-	changedByBatch := make([][]int, (len(r.held)+batchSize-1)/batchSize)
+	changedByBatch := make([][]int, (len(r.decrypted.bids)+batchSize-1)/batchSize)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for batch := range changedByBatch {
@@ -29,7 +29,7 @@ func (r *OpenedRound) RecomputeRound(ctx context.Context) (changedIndexes []int,
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			indexes := make([]int, min(batchSize, len(r.held)-batch*batchSize))
+			indexes := make([]int, min(batchSize, len(r.decrypted.bids)-batch*batchSize))
 			for offset := range indexes {
 				indexes[offset] = batch*batchSize + offset
 			}
