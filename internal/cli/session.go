@@ -24,9 +24,9 @@ const (
 	noTimeout time.Duration = -1
 )
 
-// openingGarbagePercent keeps a command within 1.3 times its round's bytes, where Go's default
-// would allow twice. Sealed bids hold no pointers, so the additional collections are cheap.
-const openingGarbagePercent = 10
+// openingGarbagePercent lets the largest round fit in 4 GiB, which Go's default would not. A lower
+// value makes the collections delay the decryption. See journal/large-rounds.md.
+const openingGarbagePercent = 30
 
 // With openingGarbagePercent alone, a stream of small rounds would collect after almost every round. The ballast
 // raises the heap goal, and is never written, so it is not resident.
