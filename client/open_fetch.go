@@ -23,6 +23,9 @@ const (
 	maxFetchRequests = 4
 	// fetchMinGain is above the jitter of replication, since a gateway is asked for bids that another has reported.
 	fetchMinGain = 10 * time.Millisecond
+	// openRoundSlack spreads the requests before the close over all gateways of the nearest region.
+	// Without it the fastest one would serve most bids, and its link would limit the intake.
+	openRoundSlack = 40 * time.Millisecond
 	// initialFetchSpeed is in bytes per second.
 	initialFetchSpeed = 40e6
 )
@@ -47,7 +50,7 @@ type fetcher struct {
 }
 
 func newFetcher(o *opening) *fetcher {
-	config := scheduler.Config{MaxRequestCount: maxFetchRequests}
+	config := scheduler.Config{MaxRequestCount: maxFetchRequests, RotatingCount: len(o.gateways)}
 	for _, gateway := range o.gateways {
 		profile := o.exchange.getProfile(profileKey{gateway.member.URL, true, o.isLive}, initialFetchSpeed)
 		profile.SetMinDelay(o.exchange.client.distances.getDistance(gateway))
@@ -56,6 +59,7 @@ func newFetcher(o *opening) *fetcher {
 	f := &fetcher{opening: o, early: map[int]bidRange{}}
 	f.job = job{opening: o, scheduler: scheduler.New(config), urgentMinGain: fetchMinGain, handleError: f.handleError}
 	f.job.scheduler.Start(time.Now())
+	f.job.scheduler.SetSlack(openRoundSlack)
 	return f
 }
 
@@ -69,6 +73,9 @@ func (f *fetcher) growRound(bidCount, byteCount uint64) {
 // addParts requests reported bids, up to about allowedBytes of the round.
 func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 	isEnding := f.opening.bidSet != nil || f.opening.roundKey.Get() != nil
+	if isEnding {
+		f.job.scheduler.SetSlack(0)
+	}
 	for f.requestedCount < f.bidCount {
 		bidSize, firstIndex := f.byteCount/f.bidCount, f.requestedCount
 		count := min(f.bidCount-firstIndex, maxFetchBytes/bidSize, maxFetchBids)

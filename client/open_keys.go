@@ -71,7 +71,7 @@ type keyAnswer struct {
 
 func newDeriver(o *opening) *deriver {
 	d := &deriver{opening: o, workers: o.listKeyWorkers()}
-	config := scheduler.Config{MaxRequestCount: maxKeyRequests, CachingCount: len(o.gateways)}
+	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.gateways)}
 	for _, worker := range d.workers {
 		config.Profiles = append(config.Profiles, worker.profile)
 	}

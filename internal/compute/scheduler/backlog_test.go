@@ -39,7 +39,7 @@ func simulateBacklog(t *testing.T, random *rand.Rand, workers []*simulatedWorker
 	for startedCount := 0; startedCount < backlogJobCount || len(window) > 0; now += simulationStep {
 		require.Less(t, now, time.Minute, "the backlog does not end")
 		for ; len(window) < backlogWindowSize && startedCount < backlogJobCount; startedCount++ {
-			job := &backlogJob{New(Config{Profiles: profiles, MaxRequestCount: 256, CachingCount: len(workers)}), map[int]bool{}}
+			job := &backlogJob{New(Config{Profiles: profiles, MaxRequestCount: 256, RotatingCount: len(workers)}), map[int]bool{}}
 			for _, size := range backlogPartSizes {
 				job.scheduler.AddPart(size)
 			}

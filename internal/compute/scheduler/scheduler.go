@@ -27,9 +27,9 @@ type Config struct {
 	Profiles []*Profile
 	// MaxRequestCount bounds the unanswered requests of one worker.
 	MaxRequestCount int
-	// The first CachingCount workers share their results between clients. Where it costs little,
-	// a part goes to a fixed one of them, so that a second client's equal part is free.
-	CachingCount int
+	// Where it costs little, the parts rotate over the first RotatingCount workers. That spreads their
+	// load evenly, and a worker that caches its results answers a second client's equal part for free.
+	RotatingCount int
 }
 
 // Assignment tells the caller to request a part from a worker.
@@ -53,6 +53,7 @@ type Scheduler struct {
 	startedAt time.Time
 	// sharesQueues is set between JoinSharedQueues and LeaveSharedQueues.
 	sharesQueues bool
+	slack        time.Duration
 }
 
 // New returns a scheduler without parts.
@@ -76,6 +77,9 @@ func (s *Scheduler) Start(now time.Time) {
 		s.startedAt = now
 	}
 }
+
+// SetSlack declares that answers may come later by slack at no cost, which lets the rotation include slower workers.
+func (s *Scheduler) SetSlack(slack time.Duration) { s.slack = slack }
 
 // JoinSharedQueues declares that the workers serve this job and the others that have joined in the order of their
 // requests. Their predictions then include each other's requests. The caller must call LeaveSharedQueues in the end.
@@ -176,10 +180,10 @@ func (s *Scheduler) Plan(now time.Time, minGain time.Duration) (assignments []As
 		if !found {
 			break
 		}
-		assignments = append(assignments, s.assignPart(now, s.preferCaching(now, chosen)))
+		assignments = append(assignments, s.assignPart(now, s.preferRotation(now, chosen)))
 	}
 	for !s.startedAt.IsZero() {
-		moved, found := s.movePart(now, minGain)
+		moved, found := s.movePart(now, minGain+s.slack)
 		if !found {
 			break
 		}
@@ -238,13 +242,14 @@ func (s *Scheduler) chooseWorker(now time.Time, part int) (chosen Assignment, fo
 	return chosen, found
 }
 
-// preferCaching replaces a caching worker by the part's fixed one, unless that answers more than one part later.
-func (s *Scheduler) preferCaching(now time.Time, best Assignment) Assignment {
-	if best.Worker >= s.config.CachingCount {
+// preferRotation replaces a rotating worker by the one whose turn it is, unless
+// that answers later by more than the slack and the time of one part.
+func (s *Scheduler) preferRotation(now time.Time, best Assignment) Assignment {
+	if best.Worker >= s.config.RotatingCount {
 		return best
 	}
-	fixed := Assignment{best.Part, best.Part % s.config.CachingCount}
-	tolerance := s.workers[best.Worker].getWorkTime(s.parts[best.Part].size)
+	fixed := Assignment{best.Part, best.Part % s.config.RotatingCount}
+	tolerance := s.slack + s.workers[best.Worker].getWorkTime(s.parts[best.Part].size)
 	if s.isAllowed(now, fixed) && s.predictAnswer(now, fixed).Sub(s.predictAnswer(now, best)) <= tolerance {
 		return fixed
 	}

@@ -7,9 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/rogpeppe/go-internal/testscript"
+	"github.com/stretchr/testify/require"
 )
 
 // In a script, workers are the letters from a on, and a part has the size 1000.
@@ -27,7 +26,7 @@ type scriptState struct {
 // TestScripts runs the files in testdata, whose commands are:
 //
 //	workers MS...      new profiles that are presumed to need that many milliseconds per part
-//	job PARTS [MAX [CACHING]]   a new job on those profiles, with MaxRequestCount and CachingCount
+//	job PARTS [MAX [ROTATING]]   a new job on those profiles, with MaxRequestCount and RotatingCount
 //	start              the workers can begin
 //	advance MS         time passes
 //	[!] answer a0...   worker a answers part 0, which is, or is not, the first answer
@@ -63,7 +62,7 @@ func (s *scriptState) runCommand(script *testscript.TestScript, name string, isN
 		}
 	case "job":
 		numbers = append(numbers, []int{100, 0}[len(numbers)-1:]...)
-		s.config.MaxRequestCount, s.config.CachingCount = numbers[1], numbers[2]
+		s.config.MaxRequestCount, s.config.RotatingCount = numbers[1], numbers[2]
 		s.scheduler = New(s.config)
 		for range numbers[0] {
 			s.scheduler.AddPart(scriptPartSize)
@@ -107,4 +106,20 @@ func TestAnUnusedDistantWorkerDoesNotComeToLookNear(t *testing.T) {
 		require.Equal(t, []Assignment{{0, 0}, {1, 0}}, s.Plan(now, time.Millisecond))
 		s.Finish()
 	}
+}
+
+func TestSlackSpreadsPartsOverTheWorkersWithinIt(t *testing.T) {
+	profiles := []*Profile{NewProfile(1e6), NewProfile(1e6), NewProfile(1e6)}
+	profiles[1].SetMinDelay(10 * time.Millisecond)
+	profiles[2].SetMinDelay(80 * time.Millisecond)
+	s := New(Config{Profiles: profiles, MaxRequestCount: 8, RotatingCount: 3})
+	planThreeParts := func(slack time.Duration) []Assignment {
+		for range 3 {
+			s.AddPart(1)
+		}
+		s.SetSlack(slack)
+		return s.Plan(time.Unix(1, 0), time.Millisecond)
+	}
+	require.Equal(t, []Assignment{{0, 0}, {1, 1}, {2, 0}}, planThreeParts(40*time.Millisecond))
+	require.Equal(t, []Assignment{{3, 0}, {4, 0}, {5, 0}}, planThreeParts(0))
 }
