@@ -3,6 +3,7 @@ package openingbench
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
@@ -40,12 +41,15 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 
 type workload struct {
 	bidCount, roundCount, openerCount int
+	period                            time.Duration
 	// A round's bids arrive during the biddingDuration before its cutoff.
 	biddingDuration time.Duration
 	// closeDelay counts from the cutoff, and the other two from the trigger time.
 	closeDelay, keyDelay, releaseDelay time.Duration
 	distantGatewayCount                int
 	lossRate                           float64
+	// isBacklog withholds every key until the last round's trigger time.
+	isBacklog bool
 }
 
 // BenchmarkOneSite opens rounds beside their workers. Use -benchtime 1x. GOGC=100 gives the figures of a Go program.
@@ -73,9 +77,17 @@ func BenchmarkRegions(b *testing.B) {
 	}
 }
 
+// BenchmarkBacklog opens the bids of a ten-minute outage, with one opener for the client's own cores. Use -benchtime 1x.
+func BenchmarkBacklog(b *testing.B) {
+	workload{
+		bidCount: 5000, roundCount: 600, openerCount: 1, period: 50 * time.Millisecond, biddingDuration: 100 * time.Millisecond,
+		isBacklog: true,
+	}.measureRounds(b)
+}
+
 // startNetwork returns the gateways, and the flags with which the CLI uses the network.
 func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags []string) {
-	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, keyLink: rate.NewLimiter(100e6, 256<<10)}
+	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, link: rate.NewLimiter(100e6, 256<<10)}
 	epoch := networktest.New(b, networktest.Options{}).GetEntry(1).Epoch.Record.Epoch
 	for round := range uint64(load.roundCount) {
 		m.rounds[round+1] = newMockRound(b, network.Round(round+1), epoch, load.bidCount)
@@ -87,7 +99,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 		b.Cleanup(servers[index].Close)
 	}
 	m.Network = networktest.New(b, networktest.Options{
-		Gateways: gatewayCount, Period: 500 * time.Millisecond, EpochRounds: 1000,
+		Gateways: gatewayCount, Period: cmp.Or(load.period, 500*time.Millisecond), EpochRounds: 1000,
 		GenesisTime: time.Now().Add(load.biddingDuration + 2*time.Second).Truncate(time.Second),
 		EditGenesis: func(genesis *network.Genesis) {
 			for _, role := range network.Roles {
@@ -196,6 +208,9 @@ func (load workload) measureRounds(b *testing.B) {
 			plaintextMs[index], printedMs[index] = load.readRound(b, output)
 		}
 		require.NoError(b, command.Wait())
+		if load.isBacklog { // Only the last round's latency counts from the end of the outage.
+			plaintextMs, printedMs = plaintextMs[load.roundCount-1:], printedMs[load.roundCount-1:]
+		}
 		for name, samples := range map[string][]float64{"plaintext": plaintextMs, "printed": printedMs} {
 			slices.Sort(samples)
 			b.ReportMetric(samples[len(samples)/2], name+"-p50-ms")

@@ -82,11 +82,16 @@ type mockNetwork struct {
 	*networktest.Network
 	workload
 	rounds map[uint64]*mockRound
-	// keyLink is the client's link. It limits only the keys, since the sealed bids come before the trigger.
-	keyLink *rate.Limiter
+	// link is the client's. It limits sealed bids only after an outage, because the time before a key is compressed.
+	link *rate.Limiter
 }
 
+// getTriggerTime returns the time from which the key and the release of round are delayed.
 func (m *mockNetwork) getTriggerTime(round uint64) time.Time {
+	if m.isBacklog {
+		const backlogKeyInterval = 2 * time.Millisecond
+		return m.Genesis.GetTriggerTime(network.Round(m.roundCount)).Add(time.Duration(round) * backlogKeyInterval)
+	}
 	return m.Genesis.GetTriggerTime(network.Round(round))
 }
 
@@ -117,7 +122,7 @@ func (w *mockWorker) spendKeyTime(ctx context.Context, keys []byte) error {
 		}
 	}
 	<-w.cores
-	return w.network.keyLink.WaitN(ctx, len(keys))
+	return w.network.link.WaitN(ctx, len(keys))
 }
 
 func (w *mockWorker) GetStatus(context.Context, *connect.Request[tuvalov1.GetStatusRequest],
@@ -150,32 +155,43 @@ func (w *mockWorker) WatchOpening(ctx context.Context, request *connect.Request[
 		<-ctx.Done()
 		return nil
 	}
-	sendAt := func(offset time.Duration, bidCount uint64, response *tuvalov1.WatchOpeningResponse) {
+	closedAt := m.Genesis.GetTriggerTime(round.set.Round).Add(m.closeDelay - cutoffMargin)
+	sendAt := func(instant time.Time, bidCount uint64, response *tuvalov1.WatchOpeningResponse) {
 		response.BidCount, response.ByteCount = bidCount, bidCount*meanSealedSize
-		if wakeup.Sleep(ctx, time.Until(triggerTime.Add(offset))) {
+		if wakeup.Sleep(ctx, time.Until(instant)) {
 			_ = stream.Send(response) // It fails only once the client has left.
 		}
 	}
 	for elapsed := time.Duration(0); elapsed < m.biddingDuration; elapsed += reportInterval {
 		bidCount := round.set.BidCount * uint64(elapsed) / uint64(m.biddingDuration)
-		sendAt(elapsed-m.biddingDuration-cutoffMargin+m.closeDelay, bidCount, &tuvalov1.WatchOpeningResponse{})
+		sendAt(closedAt.Add(elapsed-m.biddingDuration), bidCount, &tuvalov1.WatchOpeningResponse{})
 	}
 	root := round.set.GetRoot()
 	root.Sign(w.node.Key, m.Chain.ID, 0)
 	set, encodedRoot := proof.SignBidSet(round.set, w.node.Key, m.Chain.ID, 0), convert.EncodeBidRoot(root)
-	sendAt(m.closeDelay-cutoffMargin, set.BidCount, &tuvalov1.WatchOpeningResponse{BidSet: convert.EncodeSignedBidSet(set)})
-	sendAt(m.keyDelay, set.BidCount, &tuvalov1.WatchOpeningResponse{RoundKey: round.release.Key[:], Root: encodedRoot, Anchor: round.anchor})
+	sendAt(closedAt, set.BidCount, &tuvalov1.WatchOpeningResponse{BidSet: convert.EncodeSignedBidSet(set)})
+	sendAt(triggerTime.Add(m.keyDelay), set.BidCount,
+		&tuvalov1.WatchOpeningResponse{RoundKey: round.release.Key[:], Root: encodedRoot, Anchor: round.anchor})
 	summary := &tuvalov1.RoundSummary{Release: convert.EncodeRelease(round.release), Root: encodedRoot, Anchor: round.anchor}
-	sendAt(m.releaseDelay, set.BidCount, &tuvalov1.WatchOpeningResponse{Summary: summary})
+	sendAt(triggerTime.Add(m.releaseDelay), set.BidCount, &tuvalov1.WatchOpeningResponse{Summary: summary})
 	return nil
 }
 
-func (w *mockWorker) GetSealedBids(_ context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
+func (w *mockWorker) GetSealedBids(ctx context.Context, request *connect.Request[tuvalov1.GetSealedBidsRequest],
 ) (*connect.Response[tuvalov1.GetSealedBidsResponse], error) {
 	bids := w.network.rounds[request.Msg.GetRound()].bids[request.Msg.GetFirstIndex():][:request.Msg.GetCount()]
 	w.servedBidCount.Add(int64(len(bids)))
 	sizes := convert.Map(bids, func(data []byte) uint32 { return uint32(len(data)) })
-	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: slices.Concat(bids...), Sizes: sizes}), nil
+	response := connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: slices.Concat(bids...), Sizes: sizes})
+	if !w.network.isBacklog || time.Now().Before(w.network.getTriggerTime(1)) {
+		return response, nil
+	}
+	for packets := range slices.Chunk(response.Msg.SealedBids, 64<<10) {
+		if err := w.network.link.WaitN(ctx, len(packets)); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
 }
 
 func (w *mockWorker) GetBidKeys(ctx context.Context, request *connect.Request[tuvalov1.GetBidKeysRequest],
