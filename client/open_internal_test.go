@@ -27,6 +27,7 @@ func TestLaterRoundsShareAByteBudget(t *testing.T) {
 	}
 	require.Equal(t, []uint64{2000, 20, 12, 0}, listFetchedSizes(false, 2000, 20, 2000, 1))
 	require.Equal(t, []uint64{2000, 4, 700, 320, 0}, listFetchedSizes(true, 2000, 4, 700, 700, 4))
+	require.Equal(t, []uint64{4, 700, 700, 644, 0}, listFetchedSizes(true, 4, 700, 700, 700, 4))
 }
 
 func FuzzParseRange(f *testing.F) {

@@ -184,7 +184,8 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 			o.sendEvent(ctx, func() error { o.isChecking = false; return nil })
 		})
 	}
-	if hasAllBids && !o.isChecking {
+	// The check allocates the result, which a round far ahead of its turn does not need yet.
+	if hasAllBids && !o.isChecking && allowed.mayDeriveKeys {
 		o.isChecking = true
 		o.fetcher.job.scheduler.Finish()
 		o.tasks.Go(func() { o.checkBids(ctx) })

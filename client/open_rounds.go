@@ -19,10 +19,11 @@ const (
 	maxWorkingBytes = 24 << 20
 	// While the oldest round is not released, it watches up to maxWatchedRoundCount
 	// and fetches their sealed bids: those of a large round to come, or of an outage.
-	maxWatchedRoundCount = 512
-	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes. For rounds
-	// that were released before they were asked for, holding more than maxReplayBytes gains nothing.
-	maxPrefetchBytes = 1 << 30
+	maxWatchedRoundCount = 1024
+	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes, which holds ten minutes of 5,000 bids/s.
+	// After an outage, the client's link would need as long for the remainder as the workers need for their pairings.
+	maxPrefetchBytes = 2 << 30
+	// For rounds that were released before they were asked for, holding more than maxReplayBytes gains nothing.
 	maxReplayBytes   = 32 << 20
 	throttleInterval = 100 * time.Millisecond
 )
@@ -151,7 +152,8 @@ func divideAllowances(pending []*pendingRound) {
 	for index, round := range pending[1:] {
 		budget := uint64(maxReplayBytes)
 		if round.isLive.Load() {
-			budget = maxPrefetchBytes
+			// A large oldest round takes up to half of the budget, which bounds the total at 3 GiB.
+			budget = maxPrefetchBytes - min(pending[0].byteCount.Load(), maxPrefetchBytes/2)
 		}
 		// A round gets only a little more than it has, so that the growth of earlier ones does not wake it.
 		size := round.byteCount.Load()
