@@ -50,6 +50,8 @@ type workload struct {
 	lossRate                           float64
 	// isBacklog withholds every key until the last round's trigger time.
 	isBacklog bool
+	// startDelay moves the client's start, which is otherwise 2 s before the first bid.
+	startDelay time.Duration
 }
 
 // BenchmarkOneSite opens rounds beside their workers. Use -benchtime 1x. GOGC=100 gives the figures of a Go program.
@@ -85,6 +87,11 @@ func BenchmarkBacklog(b *testing.B) {
 	}.measureRounds(b)
 }
 
+// BenchmarkReplay opens 660 MB that the client asks for 2 s after their release. Its link needs 7 s. Use -benchtime 1x.
+func BenchmarkReplay(b *testing.B) {
+	workload{bidCount: 5000, roundCount: 200, period: 50 * time.Millisecond, isBacklog: true, startDelay: 14 * time.Second}.measureRounds(b)
+}
+
 // startNetwork returns the gateways, and the flags with which the CLI uses the network.
 func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags []string) {
 	m := &mockNetwork{workload: load, rounds: map[uint64]*mockRound{}, link: rate.NewLimiter(100e6, 256<<10)}
@@ -93,6 +100,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 		m.rounds[round+1] = newMockRound(b, network.Round(round+1), epoch, load.bidCount)
 	}
 	runtime.GC()
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second))) // A genesis time is a whole second.
 	servers := make([]*httptest.Server, gatewayCount+load.openerCount)
 	for index := range servers {
 		servers[index] = httptest.NewUnstartedServer(nil)
@@ -100,7 +108,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	}
 	m.Network = networktest.New(b, networktest.Options{
 		Gateways: gatewayCount, Period: cmp.Or(load.period, 500*time.Millisecond), EpochRounds: 1000,
-		GenesisTime: time.Now().Add(load.biddingDuration + 2*time.Second).Truncate(time.Second),
+		GenesisTime: time.Now().Add(load.biddingDuration + 2*time.Second - load.startDelay).Truncate(time.Second),
 		EditGenesis: func(genesis *network.Genesis) {
 			for _, role := range network.Roles {
 				for index := range genesis.Roster.GetMembers(role) {
@@ -121,7 +129,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 	for index, node := range m.Gateways {
 		gateways = append(gateways, m.startGateway(servers[index], node, index < load.distantGatewayCount))
 	}
-	var list client.OpenerList
+	list := client.OpenerList{Openers: []client.Opener{}}
 	for _, server := range servers[gatewayCount:] {
 		list.Openers = append(list.Openers, m.startOpener(b, server))
 	}
@@ -217,7 +225,12 @@ func (load workload) measureRounds(b *testing.B) {
 			b.ReportMetric(slices.Max(samples), name+"-max-ms")
 		}
 		servedCounts := convert.Map(gateways, func(gateway *mockWorker) int64 { return gateway.servedBidCount.Load() })
-		b.ReportMetric(float64(slices.Max(servedCounts))/float64(load.bidCount*load.roundCount), "busiest-share")
+		var servedCount float64
+		for _, count := range servedCounts {
+			servedCount += float64(count)
+		}
+		b.ReportMetric(float64(slices.Max(servedCounts))/servedCount, "busiest-share")
+		b.ReportMetric(servedCount/float64(load.bidCount*load.roundCount), "fetches/bid")
 		b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "cpu-s")
 		b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "resident-MiB")
 		b.ReportMetric(0, "ns/op")
