@@ -242,18 +242,28 @@ func (s *Scheduler) chooseWorker(now time.Time, part int) (chosen Assignment, fo
 	return chosen, found
 }
 
-// preferRotation replaces a rotating worker by the one whose turn it is, unless
-// that answers later by more than the slack and the time of one part.
+// preferRotation replaces a rotating worker by the one whose turn it is. The turns of a worker that would
+// answer later by more than the slack and the time of one part rotate over the others.
 func (s *Scheduler) preferRotation(now time.Time, best Assignment) Assignment {
-	if best.Worker >= s.config.RotatingCount {
+	count := s.config.RotatingCount
+	if best.Worker >= count {
 		return best
 	}
-	fixed := Assignment{best.Part, best.Part % s.config.RotatingCount}
-	tolerance := s.slack + s.workers[best.Worker].getWorkTime(s.parts[best.Part].size)
-	if s.isAllowed(now, fixed) && s.predictAnswer(now, fixed).Sub(s.predictAnswer(now, best)) <= tolerance {
-		return fixed
+	deadline := s.predictAnswer(now, best).Add(s.slack)
+	isInTime := func(worker int, deadline time.Time) bool {
+		candidate := Assignment{best.Part, worker}
+		return s.isAllowed(now, candidate) && !s.predictAnswer(now, candidate).After(deadline)
 	}
-	return best
+	if turn := best.Part % count; isInTime(turn, deadline.Add(s.workers[best.Worker].getWorkTime(s.parts[best.Part].size))) {
+		return Assignment{best.Part, turn}
+	}
+	var substitutes []int
+	for worker := range count {
+		if isInTime(worker, deadline) {
+			substitutes = append(substitutes, worker)
+		}
+	}
+	return Assignment{best.Part, substitutes[best.Part%len(substitutes)]}
 }
 
 func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {

@@ -16,7 +16,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -232,7 +231,6 @@ func (load workload) measureRounds(b *testing.B) {
 		b.ReportMetric(float64(slices.Max(servedCounts))/servedCount, "busiest-share")
 		b.ReportMetric(servedCount/float64(load.bidCount*load.roundCount), "fetches/bid")
 		b.ReportMetric((command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), "cpu-s")
-		b.ReportMetric(float64(command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10), "resident-MiB")
 		b.ReportMetric(0, "ns/op")
 	}
 }
