@@ -14,3 +14,12 @@ because the page had been rewording `/readyz`, whose messages are for operators.
 Verifying in the browser would need the TypeScript SDK bundled into the gateway (251 kB and a build step) or a second verifier. It would
 prove no more, because the gateway serves that script too. So the gateway checks the receipt with package `proof`, and the page names the
 offline command. A lookup verifies a proof on a core that also opens rounds, hence the limit of 20 a second.
+
+## Answers outlived their questions
+
+A lookup was a page load. After Back, the browser restored the number that had been typed last, above the key of the round in the address.
+A lookup now changes the address without a load, and its details repeat their round. Editing a field clears its answer, and a response to
+a replaced question is dropped.
+
+An answer about a future round could poll its own request, but 40 waiting viewers would then use up the gateway's 20 lookups a second.
+It waits for the snapshot that the page polls anyway, and asks again once that shows the round as released.

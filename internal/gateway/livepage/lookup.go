@@ -201,6 +201,10 @@ func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byt
 	if err == nil {
 		err = receipt.Verify(chain)
 	}
+	if err == nil {
+		// The viewer takes the verdict for all of the text, which may be the output of "bid check".
+		err = proof.VerifyEvidence(ctx, chain, bytes.NewReader(data), func(proof.Finding) error { return nil })
+	}
 	if err != nil {
 		return nil, requestError{fmt.Errorf("this is not a valid receipt of %s: %w", describeMarket(chain), err)}
 	}

@@ -122,10 +122,15 @@ getElement("round-form").addEventListener("submit", (event) => {
 getElement("round-input").addEventListener("input", () => roundLookup.clearAnswer());
 addEventListener("popstate", showAddressedRound);
 addEventListener("pageshow", (event) => event.persisted && showAddressedRound());
-showAddressedRound();
 
 getElement("receipt-form").addEventListener("submit", (event) => {
   event.preventDefault();
   receiptLookup.sendQuestion("live/receipt", { method: "POST", body: getElement("receipt-input").value });
 });
 getElement("receipt-input").addEventListener("input", () => receiptLookup.clearAnswer());
+
+if (location.search) {
+  // The first snapshot makes the figures above the answer taller, so it is drawn before the page scrolls.
+  await import("./page.js");
+  showAddressedRound();
+}

@@ -97,8 +97,11 @@ test("a verdict is shown only beside its own receipt", async () => {
   assert.match(await page.textContent("#receipt-message"), /not a valid receipt/);
 });
 
-test("a receipt with an altered trigger time is refused", async () => {
+test("evidence with an altered field is refused", async () => {
   await checkReceipt({ ...receipt, trigger_time: "2031-01-01T00:00:00Z" }, /not a valid receipt.*trigger.time/);
+  const check = JSON.parse(await devnet.runTuvalo("bid check - --json", JSON.stringify(receipt)));
+  await checkReceipt(check, /is in round/);
+  await checkReceipt({ ...check, included: false }, /not a valid receipt.*included/);
 });
 
 test("each market has its own page, which refuses the receipts of another", async () => {
