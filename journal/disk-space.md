@@ -100,3 +100,14 @@ These were shown with `faultfs.PageCacheFS`, a model, and not on a failing devic
 | A write that covers part of an unreadable block reads it first, and fails for good. That hit repairs, appends and the round log | Such a block is overwritten whole. A table cannot be padded, so its parity repair truncates it to the block's start |
 | After a failed fsync the pages are clean and readable. The next process verified them and claimed the segment | A repair writes again what it found. `fadvise` before the check would save that write, but is only advice |
 | A segment was closed between its write and its fsync, so the kernel could evict the inode with its error | Up to 128 files stay open until their fsync |
+
+## A full disk at the leader
+
+The leader took a write that waited for space for a slow one, and stepped down after 3 s. Its gateway then still took requests, which waited
+for entries that it could not store. It now steps down at the next tick and refuses those requests. `scenarios/full-leader.toml`, alternating
+runs on a shared machine, in ms. The proof's time is from the trigger to `GetProof`'s return, taken with a temporary probe:
+
+| | Acknowledgement p99 | Its maximum | Slowest proof | Bids too late, of 10,110 |
+|---|---|---|---|---|
+| Before | 2,876, 2,914, 2,870 | 7,533, 6,595, 7,226 | not taken, 2,354, 2,184 | 1,084, 1,096, 1,106 |
+| After | 66, 146, 32 | 244, 286, 187 | 883, 1,016, 979 | 3, 1, 1 |

@@ -20,7 +20,7 @@ import (
 // Raft ID. Empty members cannot tell a new group from a wiped one. Call it before Run.
 func (g *Group) SetFoundingGuard(mayFound func(raftID uint64) bool) { g.mayFound = mayFound }
 
-func (r *replica) isEmpty() bool { return r.membership == nil && !r.hasDamaged }
+func (r *replica) isEmpty() bool { return r.membership == nil && !r.hasQuarantine }
 
 func (r *replica) tryBootstrap() {
 	if r.membership != nil {

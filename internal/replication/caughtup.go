@@ -14,7 +14,7 @@ type CaughtUpGroup struct{ *Group }
 func (c CaughtUpGroup) View(read func(state pebble.Reader) error) error {
 	// The status is read before the snapshot is taken, so that it does not describe a newer state.
 	// In between, the use of the state keeps a repair from closing it.
-	return c.useState(func(*stateDatabase) error {
+	return c.store.useState(func(*stateDatabase) error {
 		if status := c.GetStatus(); !status.CaughtUp {
 			return fmt.Errorf("this %s replica has not caught up: %s", c.config.Name, status.Waiting)
 		}

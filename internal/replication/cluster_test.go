@@ -177,7 +177,7 @@ func (c *cluster) tryStart(index int) (err error) {
 		defer close(node.stopped)
 		if node.runError = group.Run(ctx); node.runError != nil {
 			// Pebble retries a failed flush until it is closed, which stops fake time.
-			node.runError = errors.Join(node.runError, group.closeStore())
+			node.runError = errors.Join(node.runError, group.store.closeFiles())
 		}
 		node.mesh.disconnect()
 	}()

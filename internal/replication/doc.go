@@ -18,5 +18,5 @@
 // A Group outlives its replicas. A replica is one incarnation of the Raft node;
 // a bootstrap, a new Raft ID or damage ends it and starts the next. One goroutine
 // (replica.go) owns the Raft node and does no write; workers append, apply and
-// compact (workers.go).
+// compact (workers.go). The files belong to the Group's store, which its repairer keeps intact.
 package replication

@@ -19,43 +19,23 @@ import (
 // errNoStateSource means that no peer offers a state that this Raft ID could continue.
 var errNoStateSource = fmt.Errorf("%w: no peer offers a state of which this replica is a member", errNotRepaired)
 
-func (g *Group) pinState(
-	ctx context.Context, request *peerpb.RepairPinRequest,
-) (applied *peerpb.ReplicationAppliedState, err error) {
-	err = g.useState(func(state *stateDatabase) error {
-		applied, err = state.pinIndex(ctx, request.GetIndex())
-		return err
-	})
-	return applied, err
-}
-
-func (g *Group) readPinnedRange(
-	_ context.Context, request *peerpb.RepairRangeRequest,
-) (result *peerpb.RepairRange, err error) {
-	err = g.useState(func(state *stateDatabase) error {
-		result, err = readRange(pinnedState{&state.pins, request.GetIndex()}, request.GetFirstKey(), g.limits.snapshotChunkSize)
-		return state.checkRead(err)
-	})
-	return result, err
-}
-
 // fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
 // fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
-func (g *Group) fetchState(
+func (r *repairer) fetchState(
 	ctx context.Context, raftID, minIndex, pinIndex uint64,
 ) (*peerpb.ReplicationAppliedState, error) {
 	pinAt := func(ctx context.Context, source network.Identity) (*peerpb.ReplicationAppliedState, error) {
 		applied := &peerpb.ReplicationAppliedState{}
-		return applied, g.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
+		return applied, r.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
 	}
 	sourcesByIndex, appliedByIndex := map[uint64][]network.Identity{}, map[uint64]*peerpb.ReplicationAppliedState{}
-	for pinned := range transport.CallAll(ctx, g.ListReplicas(), pinAt) {
+	for pinned := range transport.CallAll(ctx, r.group.ListReplicas(), pinAt) {
 		// The Raft ID shows that the state and this replica's log belong to one group.
 		if pinned.Err != nil || findReplica(pinned.Value.GetMembership(), raftID) == nil {
 			continue
 		}
 		index, position := pinned.Value.GetIndex(), 0
-		if pinned.Peer != g.config.Self {
+		if pinned.Peer != r.self {
 			position = len(sourcesByIndex[index]) // The local copy is the cheapest.
 		}
 		sourcesByIndex[index], appliedByIndex[index] = slices.Insert(sourcesByIndex[index], position, pinned.Peer), pinned.Value
@@ -65,26 +45,26 @@ func (g *Group) fetchState(
 	for _, index := range slices.Backward(slices.Sorted(maps.Keys(sourcesByIndex))) {
 		indexErr := fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
 		if index >= minIndex {
-			indexErr = g.buildState(ctx, appliedByIndex[index], sourcesByIndex[index])
+			indexErr = r.buildState(ctx, appliedByIndex[index], sourcesByIndex[index])
 		}
 		if !errors.Is(indexErr, errNotRepaired) {
 			return appliedByIndex[index], indexErr
 		}
 		// Peers that offer no state may still complete the local one, but do not count as sources.
-		if errors.Is(err, errNoStateSource) && !slices.Equal(sourcesByIndex[index], []network.Identity{g.config.Self}) {
+		if errors.Is(err, errNoStateSource) && !slices.Equal(sourcesByIndex[index], []network.Identity{r.self}) {
 			err = indexErr
 		}
 	}
 	return nil, err
 }
 
-func (g *Group) buildState(ctx context.Context, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
-	state, err := g.createState(g.getPath(currentName, fetchedStateName), 0)
+func (r *repairer) buildState(ctx context.Context, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
+	state, err := r.store.createState(r.store.getPath(currentName, fetchedStateName), 0)
 	if err != nil {
 		return err
 	}
-	if err = g.copyState(ctx, state, applied, sources); err == nil {
-		err = g.prepareHistory(ctx, state, applied)
+	if err = r.copyState(ctx, state, applied, sources); err == nil {
+		err = r.store.prepareHistory(ctx, state, applied)
 	}
 	if failure := errors.Join(context.Cause(state.failure), state.close()); failure != nil || err == nil {
 		return failure
@@ -93,14 +73,14 @@ func (g *Group) buildState(ctx context.Context, applied *peerpb.ReplicationAppli
 }
 
 // copyState takes each range from the first source that can read it.
-func (g *Group) copyState(
+func (r *repairer) copyState(
 	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity,
 ) error {
 	var hiddenRanges []KeyRange
 	for key, hasMore := []byte(nil), true; hasMore; hasMore = len(key) > 0 {
-		nextKey, err := g.copyRange(ctx, state, applied, sources, key)
+		nextKey, err := r.copyRange(ctx, state, applied, sources, key)
 		if err != nil {
-			hidden, isListed := findKeyRange(g.config.Machine, key)
+			hidden, isListed := findKeyRange(r.store.machine, key)
 			if !isListed {
 				return fmt.Errorf("read from key %x: %w", key, err)
 			}
@@ -108,13 +88,13 @@ func (g *Group) copyState(
 		}
 		key = nextKey
 	}
-	if len(hiddenRanges) == 0 && slices.Equal(sources, []network.Identity{g.config.Self}) {
+	if len(hiddenRanges) == 0 && slices.Equal(sources, []network.Identity{r.self}) {
 		return errors.New("a plain copy of the local state repairs nothing")
 	}
 	for _, hidden := range hiddenRanges {
-		key, err := g.copyHiddenRange(ctx, state, applied, hidden)
+		key, err := r.copyHiddenRange(ctx, state, applied, hidden)
 		for err == nil && len(key) > 0 && bytes.Compare(key, hidden.Upper) < 0 {
-			key, err = g.copyRange(ctx, state, applied, sources, key)
+			key, err = r.copyRange(ctx, state, applied, sources, key)
 		}
 		if err != nil {
 			return fmt.Errorf("read from key %x: %w", hidden.Lower, err)
@@ -124,13 +104,13 @@ func (g *Group) copyState(
 }
 
 // copyRange copies one chunk, and returns the key at which the next starts. That is empty after the last.
-func (g *Group) copyRange(
+func (r *repairer) copyRange(
 	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity, firstKey []byte,
 ) (nextKey []byte, err error) {
 	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex(), FirstKey: firstKey}
 	var fetched peerpb.RepairRange
 	for _, source := range sources {
-		if err = g.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
+		if err = r.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
 			break
 		}
 	}
@@ -139,35 +119,4 @@ func (g *Group) copyRange(
 		return nil, err
 	}
 	return fetched.GetNextKey(), state.writeMutations(ctx, mutations, nil)
-}
-
-// renameFetchedState gives the fetched state the name that generation has. The log does not name it yet.
-func (g *Group) renameFetchedState(applied *peerpb.ReplicationAppliedState, generation uint64) error {
-	if err := g.markDirectory(getFormat(applied.GetMembership())); err != nil {
-		return err
-	}
-	directory, path := g.config.Directory, g.getPath(currentName, getStateName(generation))
-	if err := directory.FS.RemoveAll(path); err != nil {
-		return err
-	}
-	if err := directory.FS.Rename(g.getPath(currentName, fetchedStateName), path); err != nil {
-		return err
-	}
-	g.metrics.repairs.WithLabelValues(repairStateFromPeers).Inc()
-	g.log.Warn("replacing the damaged state database with one that the peers have completed")
-	return directory.SyncDirectory(rootName + "/" + currentName)
-}
-
-// switchToFetchedState makes the log name the fetched state. The caller then opens the store again.
-func (g *Group) switchToFetchedState(applied *peerpb.ReplicationAppliedState) error {
-	log := g.store.log
-	if base, _ := log.GetBounds(); applied.GetIndex() < base.Index {
-		return nil // A snapshot or a compaction has overtaken it.
-	}
-	metadata := log.GetMetadata()
-	metadata.StateGeneration++
-	if err := g.renameFetchedState(applied, metadata.StateGeneration); err != nil {
-		return err
-	}
-	return log.Append(metadata, nil)
 }

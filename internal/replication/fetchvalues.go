@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/pebbletable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -50,42 +49,8 @@ func findKeyRange(machine StateMachine, key []byte) (KeyRange, bool) {
 	return KeyRange{}, false
 }
 
-func (g *Group) readValues(_ context.Context, request *peerpb.RepairValuesRequest) (*peerpb.RepairValues, error) {
-	if count := len(request.GetKeys()); count > maxValueCount {
-		return nil, fmt.Errorf("request has %d keys, limit %d", count, maxValueCount)
-	}
-	response := &peerpb.RepairValues{}
-	for _, key := range request.GetKeys() {
-		err := g.useState(func(state *stateDatabase) error {
-			value, err := pinnedState{&state.pins, request.GetIndex()}.readValue(key)
-			if err == nil {
-				response.Mutations = appendMutation(response.Mutations, mutation{key, value})
-			}
-			return state.checkRead(err)
-		})
-		if err != nil && !errors.Is(err, pebble.ErrNotFound) {
-			response.UnreadableKeys = append(response.UnreadableKeys, key)
-		}
-	}
-	// The Raft ID shows that these files and the requester's state belong to one group.
-	metadata := g.readLogMetadata()
-	if len(response.UnreadableKeys) == 0 || !request.GetIsWriteOnce() || !slices.Contains(request.GetRaftIds(), metadata.RaftID) {
-		return response, nil
-	}
-	path := g.getPath(currentName, getStateName(metadata.StateGeneration))
-	values, err := pebbletable.FindValues(g.config.Directory.FS, path, response.UnreadableKeys)
-	response.UnreadableKeys = slices.DeleteFunc(response.UnreadableKeys, func(key []byte) bool {
-		value, isFound := values[string(key)]
-		if isFound {
-			response.Mutations = appendMutation(response.Mutations, mutation{key, value})
-		}
-		return isFound
-	})
-	return response, err
-}
-
 // copyHiddenRange adds the listed keys of hidden to state, which has all that hidden.ListKeys reads.
-func (g *Group) copyHiddenRange(
+func (r *repairer) copyHiddenRange(
 	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, hidden KeyRange,
 ) (unlistedKey []byte, err error) {
 	request := &peerpb.RepairValuesRequest{Index: applied.GetIndex(), IsWriteOnce: hidden.IsWriteOnce}
@@ -100,24 +65,24 @@ func (g *Group) copyHiddenRange(
 			if len(request.Keys) < maxValueCount {
 				return nil
 			}
-			return g.copyValues(ctx, state, request)
+			return r.copyValues(ctx, state, request)
 		})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return unlistedKey, g.copyValues(ctx, state, request)
+	return unlistedKey, r.copyValues(ctx, state, request)
 }
 
 // copyValues empties request.Keys by taking each from the first replica that can read it.
-func (g *Group) copyValues(ctx context.Context, state *stateDatabase, request *peerpb.RepairValuesRequest) error {
-	for sources := g.ListReplicas(); len(request.Keys) > 0; sources = sources[1:] {
+func (r *repairer) copyValues(ctx context.Context, state *stateDatabase, request *peerpb.RepairValuesRequest) error {
+	for sources := r.group.ListReplicas(); len(request.Keys) > 0; sources = sources[1:] {
 		if len(sources) == 0 || ctx.Err() != nil {
 			return errors.Join(fmt.Errorf("no replica has supplied key %x", request.Keys[0]), ctx.Err())
 		}
 		var response peerpb.RepairValues
-		if g.callSource(ctx, sources[0], transport.KindFetchValues, request, &response) != nil {
+		if r.callSource(ctx, sources[0], transport.KindFetchValues, request, &response) != nil {
 			continue
 		}
 		mutations, err := parseMutations(response.GetMutations())

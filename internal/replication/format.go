@@ -107,11 +107,11 @@ func (r *replica) proposeReports(desired []Member) bool {
 	if !r.recordReports(next) {
 		return false
 	}
-	isJoiningWithOldRelease := func(member Member) bool {
+	isJoiningWithOldVersion := func(member Member) bool {
 		p := r.peers[member.Identity]
 		return r.isLive(p) && max(firstFormat, p.status.GetMaxFormat()) < getFormat(next)
 	}
-	if slices.ContainsFunc(desired, isJoiningWithOldRelease) {
+	if slices.ContainsFunc(desired, isJoiningWithOldVersion) {
 		return false
 	}
 	next.Version++
@@ -119,26 +119,17 @@ func (r *replica) proposeReports(desired []Member) bool {
 	return r.node.ProposeConfChange(change) == nil
 }
 
-// refuseOldRelease reports whether the sender of status cannot read the group's data, and forgets it if so.
-func (r *replica) refuseOldRelease(from network.Identity, status *peerpb.ReplicationStatus) bool {
+// rejectIncompatiblePeer reports whether the sender of status cannot read the group's data, and forgets it if so.
+func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.ReplicationStatus) bool {
 	format := r.getRequiredFormat()
 	if max(firstFormat, status.GetMaxFormat()) >= format {
 		return false
 	}
-	r.group.oldReleaseWarning.Do(func() {
-		r.log.Error("ignoring a peer whose release cannot read the group's format; upgrade it", "peer", from, "format", format)
+	r.group.oldVersionWarning.Do(func() {
+		r.log.Error("ignoring a peer whose version cannot read the group's format; upgrade it", "peer", from, "format", format)
 	})
 	delete(r.peers, from)
 	return true
-}
-
-// markDirectory makes earlier releases refuse the data directory. Only one goroutine calls it at a time.
-func (g *Group) markDirectory(format uint32) error {
-	if format <= max(firstFormat, g.markedFormat) {
-		return nil
-	}
-	g.markedFormat = format
-	return g.config.Directory.RequireFormat(format)
 }
 
 // activateFormat tells the state machine of membership's format.

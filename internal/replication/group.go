@@ -106,7 +106,11 @@ type Group struct {
 	limits  limits
 	log     *slog.Logger
 	metrics *metrics
-	cache   *pebble.Cache
+
+	store    *store
+	repairer *repairer
+	// openDamage is what Open has found, for Run to repair.
+	openDamage error
 
 	assembler lockedAssembler
 	inbox     chan envelope
@@ -119,20 +123,12 @@ type Group struct {
 	// recentProposalBytes counts what this node has proposed since the last tick.
 	recentProposalBytes atomic.Uint64
 
-	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
-	isTrusted bool
 	// mayFound is nil or the guard of SetFoundingGuard.
-	mayFound  func(raftID uint64) bool
-	witnessed sharedWitnessState
-	// store is used by Open, Run and Close only.
-	store  *store
-	repair repairState
-	// markedFormat is the format that the data directory is known to require.
-	markedFormat      uint32
-	oldReleaseWarning rate.Sometimes
+	mayFound          func(raftID uint64) bool
+	witnessed         sharedWitnessState
+	oldVersionWarning rate.Sometimes
 
 	mutex   sync.Mutex
-	state   *stateDatabase
 	replica *replica
 	status  Status
 	route   route
@@ -159,7 +155,6 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		config:    config,
 		limits:    limits,
 		log:       config.Log.With("group", config.Name),
-		cache:     pebble.NewCache(blockCacheSize),
 		inbox:     make(chan envelope, maxInboxMessages),
 		proposals: make(chan *request, maxRequestCount),
 		reads:     make(chan *request, maxRequestCount),
@@ -168,11 +163,16 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		changed:   make(chan struct{}),
 	}
 	g.metrics = newMetrics(g)
-	g.oldReleaseWarning.Interval = time.Minute
-	if err := g.openStore(maxCheckedFileSize); isDamage(err) {
-		g.repair.openDamage = err
+	g.store = newStore(&config, limits.segmentSize, g.log, g.metrics)
+	g.repairer = newRepairer(&config, g, g.store, limits.snapshotChunkSize)
+	g.oldVersionWarning.Interval = time.Minute
+	if err := g.store.openAndLoad(maxCheckedFileSize); isDamage(err) {
+		g.openDamage = err
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s replica: %w", config.Name, err), g.Close())
+	}
+	if g.openDamage == nil {
+		g.publishStarting()
 	}
 	config.Mesh.Handle(transport.KindRaftMessage, g.handleRaftMessage)
 	config.Mesh.Handle(transport.KindReplicaStatus, g.handleStatus)
@@ -189,16 +189,18 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 func (g *Group) Run(ctx context.Context) error {
 	defer close(g.stopped)
 	for {
-		err := g.repair.openDamage
-		if g.repair.openDamage = nil; err == nil {
+		err := g.openDamage
+		if g.openDamage = nil; err == nil {
+			g.publishStarting()
 			err = g.runReplica(ctx)
 		}
 		var restart *restartError
 		if errors.As(err, &restart) {
-			err = g.prepareRestart(restart)
+			err = g.store.prepareRestart(restart)
 		}
 		if isDamage(err) {
-			err = g.repairStore(ctx, err)
+			g.publishStatus(Status{Waiting: "repairing damaged files; start the other members, which hold the copies"}, route{})
+			err = g.repairer.repairStore(ctx, err)
 		}
 		if errors.Is(err, errShutdown) {
 			return nil
@@ -211,28 +213,14 @@ func (g *Group) Run(ctx context.Context) error {
 
 // Close closes the files after Run has returned. It waits for calls of View.
 func (g *Group) Close() error {
-	defer g.cache.Unref()
-	return g.closeStore()
+	defer g.store.cache.Unref()
+	return g.store.closeFiles()
 }
 
 // View calls read with a consistent snapshot of the applied state, which may
 // lag the leader's; see WaitReadIndex. read must close its iterators.
 func (g *Group) View(read func(state pebble.Reader) error) error {
-	return g.useState(func(state *stateDatabase) error { return state.view(read) })
-}
-
-// useState keeps the current state database open while use runs.
-func (g *Group) useState(use func(*stateDatabase) error) error {
-	g.mutex.Lock()
-	state := g.state
-	if state == nil {
-		g.mutex.Unlock()
-		return ErrUnavailable
-	}
-	state.readers.Add(1)
-	g.mutex.Unlock()
-	defer state.readers.Done()
-	return use(state)
+	return g.store.viewState(read)
 }
 
 // ComputeStateHash returns the SHA-256 of the state at an applied index. It is
@@ -293,10 +281,8 @@ func (g *Group) getDesiredMembers() (members []Member, rosterVersion uint64) {
 	return g.desired, g.rosterVersion
 }
 
-func (g *Group) setState(state *stateDatabase) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.state = state
+func (g *Group) publishStarting() {
+	g.publishStatus(Status{AppliedIndex: g.store.readApplied().GetIndex(), Waiting: "starting"}, route{})
 }
 
 func (g *Group) publishStatus(status Status, route route) {

@@ -36,13 +36,6 @@ func (noHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Ident
 }
 func (noHistory) IsHeldByMajority([]network.Identity) bool { return true }
 
-func (g *Group) getHistory() History {
-	if g.config.History == nil {
-		return noHistory{}
-	}
-	return g.config.History
-}
-
 // listVoterIdentities returns the voters of membership, except the one with excludedRaftID.
 func listVoterIdentities(membership *peerpb.ReplicationMembership, excludedRaftID uint64) (voters []network.Identity) {
 	for _, voter := range listVoters(membership) {
@@ -54,8 +47,8 @@ func listVoterIdentities(membership *peerpb.ReplicationMembership, excludedRaftI
 }
 
 // prepareHistory lets the history catch up with a state that came from a peer.
-func (g *Group) prepareHistory(ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState) error {
+func (s *store) prepareHistory(ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState) error {
 	return state.view(func(reader pebble.Reader) error {
-		return g.getHistory().PrepareSnapshot(ctx, reader, listVoterIdentities(applied.GetMembership(), 0))
+		return s.history.PrepareSnapshot(ctx, reader, listVoterIdentities(applied.GetMembership(), 0))
 	})
 }

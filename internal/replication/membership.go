@@ -27,7 +27,7 @@ type membershipState struct {
 	promotionIndex uint64
 	// rosterVersion is the version of the desired members that are being reconciled.
 	rosterVersion uint64
-	hasDamaged    bool
+	hasQuarantine bool
 }
 
 func getIdentity(member *peerpb.ReplicationMember) network.Identity {
@@ -233,7 +233,7 @@ func (r *replica) removeObsoleteVoter(desired []Member) bool {
 		case r.isLost(getIdentity(voter)):
 		case isDesired && !member.NonVoting, !isComplete && r.isActive(voter):
 			continue
-		case !r.isSuperseded(voter) && !r.group.getHistory().IsHeldByMajority(listVoterIdentities(r.membership, voter.GetRaftId())):
+		case !r.isSuperseded(voter) && !r.group.store.history.IsHeldByMajority(listVoterIdentities(r.membership, voter.GetRaftId())):
 			continue
 		case voter.GetRaftId() == r.id:
 			isSelfObsolete = true

@@ -145,7 +145,7 @@ func (r *replica) listLivePeers() []*peer {
 
 func (r *replica) receiveStatus(from network.Identity, status *peerpb.ReplicationStatus) {
 	isForeign := r.isForeign(status.GetMembership())
-	if !isForeign && r.refuseOldRelease(from, status) {
+	if !isForeign && r.rejectIncompatiblePeer(from, status) {
 		return
 	}
 	p := cmp.Or(r.findAnyPeer(from), &peer{identity: from})
@@ -249,7 +249,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		ProposalRate:      r.placement.GetProposalRate(),
 		LeaderLatency:     int64(estimate.Latency),
 		ReachableRate:     estimate.ReachableRate,
-		IsCheckingState:   !r.group.repair.isStateChecked.Load(),
+		IsCheckingState:   !r.group.repairer.isStateChecked.Load(),
 		MaxFormat:         r.group.config.MaxFormat,
 		Settings:          r.group.config.Settings,
 	}

@@ -140,30 +140,18 @@ func (p pinnedState) readValue(key []byte) ([]byte, error) {
 	return slices.Clone(value), nil
 }
 
-// applyAndPin is applyEntries, with a batch ending at each requested index.
-func (r *replica) applyAndPin(
-	applied *peerpb.ReplicationAppliedState, entries []*raftpb.Entry,
-) (*peerpb.ReplicationAppliedState, [][]byte, error) {
-	state := r.group.store.state
-	t := &state.pins
+// countUntilRequested returns how many of entries lead up to the first requested index, or 0 if none is requested.
+func (t *pinTable) countUntilRequested(entries []*raftpb.Entry) int {
 	t.mutex.Lock()
-	count := 1 + slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
+	defer t.mutex.Unlock()
+	return 1 + slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
 		return slices.Contains(t.requestedIndexes, entry.GetIndex())
 	})
-	t.mutex.Unlock()
-	if count == 0 {
-		return r.applyEntries(applied, entries)
-	}
-	applied, results, err := r.applyEntries(applied, entries[:count])
-	if err == nil {
-		t.mutex.Lock()
-		_, err = t.addPin(state.db.NewSnapshot())
-		t.mutex.Unlock()
-	}
-	if err != nil || count == len(entries) {
-		return applied, results, err
-	}
-	r.group.config.Machine.Committed(applied.GetIndex())
-	applied, laterResults, err := r.applyAndPin(applied, entries[count:])
-	return applied, append(results, laterResults...), err
+}
+
+func (s *stateDatabase) pinCurrent() error {
+	s.pins.mutex.Lock()
+	defer s.pins.mutex.Unlock()
+	_, err := s.pins.addPin(s.db.NewSnapshot())
+	return err
 }

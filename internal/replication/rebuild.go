@@ -73,7 +73,7 @@ func (g *Group) IsRebuilding() bool {
 }
 
 // readLastMembership returns the membership that results from applying the whole log.
-func (s *store) readLastMembership() (*peerpb.ReplicationMembership, error) {
+func (s *storeFiles) readLastMembership() (*peerpb.ReplicationMembership, error) {
 	applied, err := readAppliedState(s.state.db)
 	membership := applied.GetMembership()
 	_, last := s.log.GetBounds()
@@ -122,10 +122,10 @@ func (g *Group) storeRebuild(generation Generation, command []byte) error {
 		}
 	}
 	appendEntry(raftpb.EntryNormal, command)
-	if err := g.markDirectory(g.config.MaxFormat); err != nil {
+	if err := g.store.markDirectory(g.config.MaxFormat); err != nil {
 		return err
 	}
-	g.isTrusted = true
+	g.store.isTrusted = true
 	return g.store.log.Append(metadata, entries)
 }
 
@@ -159,16 +159,16 @@ func (g *Group) replaceSupersededStore(groupID uint64) error {
 	name := fmt.Sprintf("%s%016x", supersededPrefix, newRandomID())
 	_, last := g.store.log.GetBounds()
 	g.log.Warn("the group was rebuilt from another replica; setting this one's files aside and rejoining as a learner",
-		"directory", g.getPath(name), "group_id", groupID, "last_index", last.Index)
+		"directory", g.store.getPath(name), "group_id", groupID, "last_index", last.Index)
 	g.metrics.rejoins.WithLabelValues("superseded").Inc()
-	if err := g.closeStore(); err != nil {
+	if err := g.store.closeFiles(); err != nil {
 		return err
 	}
-	if err := g.config.Directory.FS.Rename(g.getPath(currentName), g.getPath(name)); err != nil {
+	if err := g.config.Directory.FS.Rename(g.store.getPath(currentName), g.store.getPath(name)); err != nil {
 		return fmt.Errorf("set superseded files aside: %w", err)
 	}
 	if err := g.config.Directory.SyncDirectory(rootName); err != nil {
 		return err
 	}
-	return g.openStore(maxCheckedFileSize)
+	return g.store.openAndLoad(maxCheckedFileSize)
 }

@@ -110,7 +110,7 @@ func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
 		require.Contains(c.t, list, rebuildCommand)
 		require.NotContains(c.t, list, lost)
 		<-time.After(time.Minute)
-		names, err := c.nodes[1].disk.List(c.getGroup(1).getPath())
+		names, err := c.nodes[1].disk.List(c.getGroup(1).store.getPath())
 		require.NoError(c.t, err)
 		require.True(c.t, slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, supersededPrefix) }))
 	})

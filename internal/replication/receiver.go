@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -27,7 +27,14 @@ type stagedSnapshot struct {
 }
 
 type snapshotReceiver struct {
-	replica *replica
+	store     *store
+	chunkSize int
+	log       *slog.Logger
+	// These belong to the replica, which the receiver does not outlive.
+	replicaContext context.Context
+	stopReplica    context.CancelCauseFunc
+	offerToRaft    func(context.Context, network.Identity, *raftpb.Message, *stagedSnapshot) (isAccepted bool, err error)
+
 	// lock has capacity 1. Sending to it acquires the fields below.
 	lock chan struct{}
 	// generation is that of the staging database: the current one's plus 1.
@@ -42,16 +49,13 @@ type snapshotReceiver struct {
 	term     uint64
 }
 
-func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
-	if err := g.checkSender(from); err != nil {
-		return nil, err
-	}
+func (s *snapshotReceiver) receiveChunk(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
 	chunk, message := &peerpb.ReplicationSnapshotChunk{}, &raftpb.Message{}
 	if err := errors.Join(proto.Unmarshal(request, chunk), proto.Unmarshal(chunk.GetMessage(), message)); err != nil {
 		return nil, err
 	}
 	mutations, err := parseMutations(chunk.GetMutations())
-	r, isLast := g.getReplica(), len(chunk.GetMessage()) > 0
+	isLast := len(chunk.GetMessage()) > 0
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("parse snapshot chunk: %w", err)
@@ -59,21 +63,18 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 		return nil, errors.New("snapshot chunk has no leader term")
 	case chunk.GetBase() != nil && isLast == (chunk.GetApplied().GetCursor() != nil):
 		return nil, errors.New("snapshot chunk must have either a cursor or a Raft message")
-	case r == nil:
-		return nil, ErrUnavailable
 	}
-	g.metrics.snapshotBytes.Add(float64(len(request)))
-	s := r.receiver
+	s.store.metrics.snapshotBytes.Add(float64(len(request)))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
+	defer context.AfterFunc(s.replicaContext, cancel)()
 	select {
 	case s.lock <- struct{}{}:
 		defer func() { <-s.lock }()
 	case <-ctx.Done():
 	}
 	switch {
-	case r.ctx.Err() != nil || ctx.Err() != nil:
+	case s.replicaContext.Err() != nil || ctx.Err() != nil:
 		return nil, ErrUnavailable
 	case chunk.GetLeaderTerm() < s.term:
 		return nil, fmt.Errorf("snapshot chunk has term %d, expected at least %d", chunk.GetLeaderTerm(), s.term)
@@ -81,12 +82,12 @@ func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, 
 	s.term = chunk.GetLeaderTerm()
 	cursor, isStored, err := s.storeChunk(chunk, mutations)
 	if isDamage(err) {
-		r.log.Warn("discarding the received part of a snapshot", "error", err)
+		s.log.Warn("discarding the received part of a snapshot", "error", err)
 		cursor, isStored, err = &snapshotCursor{}, false, s.deleteStaging()
 	}
 	if err != nil {
 		err = fmt.Errorf("store snapshot: %w", err)
-		r.stop(err)
+		s.stopReplica(err)
 	} else if isStored && isLast {
 		err = s.offerSnapshot(ctx, from, message, chunk.GetApplied())
 	}
@@ -104,12 +105,12 @@ func (s *snapshotReceiver) storeChunk(
 		if !chunk.GetAcceptsDigests() {
 			return s.staging.cursor, nil
 		}
-		return s.staging.makeOffer(digestChunkCount * s.replica.group.limits.snapshotChunkSize)
+		return s.staging.makeOffer(digestChunkCount * s.chunkSize)
 	}
 	if cursor, err = readCursor(); err != nil || !proto.Equal(omitDigests(cursor), chunk.GetBase()) {
 		return cursor, false, err
 	}
-	if err := s.staging.storeChunk(s.replica.ctx, chunk, mutations); err != nil {
+	if err := s.staging.storeChunk(s.replicaContext, chunk, mutations); err != nil {
 		return nil, false, err
 	}
 	cursor, err = readCursor()
@@ -137,7 +138,7 @@ func (s *snapshotReceiver) maintainStaging(status Status) error {
 }
 
 func (s *snapshotReceiver) getStagingPath() string {
-	return s.replica.group.getPath(currentName, getStateName(s.generation))
+	return s.store.getPath(currentName, getStateName(s.generation))
 }
 
 // openStaging opens the database that an earlier replica has left, or else an empty one.
@@ -145,12 +146,11 @@ func (s *snapshotReceiver) openStaging() error {
 	if s.staging != nil {
 		return nil
 	}
-	g := s.replica.group
-	s.replica.log.Info("receiving snapshot")
-	options := &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache, ErrorIfNotExists: true}
-	state, err := openState(s.getStagingPath(), s.generation, options, g.getHistory(), g.log)
+	s.log.Info("receiving snapshot")
+	options := &pebble.Options{FS: s.store.directory.FS, Cache: s.store.cache, ErrorIfNotExists: true}
+	state, err := openState(s.getStagingPath(), s.generation, options, s.store.history, s.log)
 	if isDamage(markDamage(err)) {
-		state, err = g.createState(s.getStagingPath(), s.generation)
+		state, err = s.store.createState(s.getStagingPath(), s.generation)
 	}
 	if err != nil {
 		return err
@@ -159,10 +159,10 @@ func (s *snapshotReceiver) openStaging() error {
 	// Pebble retries a failed flush without a delay until it is closed.
 	context.AfterFunc(state.failure, func() {
 		if err := context.Cause(state.failure); !errors.Is(err, errReplaced) {
-			s.replica.stop(fmt.Errorf("store snapshot: %w", err))
+			s.stopReplica(fmt.Errorf("store snapshot: %w", err))
 		}
 	})
-	return g.config.Directory.SyncDirectory(rootName + "/" + currentName)
+	return s.store.directory.SyncDirectory(rootName + "/" + currentName)
 }
 
 func (s *snapshotReceiver) deleteStaging() error {
@@ -170,7 +170,7 @@ func (s *snapshotReceiver) deleteStaging() error {
 		s.closeState(s.staging.state)
 	}
 	s.staging, s.isClean = nil, true
-	return s.replica.group.config.Directory.FS.RemoveAll(s.getStagingPath())
+	return s.store.directory.FS.RemoveAll(s.getStagingPath())
 }
 
 // offerSnapshot passes the whole staging database to Raft, which may not need it.
@@ -178,22 +178,11 @@ func (s *snapshotReceiver) deleteStaging() error {
 func (s *snapshotReceiver) offerSnapshot(
 	ctx context.Context, from network.Identity, message *raftpb.Message, applied *peerpb.ReplicationAppliedState,
 ) error {
-	r := s.replica
-	if err := r.group.prepareHistory(ctx, s.staging.state, applied); err != nil {
+	if err := s.store.prepareHistory(ctx, s.staging.state, applied); err != nil {
 		return fmt.Errorf("fetch the history of the snapshot: %w", err)
 	}
-	message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), newSnapshot(applied)
-	staged, isAccepted := &stagedSnapshot{s.staging.state, applied, make(chan struct{})}, make(chan bool, 1)
-	err := r.runInLoop(ctx, func() {
-		defer func() {
-			isAccepted <- r.offeredSnapshot == nil
-			r.offeredSnapshot = nil
-		}()
-		r.offeredSnapshot = staged
-		r.receiveRaftMessage(from, message)
-		r.handleReady()
-	})
-	if err != nil || !<-isAccepted {
+	staged := &stagedSnapshot{s.staging.state, applied, make(chan struct{})}
+	if isAccepted, err := s.offerToRaft(ctx, from, message, staged); !isAccepted {
 		return err
 	}
 	s.staging, s.accepted = nil, staged
@@ -202,49 +191,21 @@ func (s *snapshotReceiver) offerSnapshot(
 		s.accepted = nil
 		s.generation++
 		return nil
-	case <-r.ctx.Done():
+	case <-s.replicaContext.Done():
 		return ErrUnavailable
 	}
 }
 
-// acceptSnapshot records that Raft has restored the offered snapshot.
-func (r *replica) acceptSnapshot() {
-	applied := r.offeredSnapshot.applied
-	r.last = raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
-	r.membership, r.pendingMembership = applied.GetMembership(), nil
-}
-
-// installSnapshot runs on the apply worker once the log names the new database.
-func (r *replica) installSnapshot(staged *stagedSnapshot) error {
-	g := r.group
-	previous := g.store.state
-	g.store.state = staged.state
-	g.setState(staged.state)
-	close(staged.installed)
-	r.watchState(staged.state)
-	previous.fail(errReplaced)
-	r.workers.Go(func() {
-		// The next start removes whatever an error leaves.
-		if err := errors.Join(previous.close(), g.config.Directory.FS.RemoveAll(g.getPath(currentName,
-			getStateName(previous.generation)))); err != nil {
-			r.log.Warn("delete obsolete state database", "generation", previous.generation, "error", err)
-		}
-	})
-	g.metrics.snapshots.Inc()
-	r.log.Info("installed snapshot", "index", staged.applied.GetIndex())
-	return g.loadMachine(staged.state)
-}
-
 func (s *snapshotReceiver) closeState(state *stateDatabase) {
 	if err := state.close(); err != nil {
-		s.replica.log.Warn("close received snapshot", "error", err)
+		s.log.Warn("close received snapshot", "error", err)
 	}
 }
 
 // close runs after the workers have stopped.
 func (s *snapshotReceiver) close() {
 	s.lock <- struct{}{}
-	if s.accepted != nil && s.accepted.state != s.replica.group.store.state {
+	if s.accepted != nil && s.accepted.state != s.store.state {
 		s.closeState(s.accepted.state)
 	}
 	if s.staging != nil {

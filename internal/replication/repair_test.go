@@ -90,7 +90,7 @@ func TestDamageInTheStateOfEveryReplicaIsRepaired(t *testing.T) {
 			c.network.update(func() { c.network.delay = 5 * time.Millisecond })
 			c.waitUntil("the repairs", func() bool {
 				_, _, _ = c.tryPropose(0) // A replica restarts when it switches to the fetched state.
-				return !slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getGroup(index).isStateDamaged() })
+				return !slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getGroup(index).store.isStateDamaged() })
 			})
 		},
 		"the scrub": func(c *cluster) {
@@ -187,7 +187,7 @@ func TestPowerLossAtEveryWriteOfARepair(t *testing.T) {
 }
 
 // Peers of wire level 1 cannot help with a repair.
-func TestFilesAreSetAsideOnlyWhileAMajorityRuns(t *testing.T) {
+func TestFilesAreQuarantinedOnlyWhileAMajorityRuns(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.propose(0, 5)
 		c.network.setFilter(func(_, _ int, kind transport.Kind, _ []byte) verdict {
@@ -267,7 +267,7 @@ func FuzzRepairRequests(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		runCluster(t, 1, func(c *cluster) {
 			c.propose(0, 1)
-			for _, handler := range c.getGroup(0).repair.handlers {
+			for _, handler := range c.getGroup(0).repairer.handlers {
 				_, _ = handler(c.t.Context(), request) // Most requests are invalid.
 			}
 			c.propose(0, 1)

@@ -93,8 +93,9 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.startWorker(r.runAppendWorker)
 	r.startWorker(func() error { return r.runApplyWorker(applied) })
 	r.startWorker(r.runMaintenance)
-	r.startWorker(r.runScrubber)
-	r.startWorker(r.runRepairer)
+	r.startWorker(r.runSpaceMonitor)
+	r.startWorker(func() error { return g.repairer.runScrubs(r.ctx) })
+	r.startWorker(func() error { return g.repairer.runRepairs(r.ctx, r.stop) })
 	r.stop(r.runLoop(ctx.Done()))
 
 	g.mutex.Lock()
@@ -106,7 +107,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	r.pending.abandonReads()
 	r.workers.Wait()
 	r.receiver.close()
-	g.isTrusted = r.recovery.IsVerified()
+	g.store.isTrusted = r.recovery.IsVerified()
 
 	err = context.Cause(r.ctx)
 	if failure := r.workerFailure.Load(); failure != nil {
@@ -146,10 +147,9 @@ func (g *Group) newReplica() (*replica, error) {
 	_, r.last = r.raftLog.GetBounds()
 	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
 	r.foreignPeers, r.witnessed = make(map[network.Identity]*peer), g.witnessed.get()
-	r.recovery = recovery.NewMachine(g.isTrusted)
-	r.hasDamaged = g.store.hasDamaged
+	r.recovery = recovery.NewMachine(g.store.isTrusted)
+	r.hasQuarantine = g.store.hasQuarantine
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
-	r.receiver = &snapshotReceiver{replica: r, lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1}
 	for index := applied.GetIndex() + 1; index <= r.last.Index; {
 		entries, err := r.raftLog.Entries(index, r.last.Index+1, maxApplyBytes)
 		if err != nil {
@@ -176,6 +176,11 @@ func (g *Group) newReplica() (*replica, error) {
 		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.log.Handler(), slog.LevelDebug)}, r.log},
 	})
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.receiver = &snapshotReceiver{
+		store: g.store, chunkSize: g.limits.snapshotChunkSize, log: r.log,
+		replicaContext: r.ctx, stopReplica: r.stop, offerToRaft: r.offerSnapshot,
+		lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1,
+	}
 	return r, err
 }
 

@@ -42,13 +42,13 @@ func (r *replica) findCompactionIndex() uint64 {
 		return 0
 	}
 	index, retainedIndex := r.raftLog.FindCompactionIndex(bytes, entries), r.retainedIndex.Load()
-	if r.group.isStateDamaged() {
+	if r.group.store.isStateDamaged() {
 		retainedIndex = 0 // The log must continue the state that the repair fetches.
 	}
 	// A longer log would use up the reserve, so followers get a snapshot instead.
 	if retainedIndex < index && !r.isLowOnSpace.Load() {
 		factor := int64(minCatchUpFactor)
-		_ = r.group.useState(func(state *stateDatabase) error { // The state outlives the workers.
+		_ = r.group.store.useState(func(state *stateDatabase) error { // The state outlives the workers.
 			factor = max(factor, state.db.Metrics().Total().TablesSize/bytes)
 			return nil
 		})

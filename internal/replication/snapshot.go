@@ -5,12 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -27,12 +24,6 @@ import (
 // a restart, and its cursor carries digests of the next keys. So only what has changed is sent again.
 
 type snapshotCursor = peerpb.ReplicationSnapshotCursor
-
-type snapshotTransfer struct {
-	cancel context.CancelFunc
-	// sourceIndex is at most the index of the state that is being sent.
-	sourceIndex uint64
-}
 
 // getCursor returns the cursor that results from a chunk with the given applied state.
 func getCursor(applied *peerpb.ReplicationAppliedState) *snapshotCursor {
@@ -53,53 +44,21 @@ func newSnapshot(applied *peerpb.ReplicationAppliedState) *raftpb.Snapshot {
 	}
 }
 
-func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
-	followerID := message.GetTo()
-	p := r.findPeer(followerID)
-	if p == nil || p.transfer != nil {
-		r.node.ReportSnapshot(followerID, raft.SnapshotFailure)
-		return
-	}
-	ctx, cancel := context.WithCancel(r.ctx)
-	p.transfer = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
-	r.log.Info("sending snapshot", "peer", p.identity)
-	r.startWorker(func() error {
-		result := raft.SnapshotFinish
-		err := r.group.View(func(state pebble.Reader) error { return r.sendSnapshot(ctx, p.identity, state, message) })
-		if err != nil {
-			result = raft.SnapshotFailure
-			if ctx.Err() == nil {
-				r.log.Warn("send snapshot", "peer", p.identity, "error", err)
-			}
-			wakeup.Sleep(ctx, maintenanceInterval) // Backs off before Raft tries again.
-		}
-		cancel()
-		return r.runInLoop(context.Background(), func() {
-			p.transfer = nil
-			r.node.ReportSnapshot(followerID, result)
-		})
-	})
+// snapshotSender sends a state to one follower.
+type snapshotSender struct {
+	mesh      Mesh
+	follower  network.Identity
+	chunkSize int
 }
 
-func (r *replica) cancelUselessSnapshots() {
-	for _, p := range r.peers {
-		if p.transfer != nil && (!r.isLeader() || time.Since(p.receivedAt) > snapshotPeerTimeout ||
-			r.getProgress()[p.status.GetRaftId()].State != tracker.StateSnapshot) {
-			p.transfer.cancel()
-		}
-	}
-}
-
-func (r *replica) sendSnapshot(
-	ctx context.Context, to network.Identity, state pebble.Reader, message *raftpb.Message,
-) error {
+func (s snapshotSender) sendSnapshot(ctx context.Context, state pebble.Reader, message *raftpb.Message) error {
 	applied, err := readAppliedState(state)
 	// A chunk without a base only asks for the cursor.
 	chunk := &peerpb.ReplicationSnapshotChunk{}
 	for err == nil {
 		chunk.LeaderTerm, chunk.AcceptsDigests = message.GetTerm(), true
 		var cursor *snapshotCursor
-		cursor, err = r.deliverChunk(ctx, to, marshalMessage(chunk))
+		cursor, err = s.deliverChunk(ctx, marshalMessage(chunk))
 		switch {
 		case errors.Is(err, transport.ErrConnectionLost) && chunk.Message == nil && wakeup.Sleep(ctx, maintenanceInterval):
 			err = nil // The chunk is sent again.
@@ -107,7 +66,7 @@ func (r *replica) sendSnapshot(
 		case chunk.Message != nil && isSamePosition(cursor, getCursor(applied)):
 			return nil
 		default:
-			if chunk, err = buildChunk(state, applied, cursor, r.group.limits.snapshotChunkSize); chunk.GetApplied() == applied {
+			if chunk, err = buildChunk(state, applied, cursor, s.chunkSize); chunk.GetApplied() == applied {
 				chunk.Message = marshalMessage(message)
 			}
 		}
@@ -174,10 +133,10 @@ func buildChunk(
 }
 
 // deliverChunk returns the receiver's cursor.
-func (r *replica) deliverChunk(ctx context.Context, to network.Identity, request []byte) (*snapshotCursor, error) {
+func (s snapshotSender) deliverChunk(ctx context.Context, request []byte) (*snapshotCursor, error) {
 	ctx, cancel := context.WithTimeout(ctx, snapshotChunkTimeout)
 	defer cancel()
-	response, err := r.group.config.Mesh.Call(ctx, to, transport.KindSnapshotChunk, request)
+	response, err := s.mesh.Call(ctx, s.follower, transport.KindSnapshotChunk, request)
 	if err != nil {
 		return nil, err
 	}

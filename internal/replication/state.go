@@ -324,3 +324,28 @@ func marshalMessage(message proto.Message) []byte {
 	}
 	return data
 }
+
+func (s *stateDatabase) decideOnParity() bool {
+	s.hasParity.Store(s.db.Metrics().Total().TablesSize <= maxProtectedBytes)
+	return s.hasParity.Load()
+}
+
+// protectFiles writes the parity of the files that Pebble keeps open, or that an earlier version wrote.
+func (s *stateDatabase) protectFiles() (err error) {
+	if !s.hasNewFiles.Swap(false) || !s.decideOnParity() {
+		return nil
+	}
+	s.fileNames.Range(func(name, _ any) bool {
+		if err = s.parity.ProtectFile(name.(string)); err != nil {
+			err = fmt.Errorf("write parity of %s: %w", name, err)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (s *stateDatabase) trackFile(name string) {
+	if _, wasKnown := s.fileNames.LoadOrStore(name, true); !wasKnown {
+		s.hasNewFiles.Store(true)
+	}
+}

@@ -158,7 +158,7 @@ func failEveryWriteInOpen(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		if group.repair.openDamage != nil {
+		if group.openDamage != nil {
 			t.Error("a failed write was taken for damage")
 		}
 		return group.Close()

@@ -1,15 +1,17 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,15 +44,44 @@ const (
 // Pebble's manifest, in which damage can pass for a torn tail and make it delete tables.
 const maxCheckedFileSize = 1 << 20
 
-// store is the open log and state of a replica.
+// store owns the files of a Group. Apart from the methods in sharedfiles.go and the repairs of
+// single files, only the goroutine of Run and the workers of its replica use it.
 type store struct {
+	directory   *datadir.Directory
+	machine     StateMachine
+	history     History
+	cache       *pebble.Cache
+	segmentSize int64
+	logger      *slog.Logger
+	metrics     *metrics
+
+	storeFiles
+	shared sharedFiles
+	// isOpen is true after an attempt to open the files, even if damage has left none open.
+	isOpen bool
+	// hasQuarantine is true while damaged files are kept.
+	hasQuarantine bool
+	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
+	isTrusted bool
+	// markedFormat is the format that the data directory is known to require.
+	markedFormat    uint32
+	filesRepairedAt atomic.Pointer[time.Time]
+}
+
+// storeFiles is an open log and state.
+type storeFiles struct {
 	// log is nil if it is damaged. logRuns then holds what is left of it.
 	log     *raftlog.Log
 	logRuns []*raftlog.Log
-	// state is replaced by the apply worker. Others use Group.View.
+	// state is replaced by the apply worker. Others call useState.
 	state *stateDatabase
-	// hasDamaged is true while files are set aside.
-	hasDamaged bool
+}
+
+func newStore(config *Config, segmentSize int64, logger *slog.Logger, metrics *metrics) *store {
+	return &store{
+		directory: config.Directory, machine: config.Machine, history: cmp.Or[History](config.History, noHistory{}),
+		cache: pebble.NewCache(blockCacheSize), segmentSize: segmentSize, logger: logger, metrics: metrics,
+	}
 }
 
 func getStateName(generation uint64) string { return fmt.Sprintf("%s%d", statePrefix, generation) }
@@ -58,36 +89,36 @@ func getStateName(generation uint64) string { return fmt.Sprintf("%s%d", statePr
 // newRandomID returns a value that is neither raft.None nor a local Raft target.
 func newRandomID() uint64 { return rand.Uint64()>>1 | 1 }
 
-func (g *Group) getPath(names ...string) string {
-	return g.config.Directory.Join(append([]string{rootName}, names...)...)
+func (s *store) getPath(names ...string) string {
+	return s.directory.Join(append([]string{rootName}, names...)...)
 }
 
 // createState replaces whatever is at path with an empty database.
-func (g *Group) createState(path string, generation uint64) (*stateDatabase, error) {
-	if err := g.config.Directory.FS.RemoveAll(path); err != nil {
+func (s *store) createState(path string, generation uint64) (*stateDatabase, error) {
+	if err := s.directory.FS.RemoveAll(path); err != nil {
 		return nil, err
 	}
-	return openState(path, generation, &pebble.Options{FS: g.config.Directory.FS, Cache: g.cache}, g.getHistory(), g.log)
+	return openState(path, generation, &pebble.Options{FS: s.directory.FS, Cache: s.cache}, s.history, s.logger)
 }
 
-func (g *Group) createEmptyState(path string) error {
-	state, err := g.createState(path, 0)
+func (s *store) createEmptyState(path string) error {
+	state, err := s.createState(path, 0)
 	if err != nil {
 		return err
 	}
 	return errors.Join(state.close(), context.Cause(state.failure))
 }
 
-// reopenStore closes the store, if it is open, and opens it again.
-func (g *Group) reopenStore(maxRepairedFileSize int64) error {
-	wasOpen, before := g.store != nil, g.store.summarizeLog()
-	if err := g.closeStore(); err != nil && !isDamage(err) {
+// reopenFiles closes the store, if it is open, and opens it again.
+func (s *store) reopenFiles(maxRepairedFileSize int64) error {
+	wasOpen, before := s.isOpen, s.summarizeLog()
+	if err := s.closeFiles(); err != nil && !isDamage(err) {
 		return err
 	}
-	err := g.openStore(maxRepairedFileSize)
+	err := s.openAndLoad(maxRepairedFileSize)
 	// Damage to the last record looks like a torn tail, so the log may have lost it.
-	if wasOpen && g.store.summarizeLog() != before {
-		g.isTrusted = false
+	if wasOpen && s.summarizeLog() != before {
+		s.isTrusted = false
 	}
 	return err
 }
@@ -97,7 +128,7 @@ type logSummary struct {
 	last     raftlog.Position
 }
 
-func (s *store) summarizeLog() (summary logSummary) {
+func (s *storeFiles) summarizeLog() (summary logSummary) {
 	if s != nil && s.log != nil {
 		summary.metadata = s.log.GetMetadata()
 		_, summary.last = s.log.GetBounds()
@@ -106,10 +137,10 @@ func (s *store) summarizeLog() (summary logSummary) {
 }
 
 // openFiles opens the log and the state even if the other is damaged, because a repair here or at a peer may need either.
-func (g *Group) openFiles(s *store, maxRepairedFileSize int64) (*peerpb.ReplicationAppliedState, error) {
-	fileSystem, logPath := g.config.Directory.FS, g.getPath(currentName, logName)
+func (s *store) openFiles(maxRepairedFileSize int64) (*peerpb.ReplicationAppliedState, error) {
+	fileSystem, logPath := s.directory.FS, s.getPath(currentName, logName)
 	var logDamage, err error
-	s.log, logDamage = raftlog.Open(fileSystem, logPath, g.limits.segmentSize)
+	s.log, logDamage = raftlog.Open(fileSystem, logPath, s.segmentSize)
 	runs := []*raftlog.Log{s.log}
 	if logDamage = markDamage(logDamage); isDamage(logDamage) {
 		if s.logRuns, err = raftlog.Salvage(fileSystem, logPath); err != nil {
@@ -119,23 +150,23 @@ func (g *Group) openFiles(s *store, maxRepairedFileSize int64) (*peerpb.Replicat
 	} else if logDamage != nil {
 		return nil, logDamage
 	}
-	g.setLogRuns(runs...)
+	s.setLogRuns(runs...)
 
-	generation, err := g.findStateGeneration(runs)
+	generation, err := s.findStateGeneration(runs)
 	if err != nil {
 		return nil, err
 	}
-	path := g.getPath(currentName, getStateName(generation))
+	path := s.getPath(currentName, getStateName(generation))
 	// Damage that remains may be in an obsolete file. If it is not, a read finds it.
-	if err := g.repairFiles(parity.NewDirectory(fileSystem, path), maxRepairedFileSize); err != nil && !isDamage(err) {
+	if err := s.repairFiles(parity.NewDirectory(fileSystem, path), maxRepairedFileSize); err != nil && !isDamage(err) {
 		return nil, err
 	}
-	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: g.cache, ErrorIfNotExists: true},
-		g.getHistory(), g.log)
+	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: s.cache, ErrorIfNotExists: true},
+		s.history, s.logger)
 	if err != nil {
 		return nil, markDamage(err)
 	}
-	if g.setState(s.state); logDamage != nil {
+	if s.setState(s.state); logDamage != nil {
 		return nil, logDamage
 	}
 	return s.checkState()
@@ -143,11 +174,11 @@ func (g *Group) openFiles(s *store, maxRepairedFileSize int64) (*peerpb.Replicat
 
 // findStateGeneration returns the generation that the log names. Without a log it
 // returns the lowest on disk, because a higher one may be a partly received snapshot.
-func (g *Group) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err error) {
+func (s *store) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err error) {
 	if len(logRuns) > 0 {
 		return logRuns[len(logRuns)-1].GetMetadata().StateGeneration, nil
 	}
-	names, err := g.config.Directory.FS.List(g.getPath(currentName))
+	names, err := s.directory.FS.List(s.getPath(currentName))
 	for _, name := range names {
 		if generation, err := strconv.ParseUint(strings.TrimPrefix(name, statePrefix), 10, 64); err == nil &&
 			(lowest == 0 || generation < lowest) {
@@ -157,26 +188,25 @@ func (g *Group) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err 
 	return lowest, err
 }
 
-// openStore opens the files and loads the state machine. After damage, it leaves open what it can.
-func (g *Group) openStore(maxRepairedFileSize int64) error {
-	directory := g.config.Directory
+// openAndLoad opens the files and loads the state machine. After damage, it leaves open what it can.
+func (s *store) openAndLoad(maxRepairedFileSize int64) error {
+	directory := s.directory
 	if err := directory.MakeDirectory(rootName); err != nil {
 		return err
 	}
-	names, err := directory.FS.List(g.getPath())
+	names, err := directory.FS.List(s.getPath())
 	if err != nil {
 		return err
 	}
 	if !slices.Contains(names, currentName) {
-		if err := g.createStore(); err != nil {
+		if err := s.createFiles(); err != nil {
 			return fmt.Errorf("create replica: %w", err)
 		}
-		g.isTrusted = true
+		s.isTrusted = true
 	}
-	s := &store{hasDamaged: slices.ContainsFunc(names,
-		func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })}
-	g.store = s
-	applied, err := g.openFiles(s, maxRepairedFileSize)
+	s.isOpen = true
+	s.hasQuarantine = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })
+	applied, err := s.openFiles(maxRepairedFileSize)
 	if err != nil {
 		return err
 	}
@@ -187,21 +217,20 @@ func (g *Group) openStore(maxRepairedFileSize int64) error {
 		return err
 	}
 	keptNames := []string{getStateName(s.state.generation), getStateName(s.state.generation + 1)}
-	if err := g.removeDirectories(g.getPath(currentName), statePrefix, keptNames...); err != nil {
+	if err := s.removeDirectories(s.getPath(currentName), statePrefix, keptNames...); err != nil {
 		return err
 	}
 	if err := s.state.deleteChangeLog(); err != nil {
 		return err
 	}
-	if err := g.loadMachine(s.state); err != nil {
+	if err := s.loadMachine(s.state); err != nil {
 		return err
 	}
-	g.publishStatus(Status{AppliedIndex: applied.GetIndex(), Waiting: "starting"}, route{})
 	return nil
 }
 
-func (g *Group) loadMachine(state *stateDatabase) error {
-	err := state.view(g.config.Machine.Load)
+func (s *store) loadMachine(state *stateDatabase) error {
+	err := state.view(s.machine.Load)
 	if failure := context.Cause(state.failure); failure != nil {
 		return failure
 	}
@@ -211,47 +240,29 @@ func (g *Group) loadMachine(state *stateDatabase) error {
 	return nil
 }
 
-func (g *Group) createStore() error {
-	directory := g.config.Directory
-	if err := directory.FS.RemoveAll(g.getPath(temporaryName)); err != nil {
+func (s *store) createFiles() error {
+	directory := s.directory
+	if err := directory.FS.RemoveAll(s.getPath(temporaryName)); err != nil {
 		return err
 	}
-	if err := g.createEmptyState(g.getPath(temporaryName, getStateName(1))); err != nil {
+	if err := s.createEmptyState(s.getPath(temporaryName, getStateName(1))); err != nil {
 		return err
 	}
-	if err := raftlog.Create(directory.FS, g.getPath(temporaryName, logName),
+	if err := raftlog.Create(directory.FS, s.getPath(temporaryName, logName),
 		raftlog.Metadata{RaftID: newRandomID(), StateGeneration: 1}); err != nil {
 		return err
 	}
 	if err := directory.SyncDirectory(rootName + "/" + temporaryName); err != nil {
 		return err
 	}
-	if err := directory.FS.Rename(g.getPath(temporaryName), g.getPath(currentName)); err != nil {
+	if err := directory.FS.Rename(s.getPath(temporaryName), s.getPath(currentName)); err != nil {
 		return err
 	}
 	return directory.SyncDirectory(rootName)
 }
 
-// open opens the log and the state of a stopped node, repairs nothing, and checks that they
-// fit together. The caller closes s, also after an error.
-func (s *store) open(
-	directory *datadir.Directory, segmentSize int64, options *pebble.Options, log *slog.Logger,
-) (*peerpb.ReplicationAppliedState, error) {
-	var err error
-	if s.log, err = raftlog.Open(directory.FS, directory.Join(rootName, currentName, logName), segmentSize); err != nil {
-		return nil, markDamage(err)
-	}
-	generation := s.log.GetMetadata().StateGeneration
-	options.FS, options.ErrorIfNotExists = directory.FS, true
-	if s.state, err = openState(directory.Join(rootName, currentName, getStateName(generation)), generation, options,
-		noHistory{}, log); err != nil {
-		return nil, markDamage(err)
-	}
-	return s.checkState()
-}
-
 // checkState returns the applied state if the log continues it.
-func (s *store) checkState() (*peerpb.ReplicationAppliedState, error) {
+func (s *storeFiles) checkState() (*peerpb.ReplicationAppliedState, error) {
 	applied, err := readAppliedState(s.state.db)
 	if err != nil {
 		return nil, markDamage(err)
@@ -265,7 +276,7 @@ func (s *store) checkState() (*peerpb.ReplicationAppliedState, error) {
 
 // alignLog restarts the log at applied if the log lacks that entry: after a
 // bootstrap, or when the log's tail is lost.
-func (s *store) alignLog(applied *peerpb.ReplicationAppliedState) error {
+func (s *storeFiles) alignLog(applied *peerpb.ReplicationAppliedState) error {
 	if term, err := s.log.Term(applied.GetIndex()); err == nil && term == applied.GetTerm() {
 		return nil
 	}
@@ -277,7 +288,7 @@ func (s *store) alignLog(applied *peerpb.ReplicationAppliedState) error {
 	return s.log.Reset(metadata, raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()})
 }
 
-func (s *store) close() (err error) {
+func (s *storeFiles) close() (err error) {
 	if s.log != nil {
 		err = s.log.Close()
 	}
@@ -290,21 +301,18 @@ func (s *store) close() (err error) {
 	return err
 }
 
-func (g *Group) closeStore() error {
-	s := g.store
-	if s == nil {
-		return nil
-	}
-	g.store = nil
-	g.setState(nil)
-	g.setLogRuns()
-	return s.close()
+func (s *store) closeFiles() error {
+	s.setState(nil)
+	s.setLogRuns()
+	files := s.storeFiles
+	s.storeFiles, s.isOpen = storeFiles{}, false
+	return files.close()
 }
 
 // removeDirectories removes the entries of parentPath that start with prefix,
 // except keptNames.
-func (g *Group) removeDirectories(parentPath, prefix string, keptNames ...string) error {
-	fileSystem := g.config.Directory.FS
+func (s *store) removeDirectories(parentPath, prefix string, keptNames ...string) error {
+	fileSystem := s.directory.FS
 	names, err := fileSystem.List(parentPath)
 	for _, name := range names {
 		if strings.HasPrefix(name, prefix) && !slices.Contains(keptNames, name) {
@@ -322,51 +330,27 @@ type restartError struct {
 
 func (*restartError) Error() string { return "replica restarts" }
 
-func (g *Group) prepareRestart(restart *restartError) error {
-	if g.store.log.GetMetadata().StateGeneration != g.store.state.generation {
+func (s *store) prepareRestart(restart *restartError) error {
+	if s.log.GetMetadata().StateGeneration != s.state.generation {
 		// The replica stopped between storing a snapshot and installing it.
-		if err := g.reopenStore(maxCheckedFileSize); err != nil {
+		if err := s.reopenFiles(maxCheckedFileSize); err != nil {
 			return err
 		}
 	}
-	s := g.store
 	if restart.change == nil {
 		// The log and the state are valid, only old, so the learner keeps them.
 		metadata := s.log.GetMetadata()
-		metadata.RaftID, g.isTrusted = newRandomID(), true
+		metadata.RaftID, s.isTrusted = newRandomID(), true
 		return s.log.Append(metadata, nil)
 	}
 	return restart.change()
 }
 
-// Verify reads every byte of a stopped node's replica and reports what is
-// damaged, including files that an earlier run has set aside.
-func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
-	names, err := directory.FS.List(directory.Join(rootName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+// markDirectory makes earlier versions refuse the data directory. Only one goroutine calls it at a time.
+func (s *store) markDirectory(format uint32) error {
+	if format <= max(firstFormat, s.markedFormat) {
+		return nil
 	}
-	var findings []datadir.Damage
-	for _, name := range names {
-		if strings.HasPrefix(name, damagedPrefix) {
-			findings = append(findings, datadir.Damage{File: rootName + "/" + name,
-				Detail: "set aside as damaged; deleted once the replica has caught up"})
-		}
-	}
-	if !slices.Contains(names, currentName) {
-		return findings, nil
-	}
-	var s store
-	defer s.close()
-	if _, err = s.open(directory, 0, &pebble.Options{ReadOnly: true}, slog.New(slog.DiscardHandler)); err == nil {
-		_, _, err = computeStateHash(s.state.db)
-	}
-	if err = markDamage(err); !isDamage(err) {
-		return findings, err
-	}
-	name := logName
-	if s.log != nil {
-		name = getStateName(s.log.GetMetadata().StateGeneration)
-	}
-	return append(findings, datadir.NewDamage(rootName+"/"+currentName+"/"+name, err)), nil
+	s.markedFormat = format
+	return s.directory.RequireFormat(format)
 }

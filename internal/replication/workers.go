@@ -61,7 +61,7 @@ func (r *replica) runAppendWorker() error {
 		case <-r.ctx.Done():
 			return nil
 		}
-		if err := r.group.markDirectory(batch.format); err != nil {
+		if err := r.group.store.markDirectory(batch.format); err != nil {
 			return err
 		}
 		if batch.snapshot != nil {
@@ -133,6 +133,27 @@ func (r *replica) runApplyWorker(applied *peerpb.ReplicationAppliedState) error 
 	}
 }
 
+// applyAndPin is applyEntries, with a batch ending at each requested index.
+func (r *replica) applyAndPin(
+	applied *peerpb.ReplicationAppliedState, entries []*raftpb.Entry,
+) (*peerpb.ReplicationAppliedState, [][]byte, error) {
+	state := r.group.store.state
+	count := state.pins.countUntilRequested(entries)
+	if count == 0 {
+		return r.applyEntries(applied, entries)
+	}
+	applied, results, err := r.applyEntries(applied, entries[:count])
+	if err == nil {
+		err = state.pinCurrent()
+	}
+	if err != nil || count == len(entries) {
+		return applied, results, err
+	}
+	r.group.config.Machine.Committed(applied.GetIndex())
+	applied, laterResults, err := r.applyAndPin(applied, entries[count:])
+	return applied, append(results, laterResults...), err
+}
+
 func (r *replica) applyEntries(previous *peerpb.ReplicationAppliedState, entries []*raftpb.Entry) (*peerpb.ReplicationAppliedState, [][]byte, error) {
 	state, last := r.group.store.state, entries[len(entries)-1]
 	applied := &peerpb.ReplicationAppliedState{Index: last.GetIndex(), Term: last.GetTerm(), Membership: previous.GetMembership()}
@@ -182,7 +203,6 @@ func (r *replica) finishApply(job applyJob, applied *peerpb.ReplicationAppliedSt
 // runMaintenance flushes the state, compacts the log and deletes obsolete files.
 func (r *replica) runMaintenance() error {
 	g := r.group
-	r.startWorker(r.runSpaceMonitor)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	flushedAt, flushedIndex := time.Now(), uint64(0)
@@ -196,9 +216,9 @@ func (r *replica) runMaintenance() error {
 		appliedIndex, compactionIndex, status := r.appliedIndex.Load(), r.findCompactionIndex(), g.GetStatus()
 		// A leader contacts the new Raft ID only after a majority has committed it, and
 		// that majority holds everything. The replacement may need the old files' space.
-		mayRemoveDamaged := g.store.hasDamaged && (status.CaughtUp || r.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
+		mayRemoveDamaged := g.store.hasQuarantine && (status.CaughtUp || r.isLowOnSpace.Load() && status.Leader != Status{}.Leader)
 		if compactionIndex > flushedIndex || mayRemoveDamaged || appliedIndex > flushedIndex && time.Since(flushedAt) >= flushInterval {
-			if err := g.useState((*stateDatabase).flush); err != nil && !errors.Is(err, errReplaced) {
+			if err := g.store.useState((*stateDatabase).flush); err != nil && !errors.Is(err, errReplaced) {
 				return err
 			}
 			flushedAt, flushedIndex = time.Now(), max(appliedIndex, compactionIndex)
@@ -208,10 +228,10 @@ func (r *replica) runMaintenance() error {
 			return err
 		}
 		if mayRemoveDamaged {
-			if err := g.removeDirectories(g.getPath(), damagedPrefix); err != nil {
+			if err := g.store.removeDirectories(g.store.getPath(), damagedPrefix); err != nil {
 				return fmt.Errorf("remove damaged files: %w", err)
 			}
-			g.store.hasDamaged = false
+			g.store.hasQuarantine = false
 			r.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
 		if err := r.receiver.maintainStaging(status); err != nil {

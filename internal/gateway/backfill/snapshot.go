@@ -28,7 +28,7 @@ func (s *Service) PrepareSnapshot(ctx context.Context, state pebble.Reader, vote
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.store.SetAsideDivergedRounds(view), s.store.Sync()); err != nil {
+	if err := errors.Join(s.store.QuarantineDivergedRounds(view), s.store.Sync()); err != nil {
 		return err
 	}
 	required := s.findRequired(ctx, view, voters)

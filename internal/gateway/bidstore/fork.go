@@ -52,9 +52,9 @@ func (n *Inventory) followFork(fork Fork) {
 	}
 }
 
-// SetAsideDivergedRounds runs before the first write for the view of a rebuilt group. It moves away the rounds
+// QuarantineDivergedRounds runs before the first write for the view of a rebuilt group. It moves away the rounds
 // that were not settled at the fork, because this disk may have the only copy of some of their bids.
-func (s *Store) SetAsideDivergedRounds(view View) error {
+func (s *Store) QuarantineDivergedRounds(view View) error {
 	fork := view.Fork
 	if fork.ID == 0 {
 		return nil

@@ -91,7 +91,7 @@ func (s *Store) finishRepair(id SegmentID, generation uint64, empty roundset.Set
 
 // Prefetch is Repair for a view that is not loaded yet, such as that of a received snapshot. A settled round
 // needs its archive segment first. It changes no inventory: after Load, Repair finds nothing to fetch.
-// SetAsideDivergedRounds must precede it.
+// QuarantineDivergedRounds must precede it.
 func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fetch) (err error) {
 	if view.checkRetained(id) != nil || view.isSettled(id) && view.Discarded.Contains(id.Round) {
 		return nil

@@ -143,7 +143,7 @@ func (s *Store) Load(view View) error {
 			return err
 		}
 	}
-	if err := s.SetAsideDivergedRounds(view); err != nil {
+	if err := s.QuarantineDivergedRounds(view); err != nil {
 		return err
 	}
 	s.mutex.Lock()

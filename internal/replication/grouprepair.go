@@ -1,0 +1,86 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// This file connects a Group to its repairer.
+
+func (g *Group) registerRepairHandlers() {
+	for kind, handler := range g.repairer.handlers {
+		g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
+			if err := g.checkSender(from); err != nil {
+				return nil, err
+			}
+			return handler(ctx, request)
+		})
+	}
+}
+
+// HasUnappliedEntries reports whether the Raft log, or what is left of it, goes beyond the applied state.
+func (g *Group) HasUnappliedEntries() bool { return g.store.hasUnappliedEntries() }
+
+// ListReplicas returns every node that may hold a replica, this one first.
+func (g *Group) ListReplicas() []network.Identity {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	sources := []network.Identity{g.config.Self}
+	addSource := func(identity network.Identity) {
+		if !slices.Contains(sources, identity) {
+			sources = append(sources, identity)
+		}
+	}
+	for _, member := range g.desired {
+		addSource(member.Identity)
+	}
+	for _, membership := range g.memberships {
+		for _, member := range membership.GetMembers() {
+			addSource(getIdentity(member))
+		}
+	}
+	return sources
+}
+
+// observeVoters reports whether a majority of the voters runs under its Raft IDs, and whether all other voters
+// run at all. A replica sends no status while it repairs its files, so two cannot count on each other.
+func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) {
+	for range len(g.inbox) {
+		<-g.inbox
+	}
+	var newest *peerpb.ReplicationMembership
+	runningNodes := map[network.Identity]bool{g.config.Self: true}
+	runningIDs, timeout := map[uint64]bool{}, time.After(peerTimeout)
+	for {
+		select {
+		case <-ctx.Done():
+			return false, false
+		case <-timeout:
+			voters := listVoters(newest)
+			voterCount := len(voters)
+			isAnyDown := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+				return !runningNodes[getIdentity(voter)]
+			})
+			running := slices.DeleteFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+				return !runningIDs[voter.GetRaftId()]
+			})
+			return len(running) > voterCount/2, voterCount > 1 && !isAnyDown
+		case message := <-g.inbox:
+			runningIDs[message.status.GetRaftId()], runningNodes[message.from] = true, true
+			if message.status.GetMembership().GetVersion() > newest.GetVersion() {
+				newest = message.status.GetMembership()
+			}
+		}
+	}
+}
+
+func (r *replica) isAnyStateUnchecked() bool {
+	return slices.ContainsFunc(r.membership.GetMembers(), func(member *peerpb.ReplicationMember) bool {
+		p := r.peers[getIdentity(member)]
+		return !r.group.repairer.isStateChecked.Load() || p != nil && p.status.GetIsCheckingState()
+	})
+}

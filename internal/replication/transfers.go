@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// This file connects the senders and the receiver of snapshots to the replica.
+
+type snapshotTransfer struct {
+	cancel context.CancelFunc
+	// sourceIndex is at most the index of the state that is being sent.
+	sourceIndex uint64
+}
+
+func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
+	followerID := message.GetTo()
+	p := r.findPeer(followerID)
+	if p == nil || p.transfer != nil {
+		r.node.ReportSnapshot(followerID, raft.SnapshotFailure)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	p.transfer = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
+	r.log.Info("sending snapshot", "peer", p.identity)
+	sender := snapshotSender{r.group.config.Mesh, p.identity, r.group.limits.snapshotChunkSize}
+	r.startWorker(func() error {
+		result := raft.SnapshotFinish
+		err := r.group.View(func(state pebble.Reader) error { return sender.sendSnapshot(ctx, state, message) })
+		if err != nil {
+			result = raft.SnapshotFailure
+			if ctx.Err() == nil {
+				r.log.Warn("send snapshot", "peer", p.identity, "error", err)
+			}
+			wakeup.Sleep(ctx, maintenanceInterval) // Backs off before Raft tries again.
+		}
+		cancel()
+		return r.runInLoop(context.Background(), func() {
+			p.transfer = nil
+			r.node.ReportSnapshot(followerID, result)
+		})
+	})
+}
+
+func (r *replica) cancelUselessSnapshots() {
+	for _, p := range r.peers {
+		if p.transfer != nil && (!r.isLeader() || time.Since(p.receivedAt) > snapshotPeerTimeout ||
+			r.getProgress()[p.status.GetRaftId()].State != tracker.StateSnapshot) {
+			p.transfer.cancel()
+		}
+	}
+}
+
+func (g *Group) handleSnapshotChunk(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
+	if err := g.checkSender(from); err != nil {
+		return nil, err
+	}
+	r := g.getReplica()
+	if r == nil {
+		return nil, ErrUnavailable
+	}
+	return r.receiver.receiveChunk(ctx, from, request)
+}
+
+// offerSnapshot reports whether Raft has taken staged, which it may not need.
+func (r *replica) offerSnapshot(
+	ctx context.Context, from network.Identity, message *raftpb.Message, staged *stagedSnapshot,
+) (bool, error) {
+	message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), newSnapshot(staged.applied)
+	isAccepted := make(chan bool, 1)
+	err := r.runInLoop(ctx, func() {
+		defer func() {
+			isAccepted <- r.offeredSnapshot == nil
+			r.offeredSnapshot = nil
+		}()
+		r.offeredSnapshot = staged
+		r.receiveRaftMessage(from, message)
+		r.handleReady()
+	})
+	return err == nil && <-isAccepted, err
+}
+
+// acceptSnapshot records that Raft has restored the offered snapshot.
+func (r *replica) acceptSnapshot() {
+	applied := r.offeredSnapshot.applied
+	r.last = raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
+	r.membership, r.pendingMembership = applied.GetMembership(), nil
+}
+
+// installSnapshot runs on the apply worker once the log names the new database.
+func (r *replica) installSnapshot(staged *stagedSnapshot) error {
+	g := r.group
+	previous := g.store.state
+	g.store.state = staged.state
+	g.store.setState(staged.state)
+	close(staged.installed)
+	r.watchState(staged.state)
+	previous.fail(errReplaced)
+	r.workers.Go(func() {
+		// The next start removes whatever an error leaves.
+		if err := errors.Join(previous.close(), g.config.Directory.FS.RemoveAll(g.store.getPath(currentName,
+			getStateName(previous.generation)))); err != nil {
+			r.log.Warn("delete obsolete state database", "generation", previous.generation, "error", err)
+		}
+	})
+	g.metrics.snapshots.Inc()
+	r.log.Info("installed snapshot", "index", staged.applied.GetIndex())
+	return g.store.loadMachine(staged.state)
+}
