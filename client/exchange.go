@@ -30,7 +30,7 @@ type Exchange struct {
 	keyPool *keypool.Pool
 	// profiles maps a profileKey to its *scheduler.Profile, and warnings a warning's subject to its *rate.Sometimes.
 	profiles, warnings sync.Map
-	triggerSample      triggerSample
+	triggerQueries     rate.Sometimes
 }
 
 // NewExchange checks that key is the exchange's root key. A service should use a delegated credential instead.
@@ -51,7 +51,9 @@ func (c *Client) NewExchangeWithCredential(holder Credential) (*Exchange, error)
 	if err != nil {
 		return nil, err
 	}
-	return &Exchange{client: c, holder: holder, openers: openers, keyPool: c.getKeyPool()}, nil
+	exchange := &Exchange{client: c, holder: holder, openers: openers, keyPool: c.getKeyPool()}
+	exchange.triggerQueries.Interval = triggerSampleLifetime
+	return exchange, nil
 }
 
 // logWarning logs message at most once per warningInterval and subject.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -66,14 +65,6 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 	}
 }
 
-// triggerSample is the latest reading of the network's trigger.
-type triggerSample struct {
-	mutex sync.Mutex
-	// round is 0 if no reading has succeeded.
-	round                network.Round
-	takenAt, attemptedAt time.Time
-}
-
 // waitForHorizon sleeps until watchHorizon before the trigger of round, with no request at any node.
 func (e *Exchange) waitForHorizon(ctx context.Context, round network.Round) error {
 	genesis := e.client.genesis
@@ -83,8 +74,8 @@ func (e *Exchange) waitForHorizon(ctx context.Context, round network.Round) erro
 	for triggerTime := genesis.GetTriggerTime(round); time.Until(triggerTime) > watchHorizon; {
 		// The local clock may be slow, so the network's trigger can end the wait too.
 		sleep := min(time.Until(triggerTime)-watchHorizon, triggerSampleLifetime)
-		if triggered, takenAt := e.sampleTrigger(); triggered > 0 {
-			remaining := triggerTime.Sub(genesis.GetTriggerTime(min(triggered, round))) - time.Since(takenAt)
+		if latest := e.sampleTrigger(); latest != nil && latest.round > 0 {
+			remaining := triggerTime.Sub(genesis.GetTriggerTime(min(latest.round, round))) - time.Since(latest.receivedAt)
 			if sleep = min(remaining, time.Until(triggerTime)) - watchHorizon; sleep <= 0 {
 				break
 			}
@@ -96,17 +87,12 @@ func (e *Exchange) waitForHorizon(ctx context.Context, round network.Round) erro
 	return nil
 }
 
-func (e *Exchange) sampleTrigger() (network.Round, time.Time) {
-	sample := &e.triggerSample
-	sample.mutex.Lock()
-	defer sample.mutex.Unlock()
-	if time.Since(sample.attemptedAt) >= triggerSampleLifetime {
+// sampleTrigger returns the latest reading of the network's trigger, or nil if none has succeeded.
+func (e *Exchange) sampleTrigger() *triggerObservation {
+	e.triggerQueries.Do(func() {
 		ctx, cancel := context.WithTimeout(e.client.lifetime, probeTimeout)
 		defer cancel()
-		sample.attemptedAt = time.Now()
-		if progress, err := e.client.GetProgress(ctx); err == nil {
-			sample.round, sample.takenAt = progress.TriggeredRound, sample.attemptedAt
-		}
-	}
-	return sample.round, sample.takenAt
+		_, _ = e.client.GetProgress(ctx) // It records its answer.
+	})
+	return e.client.triggers.latest.Load()
 }
