@@ -27,11 +27,11 @@ type rebuilder struct {
 
 func (g *gateway) registerRecovery(history *backfill.Service) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
-		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
-		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+		GetClosedRound:     func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk:   g.log.ListRoundsAtRisk,
+		ListRevokedTraders: g.log.ListRevokedTraders,
 	})
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, g.witness)
-	g.runtime.Go("trader revocation copies", g.runTraderRevocationCopies)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 

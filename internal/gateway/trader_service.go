@@ -9,7 +9,6 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -46,19 +45,6 @@ func (s exchangeService) changeTraders(
 		return revisions, nil
 	})
 	return &tuvalov1.ChangeResult{Revision: result.Revision, Conflict: result.IsConflict, WasEnrolled: result.WasEnrolled}, err
-}
-
-// runTraderRevocationCopies supplies new and wiped registry nodes.
-func (g *gateway) runTraderRevocationCopies(ctx context.Context) error {
-	for wakeup.Sleep(ctx, revocationCopyInterval) {
-		if !g.group.IsLeader() {
-			continue
-		}
-		if err := g.witness.CopyRevocations(ctx, g.log.ListRevokedTraders); err != nil {
-			g.runtime.Log.Debug("revoked traders not copied to the registry", "error", err)
-		}
-	}
-	return nil
 }
 
 func (s exchangeService) EnrollTraders(

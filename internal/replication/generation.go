@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A group cannot tell from its own disks that all of them are old, so a witness outside it can supply a checkpoint.
@@ -16,6 +18,8 @@ import (
 //     generation is older. Old disks therefore elect nobody, however many of them there are.
 //   - Within the checkpoint's generation, only a log that reaches its entry may lead. Raft elects no other leader
 //     anyway, unless a majority of the disks is rolled back.
+//   - A replica that lacks an entry that it had synced gives up its Raft ID, and so its vote. A rolled-back majority
+//     therefore elects nobody, not even a current replica, which may lack entries from after the checkpoint.
 
 // Generation identifies one history of a group. Number is 0 until the first rebuild.
 type Generation struct{ Number, GroupID uint64 }
@@ -43,6 +47,14 @@ func getGeneration(membership *peerpb.ReplicationMembership) Generation {
 type Checkpoint struct {
 	Generation Generation
 	Committed  raftlog.Position
+	// Synced maps each voter's identity, in hexadecimal, to a committed entry that it has acknowledged.
+	Synced map[string]raftlog.Position
+}
+
+// provesRollback reports whether voter once had more than a log of generation that ends at last.
+func (c Checkpoint) provesRollback(voter network.Identity, generation Generation, last raftlog.Position) bool {
+	synced := c.Synced[voter.String()]
+	return c.Generation == generation && (last.Index < synced.Index || last.Term < synced.Term)
 }
 
 // IsAheadOf reports whether a log of generation that ends at last is known to lack a committed entry.
@@ -74,14 +86,27 @@ func (g *Group) SetWitnessed(checkpoint Checkpoint) {
 	g.witnessed.Store(&witnessState{Checkpoint: checkpoint})
 }
 
-// GetCheckpoint returns the replica's last applied entry.
+// GetCheckpoint returns the replica's last applied entry. Only a leader fills Synced.
 func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err error) {
 	err = g.callReplica(ctx, func(r *replica) error {
 		checkpoint.Generation = getGeneration(r.applied.GetMembership())
 		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
+		if r.isLeaderReady() {
+			checkpoint.Synced = r.listSyncedEntries()
+		}
 		return nil
 	})
 	return checkpoint, err
+}
+
+func (r *replica) listSyncedEntries() map[string]raftlog.Position {
+	synced, progress := map[string]raftlog.Position{}, r.getProgress()
+	for _, voter := range listVoters(r.membership) {
+		// A later leader may replace an entry that is not committed.
+		index := min(progress[voter.GetRaftId()].Match, r.applied.GetIndex())
+		synced[getIdentity(voter).String()] = raftlog.Position{Term: r.getLeaderEntryTerm(index), Index: index}
+	}
+	return synced
 }
 
 // isObsolete reports whether membership, which may be nil, is of a generation that the witness knows to be replaced.
@@ -104,6 +129,10 @@ func (r *replica) followWitness() bool {
 		// The restart ends a leadership and the reads, and an empty replica forgets its obsolete peers.
 		r.log.Warn("the registry knows a newer generation of the group", "generation", current.Number)
 		r.restart()
+		return false
+	}
+	if !r.recovery.IsVerified() && r.witnessed.provesRollback(r.group.config.Self, getGeneration(r.membership), r.last) {
+		r.rejoinAsLearner(recovery.RejoinRolledBack)
 		return false
 	}
 	if r.isLeader() && !r.mayLead(r.last) {

@@ -163,10 +163,13 @@ func (r *replica) reconcileMembership() {
 		r.removeObsoleteVoter(desired) || r.proposeReports(desired)
 }
 
-// isSuperseded reports whether member's node now has another Raft ID.
+// isSuperseded reports whether member's node now has another Raft ID, or a disk of an older generation.
 func (r *replica) isSuperseded(member *peerpb.ReplicationMember) bool {
 	if getIdentity(member) == r.group.config.Self {
 		return member.GetRaftId() != r.id
+	}
+	if p := r.foreignPeers[getIdentity(member)]; r.isLive(p) {
+		return p.getGeneration().Compare(getGeneration(r.getNewestMembership())) < 0
 	}
 	p := r.peers[getIdentity(member)]
 	return r.isLive(p) && p.status.GetRaftId() != member.GetRaftId()

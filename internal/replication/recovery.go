@@ -53,12 +53,16 @@ func (r *replica) advanceRecovery() {
 	decision := r.recovery.Step(r.buildRecoveryView())
 	r.advanceTerm(decision.Term)
 	if decision.Rejoin != "" {
-		r.log.Warn("rejoining as a learner under a new Raft ID", "reason", decision.Rejoin, "last_index", r.last.Index)
-		r.group.metrics.rejoins.WithLabelValues(string(decision.Rejoin)).Inc()
-		r.stop(&restartError{})
+		r.rejoinAsLearner(decision.Rejoin)
 	} else if !wasVerified && r.recovery.IsVerified() {
 		r.log.Info("log is verified against the peers", "last_index", r.last.Index, "term", r.term)
 	}
+}
+
+func (r *replica) rejoinAsLearner(reason recovery.RejoinReason) {
+	r.log.Warn("rejoining as a learner under a new Raft ID", "reason", reason, "last_index", r.last.Index)
+	r.group.metrics.rejoins.WithLabelValues(string(reason)).Inc()
+	r.stop(&restartError{})
 }
 
 func (r *replica) buildRecoveryView() recovery.View {

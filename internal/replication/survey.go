@@ -26,6 +26,8 @@ type Survey struct {
 	IntactCount int
 	// CurrentCount is the number of intact voters whose log reaches the witness's checkpoint.
 	CurrentCount int
+	// RolledBackCount is the number of running voters that lack an entry which the witness knows them to have synced.
+	RolledBackCount int
 	// Wiped lists the voters that run without their data, or with an older generation's.
 	Wiped []network.Identity
 	// Unreachable lists the voters and desired members that do not answer.
@@ -52,9 +54,9 @@ func (s Survey) IsMajorityLost() bool {
 	return !s.HasLeader && s.VoterCount > 0 && s.VoterCount-len(s.Wiped) <= s.VoterCount/2
 }
 
-// IsRolledBack reports whether a majority, which would have every committed entry, lacks the witness's.
+// IsRolledBack reports whether a majority of the voters runs with data that the witness knows to be old.
 func (s Survey) IsRolledBack() bool {
-	return !s.HasLeader && s.HasIntactMajority() && s.CurrentCount == 0
+	return !s.HasLeader && (s.RolledBackCount > s.VoterCount/2 || s.HasIntactMajority() && s.CurrentCount == 0)
 }
 
 // SurveyReplicas returns the current survey.
@@ -142,7 +144,11 @@ func (r *replica) surveyReplicas() Survey {
 	for _, voter := range listVoters(membership) {
 		survey.VoterCount++
 		identity := getIdentity(voter)
-		switch p := running[identity]; {
+		p := running[identity]
+		if p != nil && r.witnessed.provesRollback(identity, p.getGeneration(), p.getLast()) {
+			survey.RolledBackCount++
+		}
+		switch {
 		case p == nil:
 			if !slices.Contains(survey.Unreachable, identity) {
 				survey.Unreachable = append(survey.Unreachable, identity)

@@ -61,6 +61,9 @@ func (s *Service) storeAnchors(ctx context.Context, items []completedAnchor) err
 			missing = append(missing, *item.Anchor)
 			continue
 		}
+		if s.log.GetIncompleteRounds().Contains(item.Round) {
+			continue // A recovery has lost bids of the anchored set, so the difference shows no lie.
+		}
 		s.conflictCount.Inc()
 		s.runtime.Log.Error("a gateway has had another bid set anchored; AnchorService at the registry nodes shows which",
 			"round", set.Round, "bid_count", set.BidCount, "anchored_bid_count", item.BidCount, "anchored_root", item.Root)

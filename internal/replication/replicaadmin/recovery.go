@@ -123,7 +123,7 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 	switch {
 	case survey.VoterCount == 0 && (s.wasFounded.Load() || survey.IsWitnessed):
 		situation = fmt.Sprintf("the %s group was founded before, but no reachable member has its data", s.runtime.Role)
-	case survey.IsMajorityLost():
+	case survey.IsMajorityLost() && !survey.IsRolledBack():
 		situation = fmt.Sprintf(
 			"the %s group has no majority: %s lost their data",
 			s.runtime.Role,
@@ -131,7 +131,7 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 		)
 		target = s.formatNames(survey.Newest)
 	case survey.IsRolledBack():
-		situation = "the running gateways' data is older than the registry's record of it"
+		situation = "a majority of the gateways has data that is older than the registry's record of it"
 		if closedRound := s.witness.GetClosedRound(); closedRound > 0 {
 			situation += fmt.Sprintf(", which reaches round %d", closedRound)
 		}

@@ -24,6 +24,9 @@ const (
 	reportInterval = time.Second
 	// reportSpacing combines the reports that a burst of connections, status changes or reservations causes.
 	reportSpacing = 10 * time.Millisecond
+	// fullReportInterval is how long a registry node lacks the revocations of a file that it has found damaged.
+	fullReportInterval = time.Minute
+	fullReportSpacing  = 200 * time.Millisecond
 	// reservingFormat is the first in which every gateway reserves the rounds of its bids.
 	reservingFormat = 3
 )
@@ -33,6 +36,8 @@ type Log struct {
 	GetClosedRound func() network.Round
 	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
 	ListRoundsAtRisk func() (roundset.Set, error)
+	// ListRevokedTraders returns the revision of each revocation.
+	ListRevokedTraders func() (map[network.Identity]uint64, error)
 }
 
 // Client is a gateway's side. It passes the registry's record to the group, and the group's progress to the registry.
@@ -42,8 +47,8 @@ type Client struct {
 	group    *replication.Group
 	log      Log
 	reserver *reserver
-	// isFullReportDue is set when a registry node lacks the reservations from before its start.
-	isFullReportDue  atomic.Bool
+	// fullReportDue is signalled when a registry node may lack what was reported before its start.
+	fullReportDue    chan struct{}
 	hasHeardMajority atomic.Bool
 	witnessedRound   prometheus.Gauge
 
@@ -53,7 +58,10 @@ type Client struct {
 
 // NewClient fences group until a registry majority has answered. Call it before the group runs.
 func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, log Log) *Client {
-	c := &Client{runtime: runtime, follower: follower, group: group, log: log, reserver: newReserver(runtime.Chain.Genesis.GetPeriod())}
+	c := &Client{
+		runtime: runtime, follower: follower, group: group, log: log,
+		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
+	}
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
@@ -71,7 +79,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		var reports sync.WaitGroup
 		defer reports.Wait()
 		for ctx.Err() == nil {
-			reports.Go(func() { c.sendReport(ctx) })
+			reports.Go(func() { c.sendReport(ctx, nil, false) })
 			wakeup.Sleep(ctx, reportSpacing)
 			select {
 			case <-ctx.Done():
@@ -82,6 +90,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		}
 		return nil
 	})
+	runtime.Go("full generation reports", c.runFullReports)
 	return c
 }
 
@@ -95,7 +104,7 @@ func (c *Client) getRecord() *record {
 }
 
 func (c *Client) isSuperseded(generation replication.Generation) bool {
-	return getCheckpoint(c.getRecord()).Generation.Compare(generation) > 0
+	return getGeneration(c.getRecord()).Compare(generation) > 0
 }
 
 // learnRecord merges other, which may be nil, into what the gateway knows.
@@ -112,7 +121,7 @@ func (c *Client) learnFromReplica(ctx context.Context) replication.Generation {
 	closedRound, isLeader := c.log.GetClosedRound(), c.group.IsLeader()
 	applied, err := c.group.GetCheckpoint(ctx)
 	if err == nil && applied.Generation.GroupID == 0 {
-		return getCheckpoint(c.getRecord()).Generation // An empty replica joins no older one.
+		return getGeneration(c.getRecord()) // An empty replica joins no older one.
 	}
 	// Only the leader reports progress, which costs each registry node a write.
 	own := newRecord(replication.Checkpoint{Generation: applied.Generation})
@@ -124,22 +133,36 @@ func (c *Client) learnFromReplica(ctx context.Context) replication.Generation {
 	return applied.Generation
 }
 
-// listRoundsAtRisk reports false unless this gateway leads and a registry node has asked for the result.
-func (c *Client) listRoundsAtRisk(ctx context.Context) (roundset.Set, bool) {
-	if status := c.group.GetStatus(); !status.IsLeader || status.ActiveFormat < reservingFormat || !c.isFullReportDue.Swap(false) {
-		return nil, false
+// runFullReports makes the leader teach each registry node that has started, because it may be new, wiped or restored.
+func (c *Client) runFullReports(ctx context.Context) error {
+	for wakeup.Sleep(ctx, fullReportSpacing) && wakeup.Wait(ctx, c.fullReportDue, fullReportInterval) {
+		if status := c.group.GetStatus(); !status.IsLeader || status.ActiveFormat < reservingFormat {
+			continue
+		}
+		if err := c.sendFullReport(ctx); err != nil {
+			c.runtime.Log.Debug("full report not sent to the registry", "error", err)
+		}
 	}
-	if err := c.group.WaitReadIndex(ctx); err != nil {
-		return nil, false
-	}
-	rounds, err := c.log.ListRoundsAtRisk()
-	return rounds, err == nil
+	return nil
 }
 
-// sendReport returns no error, because the next report repeats a failed one.
-func (c *Client) sendReport(ctx context.Context) {
+func (c *Client) sendFullReport(ctx context.Context) error {
+	if err := c.group.WaitReadIndex(ctx); err != nil {
+		return err
+	}
+	if err := c.CopyRevocations(ctx, c.log.ListRevokedTraders); err != nil {
+		return err
+	}
+	atRisk, err := c.log.ListRoundsAtRisk()
+	if err == nil {
+		c.sendReport(ctx, atRisk, true)
+	}
+	return err
+}
+
+// sendReport returns no error, because the next report repeats a failed one. Only a full report has atRisk.
+func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull bool) {
 	generation, requested := c.learnFromReplica(ctx), c.reserver.requestThrough(c.log.GetClosedRound())
-	atRisk, isFull := c.listRoundsAtRisk(ctx)
 	request := &peerpb.GenerationRequest{
 		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
 		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
@@ -147,7 +170,7 @@ func (c *Client) sendReport(ctx context.Context) {
 	roster, answerCount := c.follower.GetChain().GetLatestRoster(), 0
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
 		if answer != nil && !answer.GetHasAllReservations() {
-			c.isFullReportDue.Store(true)
+			wakeup.Signal(c.fullReportDue)
 		}
 		if answerCount++; answerCount != roster.GetRegistryMajority() {
 			continue

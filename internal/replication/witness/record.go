@@ -34,17 +34,29 @@ const (
 type record = peerpb.GenerationRecord
 
 func newRecord(checkpoint replication.Checkpoint) *record {
-	return &record{
+	r := &record{
 		Number: checkpoint.Generation.Number, GroupId: checkpoint.Generation.GroupID,
-		Term: checkpoint.Committed.Term, Index: checkpoint.Committed.Index,
+		Term: checkpoint.Committed.Term, Index: checkpoint.Committed.Index, Synced: map[string]*peerpb.LogPosition{},
 	}
+	for voter, position := range checkpoint.Synced {
+		r.Synced[voter] = &peerpb.LogPosition{Term: position.Term, Index: position.Index}
+	}
+	return r
+}
+
+func getGeneration(r *record) replication.Generation {
+	return replication.Generation{Number: r.GetNumber(), GroupID: r.GetGroupId()}
 }
 
 func getCheckpoint(r *record) replication.Checkpoint {
-	return replication.Checkpoint{
-		Generation: replication.Generation{Number: r.GetNumber(), GroupID: r.GetGroupId()},
-		Committed:  raftlog.Position{Term: r.GetTerm(), Index: r.GetIndex()},
+	checkpoint := replication.Checkpoint{
+		Generation: getGeneration(r), Committed: raftlog.Position{Term: r.GetTerm(), Index: r.GetIndex()},
+		Synced: map[string]raftlog.Position{},
 	}
+	for voter, position := range r.GetSynced() {
+		checkpoint.Synced[voter] = raftlog.Position{Term: position.GetTerm(), Index: position.GetIndex()}
+	}
+	return checkpoint
 }
 
 func checkRecord(r *record) error {
@@ -59,12 +71,17 @@ func checkRecord(r *record) error {
 
 // mergeRecords returns the newer checkpoint with the starts of both records.
 func mergeRecords(own, other *record) *record {
-	current, offered := getCheckpoint(own), getCheckpoint(other)
+	newer, older := own, other
+	if current := getCheckpoint(own); own.GetGroupId() == 0 || getCheckpoint(other).IsAheadOf(current.Generation, current.Committed) {
+		newer, older = other, own
+	}
 	merged := &record{}
-	if current.Generation.GroupID == 0 || offered.IsAheadOf(current.Generation, current.Committed) {
-		proto.Merge(merged, other)
-	} else {
-		proto.Merge(merged, own)
+	proto.Merge(merged, newer)
+	// A new leader knows nothing of a voter that is down.
+	for voter, position := range merged.GetSynced() {
+		if earlier := older.GetSynced()[voter]; getGeneration(older) == getGeneration(newer) && earlier.GetIndex() > position.GetIndex() {
+			merged.Synced[voter] = earlier
+		}
 	}
 	starts := slices.Concat(own.GetStarts(), other.GetStarts())
 	slices.SortFunc(starts, func(a, b *peerpb.GenerationStart) int {

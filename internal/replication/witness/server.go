@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -63,6 +65,9 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server,
 	if err != nil && !datadir.IsLost(err) {
 		return nil, fmt.Errorf("load %s: %w", fileName, err)
 	}
+	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_witnessed_markets", Help: "Markets whose leader has reported in full since this registry node started.",
+	}, s.countCompleteMarkets)
 	mesh := runtime.Mesh
 	handleCall(s, transport.KindGeneration, s.serveReport)
 	handleCall(s, transport.KindGenerationClaim, s.serveClaim)
@@ -90,6 +95,17 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server,
 	return s, nil
 }
 
+func (s *Server) countCompleteMarkets() (count float64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, reserved := range s.reservations {
+		if reserved.isComplete {
+			count++
+		}
+	}
+	return count
+}
+
 // IsFenced reports whether peer is a gateway that is not known to have its market's current generation.
 func (s *Server) IsFenced(peer network.Identity) bool {
 	market := s.runtime.Mesh.GetPeerMarket(peer).String()
@@ -100,7 +116,7 @@ func (s *Server) IsFenced(peer network.Identity) bool {
 	if len(current.GetStarts()) == 0 && s.runtime.Mesh.GetWireLevel(peer) < announcingWireLevel {
 		return false
 	}
-	return announced.Compare(getCheckpoint(current).Generation) < 0
+	return announced.Compare(getGeneration(current)) < 0
 }
 
 // mergeRecord requires the mutex.

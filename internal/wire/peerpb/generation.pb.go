@@ -33,7 +33,9 @@ type GenerationRecord struct {
 	Index       uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	ClosedRound uint64 `protobuf:"varint,5,opt,name=closed_round,json=closedRound,proto3" json:"closed_round,omitempty"`
 	// The recoveries up to this generation, in order of `number`.
-	Starts        []*GenerationStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
+	Starts []*GenerationStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
+	// The last entry that each voter is known to have synced. The keys are identities in hexadecimal.
+	Synced        map[string]*LogPosition `protobuf:"bytes,7,rep,name=synced,proto3" json:"synced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,66 @@ func (x *GenerationRecord) GetStarts() []*GenerationStart {
 	return nil
 }
 
+func (x *GenerationRecord) GetSynced() map[string]*LogPosition {
+	if x != nil {
+		return x.Synced
+	}
+	return nil
+}
+
+type LogPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the entry is compacted.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
+func (*LogPosition) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type GenerationStart struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -121,7 +183,7 @@ type GenerationStart struct {
 
 func (x *GenerationStart) Reset() {
 	*x = GenerationStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -133,7 +195,7 @@ func (x *GenerationStart) String() string {
 func (*GenerationStart) ProtoMessage() {}
 
 func (x *GenerationStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -146,7 +208,7 @@ func (x *GenerationStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStart.ProtoReflect.Descriptor instead.
 func (*GenerationStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GenerationStart) GetNumber() uint64 {
@@ -180,7 +242,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -192,7 +254,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -205,7 +267,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GenerationRequest) GetRecord() *GenerationRecord {
@@ -259,7 +321,7 @@ type GenerationResponse struct {
 
 func (x *GenerationResponse) Reset() {
 	*x = GenerationResponse{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +333,7 @@ func (x *GenerationResponse) String() string {
 func (*GenerationResponse) ProtoMessage() {}
 
 func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +346,7 @@ func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationResponse.ProtoReflect.Descriptor instead.
 func (*GenerationResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenerationResponse) GetRecord() *GenerationRecord {
@@ -334,7 +396,7 @@ type TraderRevocation struct {
 
 func (x *TraderRevocation) Reset() {
 	*x = TraderRevocation{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +408,7 @@ func (x *TraderRevocation) String() string {
 func (*TraderRevocation) ProtoMessage() {}
 
 func (x *TraderRevocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +421,7 @@ func (x *TraderRevocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderRevocation.ProtoReflect.Descriptor instead.
 func (*TraderRevocation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TraderRevocation) GetTrader() []byte {
@@ -393,7 +455,7 @@ type TraderRevocations struct {
 
 func (x *TraderRevocations) Reset() {
 	*x = TraderRevocations{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +467,7 @@ func (x *TraderRevocations) String() string {
 func (*TraderRevocations) ProtoMessage() {}
 
 func (x *TraderRevocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +480,7 @@ func (x *TraderRevocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraderRevocations.ProtoReflect.Descriptor instead.
 func (*TraderRevocations) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TraderRevocations) GetRevocations() []*TraderRevocation {
@@ -439,7 +501,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +513,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +526,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -478,14 +540,21 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xcb\x01\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe9\x02\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12!\n" +
 	"\fclosed_round\x18\x05 \x01(\x04R\vclosedRound\x127\n" +
-	"\x06starts\x18\x06 \x03(\v2\x1f.tuvalo.peer.v1.GenerationStartR\x06starts\"J\n" +
+	"\x06starts\x18\x06 \x03(\v2\x1f.tuvalo.peer.v1.GenerationStartR\x06starts\x12D\n" +
+	"\x06synced\x18\a \x03(\v2,.tuvalo.peer.v1.GenerationRecord.SyncedEntryR\x06synced\x1aV\n" +
+	"\vSyncedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"7\n" +
+	"\vLogPosition\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"J\n" +
 	"\x0fGenerationStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -528,30 +597,34 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
-	(*GenerationStart)(nil),    // 1: tuvalo.peer.v1.GenerationStart
-	(*GenerationRequest)(nil),  // 2: tuvalo.peer.v1.GenerationRequest
-	(*GenerationResponse)(nil), // 3: tuvalo.peer.v1.GenerationResponse
-	(*TraderRevocation)(nil),   // 4: tuvalo.peer.v1.TraderRevocation
-	(*TraderRevocations)(nil),  // 5: tuvalo.peer.v1.TraderRevocations
-	(*GenerationTable)(nil),    // 6: tuvalo.peer.v1.GenerationTable
-	nil,                        // 7: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	(*LogPosition)(nil),        // 1: tuvalo.peer.v1.LogPosition
+	(*GenerationStart)(nil),    // 2: tuvalo.peer.v1.GenerationStart
+	(*GenerationRequest)(nil),  // 3: tuvalo.peer.v1.GenerationRequest
+	(*GenerationResponse)(nil), // 4: tuvalo.peer.v1.GenerationResponse
+	(*TraderRevocation)(nil),   // 5: tuvalo.peer.v1.TraderRevocation
+	(*TraderRevocations)(nil),  // 6: tuvalo.peer.v1.TraderRevocations
+	(*GenerationTable)(nil),    // 7: tuvalo.peer.v1.GenerationTable
+	nil,                        // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	1, // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	0, // 1: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0, // 2: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	4, // 3: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
-	4, // 4: tuvalo.peer.v1.TraderRevocations.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
-	7, // 5: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	0, // 6: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	8, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	0, // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0, // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	5, // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
+	5, // 5: tuvalo.peer.v1.TraderRevocations.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
+	9, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	1, // 7: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0, // 8: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -565,7 +638,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

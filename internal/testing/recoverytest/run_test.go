@@ -1,0 +1,198 @@
+// Package recoverytest puts a gateway group of real processes through seeded sequences of lost disks, restores
+// and recoveries, and checks the invariants of docs/design/generations.md after each. A seed fixes the
+// faults and their targets, but not the processes' timing.
+package recoverytest
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount = flag.Uint64("seed-count", 2, "the number of seeds of TestSeeds")
+)
+
+func TestMain(m *testing.M) { devnettest.Main(m) }
+
+// run is the history of one market.
+type run struct {
+	*testing.T
+	*devnet.Cluster
+	ctx      context.Context
+	random   *rand.Rand
+	market   string
+	gateways []*devnet.Node
+	client   *client.Client
+	exchange *client.Exchange
+	// backups holds the directories of the copies of all nodes' disks, oldest first.
+	backups []string
+	ledger
+}
+
+func startCluster(t *testing.T, gatewayCount int, markets ...string) *devnet.Cluster {
+	// The schedule is far longer than a run, so that a recovery marks only the rounds that were reserved.
+	return devnettest.Start(t, devnet.Options{KeyperCount: 1, GatewayCount: gatewayCount, EpochDuration: time.Hour, Markets: markets})
+}
+
+func newRun(t *testing.T, cluster *devnet.Cluster, market string, seed uint64) *run {
+	ctx, cancel := context.WithTimeout(t.Context(), 2*devnettest.Timeout)
+	t.Cleanup(cancel)
+	r := &run{
+		T: t, Cluster: cluster, ctx: ctx, random: rand.New(rand.NewPCG(seed, 0)),
+		market: market, gateways: cluster.GetGateways(market),
+	}
+	r.client, r.exchange = devnettest.ConnectMarket(t, cluster, market)
+	return r
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, startCluster(t, 5-2*int(seed%2)), "", seed)
+			for _, index := range r.random.Perm(len(faults)) {
+				r.Log(faults[index].name)
+				r.runStep(faults[index].inject)
+			}
+			r.checkPlaintexts()
+		})
+	}
+}
+
+// runStep injects a fault while a trader bids, and checks the invariants once the group works again.
+func (r *run) runStep(inject func(*run)) {
+	revoke := r.grantAccess()
+	r.backUpDisks()
+	revoke()
+	r.submitBids()
+	func() {
+		var bidder sync.WaitGroup
+		defer bidder.Wait()
+		ctx, cancel := context.WithCancel(r.ctx)
+		defer cancel()
+		bidder.Go(func() { r.runBidder(ctx) })
+		inject(r)
+	}()
+	r.submitBids()
+	r.checkInvariants()
+}
+
+func TestRecoveryOfOneMarketLeavesTheOthersUntouched(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, "recovered", "other")
+	recovered := newRun(t, cluster, "recovered", 1)
+	for _, market := range []string{"", "other"} {
+		untouched := newRun(t, cluster, market, 1)
+		delegate := untouched.newDelegate(untouched.issueCredential())
+		untouched.submitBids()
+		// A revocation in one market must not reach the other markets' records at the registry, or the reverse.
+		trader := recovered.enrollNewTrader()
+		require.NoError(t, untouched.exchange.RevokeTraders(untouched.ctx, getIdentity(trader)))
+		defer func() {
+			_, err := recovered.submitBid(recovered.ctx, trader, 50)
+			require.NoError(t, err)
+			_, err = delegate.ListTraders(untouched.ctx)
+			require.NoError(t, err, "a credential of market %q", market)
+			untouched.submitBids()
+			require.Empty(t, untouched.checkInvariants().IncompleteRounds)
+			untouched.checkPlaintexts()
+		}()
+	}
+	recovered.runStep((*run).restoreAllGateways)
+	recovered.runStep((*run).loseMajority)
+	require.NotEmpty(t, recovered.checkInvariants().IncompleteRounds)
+}
+
+// With the registry's records gone too, only the keypers can tell a wiped market from a new one.
+func TestWipedMarketIsNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1, "wiped"), "wiped", 1)
+	r.submitBids()
+	registries := r.GetNodes(network.RoleRegistry)
+	r.restartNodes(append(registries, r.gateways...), func(node *devnet.Node) {
+		if node.Role == network.RoleGateway {
+			r.wipeDisk(node)
+		} else {
+			r.deleteRecords(node)
+		}
+	})
+	r.recoverGroup(r.gateways, false)
+	r.checkInvariants()
+}
+
+func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "../..") }
+
+func TestMutationsAreFound(t *testing.T) {
+	mutationtest.Run(t, "../..", []string{"test", "-c", "-vet=off"}, func(t *testing.T, binary, check string) {
+		for seed := range 4 {
+			command := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds", "-seed-count=1", fmt.Sprint("-first-seed=", seed+1))
+			if output, _ := command.CombinedOutput(); strings.Contains(string(output), "violates "+check) { // A violation exits with 1.
+				t.Log("seed", seed+1)
+				return
+			}
+		}
+		t.Errorf("no seed violates %s", check)
+	})
+}
+
+func (r *run) fetchAdminPage(node *devnet.Node, path string) (string, error) {
+	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, node.AdminURL+path, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s%s: %s", node.Name, path, body)
+	}
+	return string(body), err
+}
+
+// checkMetric fails unless node has a sample of name that is at least minimum.
+func (r *run) checkMetric(node *devnet.Node, name string, minimum int) error {
+	metrics, err := r.fetchAdminPage(node, "/metrics")
+	if match := regexp.MustCompile(`(?m)^` + name + `\S* (\d+)$`).FindStringSubmatch(metrics); match != nil {
+		if value, _ := strconv.Atoi(match[1]); value >= minimum { // The pattern admits only digits.
+			return nil
+		}
+	}
+	time.Sleep(50 * time.Millisecond) // Scrapes at wait's interval would slow the node.
+	return errors.Join(err, fmt.Errorf("%s has no %s of at least %d", node.Name, name, minimum))
+}
+
+// waitForReport returns once the registry has a report that is younger than every backup.
+func (r *run) waitForReport() {
+	// A round can close a cutoff margin before it is due, and its close can be in a log before it is applied.
+	expected := int(r.Genesis.GetDueRound(time.Now())) + 3
+	wait.Until(r, func() error { return r.checkMetric(r.gateways[0], "tuvalo_gateway_witnessed_round", expected) })
+	for _, registry := range r.GetNodes(network.RoleRegistry) {
+		wait.Until(r, func() error { return r.checkMetric(registry, "tuvalo_witnessed_markets", 1) })
+	}
+}
