@@ -158,7 +158,7 @@ func newRotateRootCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		Long: "With the current root key as --key, the change takes effect at once. If that key is lost or a thief has\n" +
 			"replaced it, a threshold of the keypers' operators run this command, each with its own key directory.\n" +
-			"Clients of the first release cannot follow a network whose root key was replaced.",
+			"Clients of the first version cannot follow a network whose root key was replaced.",
 	}
 	return attachSession(
 		command,

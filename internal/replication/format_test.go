@@ -72,7 +72,7 @@ func TestFormatIsActivatedOnlyWhileEveryMemberSupportsIt(t *testing.T) {
 		c.start(0, 1, 2)
 		c.waitHealthy()
 		isActivated := func() bool { return c.getStatus(0).ActiveFormat > 2 }
-		c.requireNever("an activation beside an old release", isActivated)
+		c.requireNever("an activation beside an old version", isActivated)
 		c.kill(2)
 		c.requireNever("an activation without a member", isActivated)
 		require.EqualValues(c.t, 2, c.readDirectoryFormat(0), "a downgrade must be possible until the activation")
@@ -84,7 +84,7 @@ func TestFormatIsActivatedOnlyWhileEveryMemberSupportsIt(t *testing.T) {
 		c.wipe(2)
 		maxFormats[2] = 2
 		c.start(2)
-		c.requireNever("an old release that receives entries", func() bool { return c.getStatus(2).AppliedIndex > 0 })
+		c.requireNever("an old version that receives entries", func() bool { return c.getStatus(2).AppliedIndex > 0 })
 		c.kill(2)
 		maxFormats[2] = 3
 		c.start(2)

@@ -24,7 +24,7 @@ const maxReservedBids = 4
 
 var (
 	segmentQuota = roundQuota{openBids: 1_000_000, maxBids: MaxRoundBids, openBytes: 3 << 29, maxBytes: MaxRoundBytes}
-	// legacyQuota gives the verdicts of released gateways, which did not count a round's bytes.
+	// legacyQuota gives the verdicts of format 1, which does not count a round's bytes.
 	legacyQuota = roundQuota{openBids: 400_000, maxBids: 500_000, openBytes: MaxRoundBytes, maxBytes: MaxRoundBytes}
 )
 

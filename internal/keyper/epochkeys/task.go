@@ -18,7 +18,7 @@ import (
 // maxProofFetchCount stays below the mesh's limit on concurrent calls to one peer.
 const maxProofFetchCount = 8
 
-// coverageFormat is the data directory format of the first release that deals with coverage proofs.
+// coverageFormat is the data directory format of the first version that deals with coverage proofs.
 const coverageFormat = 2
 
 // runTasks works on each board that needs it, the most urgent first.
@@ -52,7 +52,7 @@ func (m *Manager) runTasks(ctx context.Context) (err error) {
 	return err
 }
 
-// markDirectory prevents a downgrade once boards need coverage proofs. An earlier release
+// markDirectory prevents a downgrade once boards need coverage proofs. An earlier version
 // cannot deal on them, so downgraded keypers would run normally until the schedule ends.
 func (m *Manager) markDirectory(head *peerpb.BoardHead) error {
 	hasCoverage := func(board *peerpb.BoardSummary) bool { return board.GetCoverage() != nil }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -14,18 +14,13 @@ import (
 // the names of the latest roster's nodes that did not answer before ctx ended. It fails unless a
 // threshold of the keypers did, which shares a correct keyper with any threshold that released a round.
 func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err error) {
-	var mutex sync.Mutex
-	var fetches sync.WaitGroup
 	hasAnswered := map[network.Identity]bool{f.config.Self: true}
-	for _, peer := range f.ListPeers(network.Roles...) {
-		fetches.Go(func() {
-			isComplete := f.fetchUntilCurrent(ctx, peer)
-			mutex.Lock()
-			defer mutex.Unlock()
-			hasAnswered[peer] = isComplete
-		})
+	fetch := func(ctx context.Context, peer network.Identity) (bool, error) {
+		return f.fetchUntilCurrent(ctx, peer), nil
 	}
-	fetches.Wait()
+	for result := range transport.CallAll(ctx, f.ListPeers(network.Roles...), fetch) {
+		hasAnswered[result.Peer] = result.Value
+	}
 	return checkAnswers(f.GetChain(), hasAnswered)
 }
 

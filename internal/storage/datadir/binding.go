@@ -90,7 +90,7 @@ func (d *Directory) checkBinding() (damagedNames []string, err error) {
 // GetDamage returns the damaged copies of the binding that Open rewrote.
 func (d *Directory) GetDamage() []Damage { return d.bindingDamage }
 
-// RequireFormat makes every release that does not read format refuse the directory, with ErrNewerFormat.
+// RequireFormat makes every version that does not read format refuse the directory, with ErrNewerFormat.
 func (d *Directory) RequireFormat(format uint32) error {
 	return d.writeBinding(format, bindingNames[:])
 }

@@ -31,8 +31,8 @@ var (
 	ErrNotFound = fs.ErrNotExist
 	// ErrCorrupt marks stored data that fails its checksum or cannot be parsed.
 	ErrCorrupt = errors.New("damaged data")
-	// ErrNewerFormat marks intact data that a later release wrote.
-	ErrNewerFormat = errors.New("written by a newer release of tuvalo")
+	// ErrNewerFormat marks intact data that a later version wrote.
+	ErrNewerFormat = errors.New("written by a newer version of tuvalo")
 	// ErrLocked marks a directory that another process holds.
 	ErrLocked = errors.New("locked by another process")
 	// ErrWrongOwner marks a directory of another network, role or node.

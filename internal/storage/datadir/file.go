@@ -27,7 +27,7 @@ const (
 	checksumSize       = 4
 	temporaryInfix     = ".tmp-"
 
-	// FormatVersion is the version of every file that this release writes.
+	// FormatVersion is the version of every file that this version writes.
 	FormatVersion = 1
 	// MaxDirectoryFormat is the highest argument of RequireFormat, which only the binding's envelope holds.
 	MaxDirectoryFormat = 3
@@ -67,7 +67,7 @@ func parseEnvelope(seed uint32, name string, data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: checksum mismatch", ErrCorrupt)
 	}
 	if version := binary.BigEndian.Uint32(body[len(envelopeMagic):]); version == 0 || version > MaxDirectoryFormat {
-		return nil, fmt.Errorf("%w: format version %d, but this release reads up to version %d", ErrNewerFormat, version, MaxDirectoryFormat)
+		return nil, fmt.Errorf("%w: format version %d, but this version reads up to version %d", ErrNewerFormat, version, MaxDirectoryFormat)
 	}
 	return body[envelopeHeaderSize:], nil
 }
@@ -75,7 +75,7 @@ func parseEnvelope(seed uint32, name string, data []byte) ([]byte, error) {
 // CheckFormatVersion checks the version of data whose checksum is valid.
 func CheckFormatVersion(version uint32) error {
 	if version != FormatVersion {
-		return fmt.Errorf("%w: format version %d, but this release reads version %d", ErrNewerFormat, version, FormatVersion)
+		return fmt.Errorf("%w: format version %d, but this version reads version %d", ErrNewerFormat, version, FormatVersion)
 	}
 	return nil
 }

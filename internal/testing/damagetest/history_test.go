@@ -106,9 +106,9 @@ func startOldVersion(t *testing.T, oldBinary string) (*auction, string) {
 	require.NoError(t, err)
 	a := startAuction(t, devnet.Options{Command: []string{oldBinary},
 		Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {
-			config.Gateway = nodeconfig.GatewayConfig{} // The previous release refuses the newer keys.
+			config.Gateway = nodeconfig.GatewayConfig{} // The previous version refuses the newer keys.
 		}})
-	// The exchange keeps the previous release throughout. A line of its output stands for a bid.
+	// The exchange keeps the previous version throughout. A line of its output stands for a bid.
 	a.openBids = func(round network.Round) (bids []client.OpenedBid) {
 		output, err := exec.CommandContext(a.ctx, oldBinary, "round", "open", fmt.Sprint(round), "--json",
 			"--network", a.cluster.Join(devnet.NetworkFileName), "--key", a.cluster.Join(devnet.ExchangeKeyFileName)).Output()
@@ -123,7 +123,7 @@ func startOldVersion(t *testing.T, oldBinary string) (*auction, string) {
 	return a, current
 }
 
-// The previous release wrote no parity, and the migration reads every block while it applies commands.
+// The previous version wrote no parity, and the migration reads every block while it applies commands.
 func TestUpgradeRepairsLatentDamageOnEveryGateway(t *testing.T) {
 	upgradeWithDamage(t, func(a *auction, index int, node *devnet.Node) {
 		a.flipBits(node, tablePattern, (float64(index)+0.5)/4)
@@ -194,7 +194,7 @@ func upgradeWithDamage(t *testing.T, damageGateway func(a *auction, index int, n
 // A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
 func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
 	a, current := startOldVersion(t, *previousBinary)
-	// This much needs several chunks, which the previous release sends concurrently.
+	// This much needs several chunks, which the previous version sends concurrently.
 	for range 30 {
 		a.settleBids(150)
 	}
