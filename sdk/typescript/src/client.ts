@@ -6,7 +6,7 @@ import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
 import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
-import { exposedBids, TriggerTracker } from "./due-rounds.js";
+import { checkSecrecy, exposedBids, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
 import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
@@ -128,7 +128,7 @@ export class Client {
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
-    if (exposedBids.has(bid)) throw new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+    checkSecrecy(bid);
     return this.#run(options, (scope) => this.#submitter.submit(scope, bid));
   }
 

@@ -1,6 +1,7 @@
 // Decides whether a round's key may be public already. The local clock may be wrong, so it only
 // selects when to ask a node: once at first, and whenever the round looks due.
 import { Scope } from "./deadline.js";
+import { RefusalError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { SealedBid } from "./sealed.js";
 
@@ -11,6 +12,14 @@ const FAST_CLOCK_LIFETIME_MS = 10_000;
 
 /** The bids whose round was already due when they were sealed or prepared. Whoever sees one can read it. */
 export const exposedBids = new WeakSet<SealedBid>();
+
+/**
+ * Throws a `RefusalError` if the round of `bid` was already due when it was sealed or prepared.
+ * `submit` makes this check. `bid.bytes` do not record the result, so make it too before passing them on.
+ */
+export function checkSecrecy(bid: SealedBid): void {
+  if (exposedBids.has(bid)) throw new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+}
 
 export class TriggerTracker {
   /** `clockOffsetMs` is the smallest correction with which the local clock agrees with `round`. */

@@ -8,7 +8,7 @@ import { BidService, RefusalReason } from "../dist/generated/tuvalo/v1/gateway_p
 import { ReleaseSchema, RosterChangeSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
 import { GetAssignmentResponseSchema, NodeService, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
 import { Genesis } from "../dist/genesis.js";
-import { Client, parseBid, TimeoutError, TraderKey, UnknownOutcomeError } from "../dist/index.js";
+import { Client, checkSecrecy, parseBid, TimeoutError, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { computeRosterHash } from "../dist/roster.js";
 import { convertMessage, decodeHex, readVectors } from "./support/vectors.js";
 
@@ -222,10 +222,12 @@ for (const [name, clockOffsetMs] of [["correct", 0], ["fast", 3_600_000], ["slow
     const client = createClient({ getStatus: [() => ({ status })], submitBids: [refuseBids(RefusalReason.NOT_ENROLLED)] });
     const trader = await TraderKey.fromSeed(new Uint8Array(32));
     for (const late of [await client.seal(trader, 1, "1250"), await (await client.prepare(trader, bid.round)).seal("1250")]) {
+      assert.throws(() => checkSecrecy(late), { reason: "too_late" });
       await assert.rejects(client.submit(late), { reason: "too_late", message: /it was not sent/ });
     }
     // Only a gateway gives this refusal. The second bid is a resubmission.
     for (const sent of [await client.seal(trader, bid.round + 1, "1250"), bid]) {
+      checkSecrecy(sent);
       await assert.rejects(client.submit(sent), (error) => (error.cause ?? error).reason === "not_enrolled");
     }
   });
