@@ -264,6 +264,7 @@ func FuzzRepairRequests(f *testing.F) {
 	f.Add([]byte{})
 	f.Add(marshalMessage(&peerpb.RepairEntriesRequest{FirstIndex: 1, Index: 3, Term: 2}))
 	f.Add(marshalMessage(&peerpb.RepairRangeRequest{Index: 3, FirstKey: []byte(reservedPrefix + "z")}))
+	f.Add(marshalMessage(&peerpb.RepairValuesRequest{Index: 3, Keys: [][]byte{{'k'}}, IsWriteOnce: true, RaftIds: []uint64{1}}))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		runCluster(t, 1, func(c *cluster) {
 			c.propose(0, 1)

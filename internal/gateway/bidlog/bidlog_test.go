@@ -275,8 +275,8 @@ func TestRoundCannotExpireBeforeItsBidSetIsSettled(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	const kindCount = 17
-	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32}
+	const kindCount = 18
+	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32, 45}
 	cluster := bidlogtest.NewLegacyCluster(f)
 	sealed := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{}, nil)
 	cluster.Submit(sealed)
@@ -285,7 +285,9 @@ func FuzzApply(f *testing.F) {
 	for _, isActivated := range []bool{false, true} {
 		f.Add(isActivated, byte(0), slices.Concat(sealed.Hash[:], sealed.Point[:], size, sealed.Sealed.Bytes()))
 		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
-		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17} {
+		// A generation's start with one range, one trader and one lost segment.
+		f.Add(isActivated, byte(17), slices.Concat(make([]byte, 48), []byte{0, 0, 0, 1, 0, 0, 0, 1}, make([]byte, 16+32+17)))
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 56} {
 			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))

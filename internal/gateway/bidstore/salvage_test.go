@@ -103,3 +103,33 @@ func TestSalvagedSegmentStillRefusesRecordsOfAnotherHistory(t *testing.T) {
 	require.NoError(t, s.writeRange(testArchiveID, settlementRecordSize, foreign))
 	require.ErrorIs(t, s.verifySegment(testArchiveID, s.GetExtent(testArchiveID), nil), errHashMismatch)
 }
+
+// FuzzSalvage overwrites part of the archive. Whatever the salvage achieves, no round may get a wrong bid set.
+func FuzzSalvage(f *testing.F) {
+	f.Add(uint16(recordHeaderSize), []byte{0xff})
+	f.Add(uint16(100), make([]byte, 512))
+	f.Fuzz(func(t *testing.T, offset uint16, damage []byte) {
+		s, sets := openSettledStore(t)
+		size := s.GetExtent(testArchiveID).Size
+		start := uint64(offset) % size
+		require.NoError(t, s.writeRange(testArchiveID, start, damage[:min(uint64(len(damage)), size-start)]))
+		if err := s.Salvage(t.Context(), testArchiveID, fetchNothing, true); err != nil {
+			require.ErrorIs(t, err, ErrNotSalvaged)
+			return
+		}
+		require.NoError(t, s.Repair(t.Context(), testArchiveID, fetchNothing))
+		countUnreadableRounds(t, s, sets)
+	})
+}
+
+func FuzzParseSubstitute(f *testing.F) {
+	f.Add(make([]byte, substituteRecordSize))
+	f.Add(bytes.Repeat([]byte{0xff}, 74))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		parsed := parseSubstitute(data)
+		payload, extents := parsed.encode(1, substituteRecordSize), map[SegmentID]Extent{}
+		require.Equal(t, parsed, parseSubstitute(payload[labelSize:]))
+		addSubstitutedExtents(extents, payload)
+		require.LessOrEqual(t, len(extents), ArchiveRoundCount+1)
+	})
+}

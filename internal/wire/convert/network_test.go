@@ -3,10 +3,12 @@ package convert
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -52,6 +54,27 @@ func FuzzReadSignedMessages(f *testing.F) {
 			if other := reader.ReadReceipt(message); other.Verify(genesis) == nil && other != receipt {
 				t.Fatal("accepted another receipt")
 			}
+		}
+	})
+}
+
+// FuzzReadMarkets decodes a roster change that creates a market. Only the original roster may verify.
+func FuzzReadMarkets(f *testing.F) {
+	n := networktest.New(f, networktest.Options{})
+	genesis := n.Chain
+	n.CreateMarket("bonds", n.NewNode(network.RoleGateway, 10))
+	seed, _ := proto.Marshal(EncodeRosterChange(n.Chain.GetChangesAfter(0)[0]))
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var reader Reader
+		message := new(tuvalov1.RosterChange)
+		if proto.Unmarshal(data, message) != nil {
+			return
+		}
+		if chain, err := genesis.Extend(reader.ReadRosterChange(message)); err == nil {
+			require.Equal(t, n.Chain.GetLatestRoster().Markets, chain.GetLatestRoster().Markets)
+		} else {
+			require.NotEqual(t, seed, data, err)
 		}
 	})
 }
