@@ -12,7 +12,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/revocations"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -31,9 +30,6 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	},
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, founding.Subdirectory)
-	},
-	func(directory *datadir.Directory) ([]datadir.Damage, error) {
-		return datadir.VerifyFiles(directory, revocations.Subdirectory)
 	},
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, witness.Subdirectory)

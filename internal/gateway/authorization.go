@@ -119,8 +119,6 @@ func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 			grant.Name, grant.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
 	case g.log.IsCredentialRevoked(grant.ID):
 		err = fmt.Errorf("credential %q with ID %s is revoked", grant.Name, grant.ID)
-	case !g.revocations.isCurrent(recoveredAt):
-		return convertError(errors.New("this gateway has yet to fetch the revocations that a recovery may have lost from the registry"))
 	case g.runtime.Env.Now().After(grant.ExpiresAt):
 		err = fmt.Errorf("credential %q has expired", grant.Name)
 	default:
@@ -156,7 +154,7 @@ func (s credentialService) RevokeCredential(
 				return nil, err
 			}
 		}
-		if err := s.revocations.copyNewRevocations(ctx); err != nil {
+		if err := s.copyCredentialRevocation(ctx, id); err != nil {
 			return nil, fmt.Errorf("the revocation is in force, but may not survive a recovery yet: %w", err)
 		}
 		return &tuvalov1.RevokeCredentialResponse{}, nil

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -55,7 +56,8 @@ type gateway struct {
 	metrics   *metrics
 	audit     auditLog
 
-	revocations *revocationCopier
+	// copiedCredentials holds the credential.ID of each revocation that this gateway has copied to the registry.
+	copiedCredentials sync.Map
 }
 
 // Setup makes nodeRuntime a gateway.
@@ -83,8 +85,6 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	}
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
 	g.connectPeerLookups()
-	g.revocations = &revocationCopier{log: g.log, mesh: nodeRuntime.Mesh, getChain: g.follower.GetChain}
-	nodeRuntime.Go("revocation copies", g.revocations.run)
 	g.trees = bidtree.NewCache(g.log)
 	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group.IsLeader)
 	g.admitter = admission.New(admission.Config{

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
@@ -27,9 +28,9 @@ type rebuilder struct {
 
 func (g *gateway) registerRecovery(history *backfill.Service) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
-		GetClosedRound:     func() network.Round { return g.log.GetProgress().ClosedThrough },
-		ListRoundsAtRisk:   g.log.ListRoundsAtRisk,
-		ListRevokedTraders: g.log.ListRevokedTraders,
+		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+		ListRevocations:  g.listRevocations,
 	})
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, g.witness)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
@@ -67,6 +68,7 @@ func (g rebuilder) PrepareRebuild(
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: g.newRecoveryMark(),
 		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled), Segments: lost,
+		RevokedCredentials: slices.DeleteFunc(grant.ListRevokedCredentials(), g.log.IsCredentialRevoked),
 	}
 	err = g.group.View(func(state pebble.Reader) error {
 		revisions, err := bidlog.ReadTraderRevisions(state)

@@ -9,6 +9,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -34,15 +35,15 @@ func (s exchangeService) changeTraders(
 		return nil, newArgumentError("%w", reader.Err)
 	}
 	var result bidlog.ChangeResult
-	err := s.witness.CopyRevocations(ctx, func() (revisions map[network.Identity]uint64, err error) {
+	err := s.witness.CopyRevocations(ctx, func() (_ witness.Revocations, err error) {
 		if result, err = s.log.ChangeTraders(ctx, change); err != nil || result.IsConflict || !change.IsRevocation {
-			return nil, err
+			return witness.Revocations{}, err
 		}
-		revisions = map[network.Identity]uint64{}
+		revisions := map[network.Identity]uint64{}
 		for _, trader := range change.Traders {
 			revisions[trader.Identity] = result.Revision
 		}
-		return revisions, nil
+		return witness.Revocations{Traders: revisions}, nil
 	})
 	return &tuvalov1.ChangeResult{Revision: result.Revision, Conflict: result.IsConflict, WasEnrolled: result.WasEnrolled}, err
 }

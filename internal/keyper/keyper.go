@@ -27,6 +27,7 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
+	founding.ServeGenerationCopies(runtime.Mesh)
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err

@@ -20,7 +20,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/revocations"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
@@ -87,7 +86,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
 	replicaadmin.RegisterRecovery(runtime, source, s.group, s, nil)
-	generations, err := witness.NewServer(runtime, source)
+	generations, err := witness.NewServer(runtime, source, s.group)
 	if err != nil {
 		return err
 	}
@@ -98,7 +97,6 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
-	revocations.ServeCopies(runtime.Data, runtime.Mesh)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
 	runtime.Go("schedule publisher", s.runPublisher)

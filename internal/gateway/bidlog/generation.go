@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -15,7 +16,8 @@ const (
 	// commandMarkIncomplete starts a generation in a log of format 2. It is one RecoveryMark,
 	// a lossItem with the uncertain rounds, and a lossItem for each range of lost segments.
 	commandMarkIncomplete byte = 30
-	// commandStartGeneration is a lossHeader, its ranges and traders, and a lossItem for each range of lost segments.
+	// commandStartGeneration is a lossHeader, its ranges, traders and credentials,
+	// and a lossItem for each range of lost segments.
 	commandStartGeneration byte = 45
 )
 
@@ -26,23 +28,27 @@ type Loss struct {
 	Mark       RecoveryMark
 	// UncertainRounds holds the rounds for which the lost log may have acknowledged bids.
 	UncertainRounds roundset.Set
-	// RevokedTraders holds the traders that the lost log has revoked.
-	RevokedTraders []network.Identity
+	// RevokedTraders and RevokedCredentials hold what the lost log has revoked. Mark
+	// alone would miss a credential whose issuer's clock was ahead.
+	RevokedTraders     []network.Identity
+	RevokedCredentials []credential.ID
 	// Segments holds those that no gateway has.
 	Segments bidstore.Rounds
 }
 
 type lossHeader struct {
-	Generation              uint64
-	Mark                    RecoveryMark
-	RangeCount, TraderCount uint32
+	Generation                               uint64
+	Mark                                     RecoveryMark
+	RangeCount, TraderCount, CredentialCount uint32
 }
 
 // Encode returns the command with which the generation starts.
 func (l Loss) Encode() (command []byte, err error) {
 	command = []byte{commandStartGeneration}
-	header := lossHeader{l.Generation, l.Mark, uint32(len(l.UncertainRounds)), uint32(len(l.RevokedTraders))}
-	for _, part := range []any{header, l.UncertainRounds, l.RevokedTraders, listLossItems(l.Segments)} {
+	header := lossHeader{
+		l.Generation, l.Mark, uint32(len(l.UncertainRounds)), uint32(len(l.RevokedTraders)), uint32(len(l.RevokedCredentials)),
+	}
+	for _, part := range []any{header, l.UncertainRounds, l.RevokedTraders, l.RevokedCredentials, listLossItems(l.Segments)} {
 		if command, err = binary.Append(command, binary.BigEndian, part); err != nil {
 			return nil, err
 		}
@@ -67,8 +73,9 @@ func (m *Machine) applyStartGeneration(batch *pebble.Batch, body []byte) ([]byte
 	}
 	ranges, body := cutItems[roundset.Range](body, headers[0].RangeCount)
 	traders, body := cutItems[network.Identity](body, headers[0].TraderCount)
+	credentials, body := cutItems[credential.ID](body, headers[0].CredentialCount)
 	loss := Loss{
-		Generation: headers[0].Generation, Mark: headers[0].Mark, RevokedTraders: traders,
+		Generation: headers[0].Generation, Mark: headers[0].Mark, RevokedTraders: traders, RevokedCredentials: credentials,
 		Segments: collectLossItems(decodeItems[lossItem](body)),
 	}
 	for _, span := range ranges {
@@ -93,6 +100,9 @@ func (m *Machine) applyLoss(batch *pebble.Batch, loss Loss, lastRound network.Ro
 	err := errors.Join(m.applyRecoveryMark(batch, loss.Mark), m.startFork(batch, loss.Generation, lastRound))
 	for _, trader := range loss.RevokedTraders {
 		err = errors.Join(err, m.applyRevoke(batch, trader))
+	}
+	for _, id := range loss.RevokedCredentials {
+		err = errors.Join(err, m.applyRevokeCredential(batch, id))
 	}
 	return errors.Join(err, m.recordLoss(batch, loss.UncertainRounds, loss.Segments))
 }

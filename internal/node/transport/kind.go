@@ -89,9 +89,11 @@ const (
 // The registry's records of the gateways' generations.
 const (
 	KindGeneration Kind = 44 + iota
-	KindGenerationTable
+	KindPullGenerations
 	KindGenerationClaim
-	KindTraderRevocations
+	KindRevocations
+	KindGenerationCopy
+	KindFetchGenerationCopy
 )
 
 // The keypers' records of the groups' founding.
@@ -110,9 +112,6 @@ const (
 	KindFetchAttestations
 	KindCheckArchived
 )
-
-// KindRevocations exchanges a market's revoked credentials with a registry node.
-const KindRevocations Kind = 79
 
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
@@ -157,10 +156,12 @@ var kindSpecs = [256]kindSpec{
 	KindCountersignature: {"countersignature", Live, registries, 512, 2},
 
 	// The gateways' generations.
-	KindGeneration:        {"generation", Live, gateways, 16 << 10, 3},
-	KindGenerationClaim:   {"generation claim", Bulk, gateways, 8 << 20, 3},
-	KindTraderRevocations: {"trader revocations", Bulk, gateways, 8 << 20, 3},
-	KindGenerationTable:   {"generation table", Live, registries, 1 << 20, 3},
+	KindGeneration:          {"generation", Live, gateways, 16 << 10, 3},
+	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 3},
+	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 3},
+	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 3},
+	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 3},
+	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 3},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},
@@ -173,8 +174,6 @@ var kindSpecs = [256]kindSpec{
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 2},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
-
-	KindRevocations: {"revocations", Bulk, gateways, 4 << 20, 3},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},

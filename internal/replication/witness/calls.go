@@ -11,7 +11,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -63,13 +62,18 @@ func (s *Server) serveReport(_ context.Context, from caller, request *peerpb.Gen
 	reserved := s.reservations[from.market]
 	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
 	s.reservations[from.market] = reserved
-	return &response{Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete}, nil
+	return &response{
+		Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete, IsCatchingUp: !s.isCaughtUp(),
+	}, nil
 }
 
 // serveClaim merges the claim before it reads anything. A reservation or a revocation
 // that it misses is therefore answered with the claim, and its sender does not rely on it.
 func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (*response, error) {
 	if err := checkRecord(claimed); err != nil {
+		return nil, err
+	}
+	if err := s.waitUntilCaughtUp(ctx); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
@@ -83,7 +87,7 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 	}, errors.Join(err, s.waitForSync(ctx, changeCount))
 }
 
-func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.TraderRevocations) (*response, error) {
+func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
 	_, err := s.revocations.addRevocations(from.market, request.GetRevocations())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -98,7 +102,7 @@ func (c *Client) callRegistry(
 	return func(yield func(*response) bool) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		registries := convert.Map(roster.Registries, func(member network.Member) network.Identity { return member.Identity })
+		registries := listIdentities(roster.Registries)
 		for result := range transport.CallAll(ctx, registries, transport.NewCall[response](c.runtime.Mesh, kind, request)) {
 			c.learnRecord(result.Value.GetRecord())
 			// A majority of roster need not intersect one of a later version.

@@ -7,6 +7,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -78,9 +79,20 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 // revisions holds the revision of each trader's last change that the replica knows to be committed.
 func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (traders []network.Identity) {
 	for _, copied := range g.revocations {
-		if trader := network.Identity(copied.GetTrader()); isMissing(copied, g.survivorNumber, revisions[trader]) {
+		trader := network.Identity(copied.GetSubject())
+		if !copied.GetIsCredential() && isMissing(copied, g.survivorNumber, revisions[trader]) {
 			traders = append(traders, trader)
 		}
 	}
 	return traders
+}
+
+// ListRevokedCredentials returns the credentials that any earlier generation has revoked.
+func (g Grant) ListRevokedCredentials() (ids []credential.ID) {
+	for _, copied := range g.revocations {
+		if copied.GetIsCredential() {
+			ids = append(ids, credential.ID(copied.GetSubject()))
+		}
+	}
+	return ids
 }

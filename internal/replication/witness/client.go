@@ -36,8 +36,7 @@ type Log struct {
 	GetClosedRound func() network.Round
 	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
 	ListRoundsAtRisk func() (roundset.Set, error)
-	// ListRevokedTraders returns the revision of each revocation.
-	ListRevokedTraders func() (map[network.Identity]uint64, error)
+	ListRevocations  func() (Revocations, error)
 }
 
 // Client is a gateway's side. It passes the registry's record to the group, and the group's progress to the registry.
@@ -56,6 +55,11 @@ type Client struct {
 	known *record
 }
 
+func isRegistryNode(follower *registrysync.Follower, peer network.Identity) bool {
+	_, found := follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer)
+	return found
+}
+
 // NewClient fences group until a registry majority has answered. Call it before the group runs.
 func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, log Log) *Client {
 	c := &Client{
@@ -67,7 +71,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	group.RequireWitness()
 	handleConnectionChange := func(peer network.Identity) {
-		if _, isRegistry := follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer); isRegistry {
+		if isRegistryNode(follower, peer) {
 			c.reserver.forgetConfirmations()
 		}
 	}
@@ -85,13 +89,20 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			case <-ctx.Done():
 			case <-statusChanges:
 			case <-c.reserver.reportDue:
-			case <-time.After(reportInterval - reportSpacing):
+			case <-time.After(c.getReportInterval() - reportSpacing):
 			}
 		}
 		return nil
 	})
 	runtime.Go("full generation reports", c.runFullReports)
 	return c
+}
+
+func (c *Client) getReportInterval() time.Duration {
+	if c.hasHeardMajority.Load() {
+		return reportInterval
+	}
+	return catchUpRetryDelay
 }
 
 // GetClosedRound returns the last round that the current generation has reported as closed, or 0.
@@ -150,7 +161,7 @@ func (c *Client) sendFullReport(ctx context.Context) error {
 	if err := c.group.WaitReadIndex(ctx); err != nil {
 		return err
 	}
-	if err := c.CopyRevocations(ctx, c.log.ListRevokedTraders); err != nil {
+	if err := c.CopyRevocations(ctx, c.log.ListRevocations); err != nil {
 		return err
 	}
 	atRisk, err := c.log.ListRoundsAtRisk()
@@ -167,18 +178,22 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
 		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
 	}
-	roster, answerCount := c.follower.GetChain().GetLatestRoster(), 0
+	roster := c.follower.GetChain().GetLatestRoster()
+	answerCount, caughtUpCount, majority := 0, 0, roster.GetRegistryMajority()
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
 		if answer != nil && !answer.GetHasAllReservations() {
 			wakeup.Signal(c.fullReportDue)
 		}
-		if answerCount++; answerCount != roster.GetRegistryMajority() {
+		if answerCount++; answerCount == majority && !c.isSuperseded(generation) {
+			c.reserver.confirmRounds(requested)
+		}
+		if answer.GetIsCatchingUp() {
 			continue
 		}
-		c.hasHeardMajority.Store(true)
-		c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
-		if c.learnRecord(nil); !c.isSuperseded(generation) {
-			c.reserver.confirmRounds(requested)
+		if caughtUpCount++; caughtUpCount == majority {
+			c.hasHeardMajority.Store(true)
+			c.learnRecord(nil)
+			c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
 		}
 	}
 }

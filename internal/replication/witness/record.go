@@ -7,7 +7,7 @@
 //   - A recovery rebuilds the group only after a majority has synced its generation. A node that has it refuses the
 //     probes and offers of older generations, and no bid is acknowledged without a majority's answers to a probe.
 //   - A starting gateway hears a majority before it votes or answers, and so learns of every such generation.
-//   - No node lowers a record. A wiped or restored one relearns it from the other nodes and from the gateways.
+//   - No node lowers a record. A wiped or restored one relearns it (catchup.go), also from the gateways.
 package witness
 
 import (

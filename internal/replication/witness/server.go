@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -26,8 +28,6 @@ const (
 	fileName     = Subdirectory + "/records"
 	// writeSpacing lets the reports of many markets share one write.
 	writeSpacing = 100 * time.Millisecond
-	// shareInterval is how long a registry node that no gateway reaches can lag behind the others.
-	shareInterval = 5 * time.Second
 	// announcingWireLevel is the first at which a gateway says which generation it has.
 	announcingWireLevel = 3
 )
@@ -36,6 +36,7 @@ const (
 type Server struct {
 	runtime     *node.Runtime
 	follower    *registrysync.Follower
+	group       *replication.Group
 	writeDue    chan struct{}
 	synced      wakeup.Broadcast
 	revocations revocationFiles
@@ -44,6 +45,7 @@ type Server struct {
 	table peerpb.GenerationTable
 	// changeCount counts the changes of table, and syncedCount those that are on the disk.
 	changeCount, syncedCount uint64
+	hasAskedKeypers          bool
 	// announced holds the generation of each connected gateway.
 	announced map[network.Identity]replication.Generation
 	// reservations has the keys of table.
@@ -51,47 +53,47 @@ type Server struct {
 }
 
 // NewServer loads the records and serves them on runtime's mesh. A damaged file is relearned like a wiped one.
-func NewServer(runtime *node.Runtime, follower *registrysync.Follower) (*Server, error) {
+// group is the registry's own.
+func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group) (*Server, error) {
 	s := &Server{
-		runtime: runtime, follower: follower, writeDue: make(chan struct{}, 1),
+		runtime: runtime, follower: follower, group: group, writeDue: make(chan struct{}, 1),
 		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
 		revocations: revocationFiles{directory: runtime.Data},
 	}
 	s.table.Records = map[string]*record{}
 	data, err := runtime.Data.ReadFile(fileName)
-	if err == nil {
-		err = s.mergeTable(data)
-	}
-	if err != nil && !datadir.IsLost(err) {
+	stored, mergeErr := s.mergeTable(data)
+	if err := cmp.Or(err, mergeErr); err != nil && !datadir.IsLost(err) {
 		return nil, fmt.Errorf("load %s: %w", fileName, err)
 	}
+	s.table.HasMergedPeers = stored.GetHasMergedPeers()
+	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if !s.hasMergedPeers() && !status.GetNeedsRecovery() {
+			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
+		}
+	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_witnessed_markets", Help: "Markets whose leader has reported in full since this registry node started.",
 	}, s.countCompleteMarkets)
 	mesh := runtime.Mesh
 	handleCall(s, transport.KindGeneration, s.serveReport)
 	handleCall(s, transport.KindGenerationClaim, s.serveClaim)
-	handleCall(s, transport.KindTraderRevocations, s.serveRevocations)
-	mesh.Handle(transport.KindGenerationTable, func(from network.Identity, payload []byte) {
-		if err := s.mergeTable(payload); err != nil {
-			runtime.Log.Warn("ignoring a registry node's generation records", "peer", from, "error", err)
+	handleCall(s, transport.KindRevocations, s.serveRevocations)
+	mesh.HandleCall(transport.KindPullGenerations, s.servePull)
+	connections := make(chan struct{}, 1)
+	mesh.HandleConnect(func(peer network.Identity) {
+		if isRegistryNode(follower, peer) {
+			wakeup.Signal(connections)
 		}
 	})
-	mesh.HandleConnect(s.shareTable)
 	mesh.HandleDisconnect(func(peer network.Identity) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.announced, peer)
 	})
 	runtime.Go("generation writer", s.runWriter)
-	runtime.Go("generation sharing", func(ctx context.Context) error {
-		for wakeup.Sleep(ctx, shareInterval) {
-			for _, peer := range follower.ListPeers(network.RoleRegistry) {
-				s.shareTable(peer)
-			}
-		}
-		return nil
-	})
+	runtime.Go("generation pulls", func(ctx context.Context) error { return s.runPulls(ctx, connections) })
+	runtime.Go("generation copies", s.runKeyperCopies)
 	return s, nil
 }
 
@@ -125,26 +127,32 @@ func (s *Server) mergeRecord(market string, other *record) *record {
 	merged := mergeRecords(own, other)
 	if !proto.Equal(own, merged) {
 		s.table.Records[market] = merged
-		s.changeCount++
-		wakeup.Signal(s.writeDue)
+		s.recordChange()
 	}
 	return merged
 }
 
-func (s *Server) mergeTable(data []byte) error {
-	var table peerpb.GenerationTable
-	if err := proto.Unmarshal(data, &table); err != nil {
-		return err
+// recordChange requires the mutex.
+func (s *Server) recordChange() {
+	s.changeCount++
+	wakeup.Signal(s.writeDue)
+}
+
+// mergeTable returns the table that data encodes.
+func (s *Server) mergeTable(data []byte) (*peerpb.GenerationTable, error) {
+	table := &peerpb.GenerationTable{}
+	if err := proto.Unmarshal(data, table); err != nil {
+		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for market, other := range table.GetRecords() {
 		if err := checkRecord(other); err != nil {
-			return err
+			return nil, err
 		}
 		s.mergeRecord(market, other)
 	}
-	return nil
+	return table, nil
 }
 
 func (s *Server) encodeTable() (data []byte, changeCount uint64, err error) {
@@ -152,16 +160,6 @@ func (s *Server) encodeTable() (data []byte, changeCount uint64, err error) {
 	defer s.mutex.Unlock()
 	data, err = proto.Marshal(&s.table)
 	return data, s.changeCount, err
-}
-
-// shareTable keeps the records alive while the gateways are down and the registry nodes are replaced one by one.
-func (s *Server) shareTable(peer network.Identity) {
-	if _, isRegistry := s.follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, peer); !isRegistry {
-		return
-	}
-	if data, _, err := s.encodeTable(); err == nil {
-		s.runtime.Mesh.Send(peer, transport.KindGenerationTable, data)
-	}
 }
 
 func (s *Server) getSyncedCount() uint64 {

@@ -305,7 +305,7 @@ func (x *GenerationRequest) GetHasAllReservations() bool {
 	return false
 }
 
-// The response to a GenerationRequest, to TraderRevocations, and to a claim, which is a GenerationRecord.
+// The response to a GenerationRequest, to Revocations, and to a claim, which is a GenerationRecord.
 type GenerationResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Record        *GenerationRecord      `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -313,10 +313,12 @@ type GenerationResponse struct {
 	// The node has had a request with `has_all_reservations` since it started.
 	HasAllReservations bool `protobuf:"varint,3,opt,name=has_all_reservations,json=hasAllReservations,proto3" json:"has_all_reservations,omitempty"`
 	// Only the response to a claim has these.
-	ReservedRounds []uint64            `protobuf:"varint,4,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
-	Revocations    []*TraderRevocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ReservedRounds []uint64      `protobuf:"varint,4,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
+	Revocations    []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	// The node may lack records that it once had. Only the response to a GenerationRequest has this.
+	IsCatchingUp  bool `protobuf:"varint,6,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationResponse) Reset() {
@@ -377,37 +379,46 @@ func (x *GenerationResponse) GetReservedRounds() []uint64 {
 	return nil
 }
 
-func (x *GenerationResponse) GetRevocations() []*TraderRevocation {
+func (x *GenerationResponse) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
 	}
 	return nil
 }
 
-type TraderRevocation struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Trader []byte                 `protobuf:"bytes,1,opt,name=trader,proto3" json:"trader,omitempty"`
+func (x *GenerationResponse) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
+type Revocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A trader's identity or a credential's ID.
+	Subject []byte `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The number of a generation in which the trader was revoked at `revision`.
 	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	IsCredential  bool   `protobuf:"varint,4,opt,name=is_credential,json=isCredential,proto3" json:"is_credential,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TraderRevocation) Reset() {
-	*x = TraderRevocation{}
+func (x *Revocation) Reset() {
+	*x = Revocation{}
 	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TraderRevocation) String() string {
+func (x *Revocation) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TraderRevocation) ProtoMessage() {}
+func (*Revocation) ProtoMessage() {}
 
-func (x *TraderRevocation) ProtoReflect() protoreflect.Message {
+func (x *Revocation) ProtoReflect() protoreflect.Message {
 	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -419,54 +430,61 @@ func (x *TraderRevocation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TraderRevocation.ProtoReflect.Descriptor instead.
-func (*TraderRevocation) Descriptor() ([]byte, []int) {
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
 	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *TraderRevocation) GetTrader() []byte {
+func (x *Revocation) GetSubject() []byte {
 	if x != nil {
-		return x.Trader
+		return x.Subject
 	}
 	return nil
 }
 
-func (x *TraderRevocation) GetGeneration() uint64 {
+func (x *Revocation) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
 }
 
-func (x *TraderRevocation) GetRevision() uint64 {
+func (x *Revocation) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
+func (x *Revocation) GetIsCredential() bool {
+	if x != nil {
+		return x.IsCredential
+	}
+	return false
+}
+
 // A gateway's request, and a registry node's file.
-type TraderRevocations struct {
+type Revocations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revocations   []*TraderRevocation    `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	Revocations   []*Revocation          `protobuf:"bytes,1,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TraderRevocations) Reset() {
-	*x = TraderRevocations{}
+func (x *Revocations) Reset() {
+	*x = Revocations{}
 	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TraderRevocations) String() string {
+func (x *Revocations) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TraderRevocations) ProtoMessage() {}
+func (*Revocations) ProtoMessage() {}
 
-func (x *TraderRevocations) ProtoReflect() protoreflect.Message {
+func (x *Revocations) ProtoReflect() protoreflect.Message {
 	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -478,25 +496,27 @@ func (x *TraderRevocations) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TraderRevocations.ProtoReflect.Descriptor instead.
-func (*TraderRevocations) Descriptor() ([]byte, []int) {
+// Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
+func (*Revocations) Descriptor() ([]byte, []int) {
 	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *TraderRevocations) GetRevocations() []*TraderRevocation {
+func (x *Revocations) GetRevocations() []*Revocation {
 	if x != nil {
 		return x.Revocations
 	}
 	return nil
 }
 
-// A registry node's file, and its message to the other registry nodes.
+// A registry node's file, which the other registry nodes pull and the keypers keep a copy of.
 type GenerationTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keys are market IDs in hexadecimal.
-	Records       map[string]*GenerationRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records map[string]*GenerationRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node has merged the records of enough peers since its disk was empty.
+	HasMergedPeers bool `protobuf:"varint,2,opt,name=has_merged_peers,json=hasMergedPeers,proto3" json:"has_merged_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GenerationTable) Reset() {
@@ -536,6 +556,13 @@ func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
 	return nil
 }
 
+func (x *GenerationTable) GetHasMergedPeers() bool {
+	if x != nil {
+		return x.HasMergedPeers
+	}
+	return false
+}
+
 var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
@@ -564,23 +591,27 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0ereplica_number\x18\x02 \x01(\x04R\rreplicaNumber\x12(\n" +
 	"\x10replica_group_id\x18\x03 \x01(\x04R\x0ereplicaGroupId\x12'\n" +
 	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
-	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\"\x94\x02\n" +
+	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\"\xb4\x02\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
 	"\x14has_all_reservations\x18\x03 \x01(\bR\x12hasAllReservations\x12'\n" +
-	"\x0freserved_rounds\x18\x04 \x03(\x04R\x0ereservedRounds\x12B\n" +
-	"\vrevocations\x18\x05 \x03(\v2 .tuvalo.peer.v1.TraderRevocationR\vrevocations\"f\n" +
-	"\x10TraderRevocation\x12\x16\n" +
-	"\x06trader\x18\x01 \x01(\fR\x06trader\x12\x1e\n" +
+	"\x0freserved_rounds\x18\x04 \x03(\x04R\x0ereservedRounds\x12<\n" +
+	"\vrevocations\x18\x05 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\x12$\n" +
+	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\"\x87\x01\n" +
+	"\n" +
+	"Revocation\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"W\n" +
-	"\x11TraderRevocations\x12B\n" +
-	"\vrevocations\x18\x01 \x03(\v2 .tuvalo.peer.v1.TraderRevocationR\vrevocations\"\xb7\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
+	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
+	"\vRevocations\x12<\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\xe1\x01\n" +
 	"\x0fGenerationTable\x12F\n" +
-	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x1a\\\n" +
+	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
+	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01B8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -604,8 +635,8 @@ var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationStart)(nil),    // 2: tuvalo.peer.v1.GenerationStart
 	(*GenerationRequest)(nil),  // 3: tuvalo.peer.v1.GenerationRequest
 	(*GenerationResponse)(nil), // 4: tuvalo.peer.v1.GenerationResponse
-	(*TraderRevocation)(nil),   // 5: tuvalo.peer.v1.TraderRevocation
-	(*TraderRevocations)(nil),  // 6: tuvalo.peer.v1.TraderRevocations
+	(*Revocation)(nil),         // 5: tuvalo.peer.v1.Revocation
+	(*Revocations)(nil),        // 6: tuvalo.peer.v1.Revocations
 	(*GenerationTable)(nil),    // 7: tuvalo.peer.v1.GenerationTable
 	nil,                        // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	nil,                        // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry
@@ -615,8 +646,8 @@ var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	8, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	0, // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	0, // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	5, // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
-	5, // 5: tuvalo.peer.v1.TraderRevocations.revocations:type_name -> tuvalo.peer.v1.TraderRevocation
+	5, // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	5, // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
 	9, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
 	1, // 7: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
 	0, // 8: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -14,34 +15,47 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A trader's revocation is acknowledged only after a registry majority has synced a copy, and a recovery repeats
-// those that its survivor lacks. A trader can be enrolled again, so a copy says in which generation and at which
-// revision of the traders it was made.
+// The revocation of a trader or a credential is acknowledged only after a registry majority has synced a copy, and
+// a recovery repeats those that its survivor lacks. A trader can be enrolled again, so a copy says in which
+// generation and at which revision of the traders it was made.
 
 // maxRevocationCount bounds one market's copies, so that they fit into one message. The oldest give way.
 const maxRevocationCount = 100_000
 
-type revocation = peerpb.TraderRevocation
+type revocation = peerpb.Revocation
 
-// compareRevocations puts the latest first.
-func compareRevocations(a, b *revocation) int {
-	return cmp.Or(cmp.Compare(b.GetGeneration(), a.GetGeneration()), cmp.Compare(b.GetRevision(), a.GetRevision()),
-		bytes.Compare(a.GetTrader(), b.GetTrader()))
+// Revocations is what a gateway copies to the registry.
+type Revocations struct {
+	// Traders maps each trader to the revision of its revocation.
+	Traders     map[network.Identity]uint64
+	Credentials []credential.ID
 }
 
-// mergeRevocations returns the latest revocation of each trader, and omits malformed ones.
+// compareRevocations puts the latest first. A credential's has no end, and counts as later than any trader's.
+func compareRevocations(a, b *revocation) int {
+	return cmp.Or(cmp.Compare(b.GetGeneration(), a.GetGeneration()), cmp.Compare(b.GetRevision(), a.GetRevision()),
+		bytes.Compare(a.GetSubject(), b.GetSubject()))
+}
+
+// mergeRevocations returns the latest revocation of each subject, and omits malformed ones.
 func mergeRevocations(lists ...[]*revocation) []*revocation {
-	latest := map[network.Identity]*revocation{}
+	type subject struct {
+		id           network.Identity
+		isCredential bool
+	}
+	latest := map[subject]*revocation{}
 	for _, next := range slices.Concat(lists...) {
-		if len(next.GetTrader()) != len(network.Identity{}) {
+		if len(next.GetSubject()) != len(network.Identity{}) {
 			continue
 		}
-		if trader := network.Identity(next.GetTrader()); latest[trader] == nil || compareRevocations(next, latest[trader]) < 0 {
-			latest[trader] = next
+		key := subject{network.Identity(next.GetSubject()), next.GetIsCredential()}
+		if latest[key] == nil || compareRevocations(next, latest[key]) < 0 {
+			latest[key] = next
 		}
 	}
 	return slices.SortedFunc(maps.Values(latest), compareRevocations)[:min(len(latest), maxRevocationCount)]
@@ -63,7 +77,7 @@ type revocationFiles struct {
 func (f *revocationFiles) addRevocations(market string, added []*revocation) ([]*revocation, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	name, stored := Subdirectory+"/traders-"+market, &peerpb.TraderRevocations{}
+	name, stored := Subdirectory+"/traders-"+market, &peerpb.Revocations{}
 	data, readErr := f.directory.ReadFile(name)
 	if readErr != nil && !datadir.IsLost(readErr) {
 		return nil, readErr
@@ -79,24 +93,26 @@ func (f *revocationFiles) addRevocations(market string, added []*revocation) ([]
 	return stored.GetRevocations(), err
 }
 
-// CopyRevocations stores the result of list, which maps revoked traders to the revision of their revocation, at a
-// registry majority. It fails if a recovery may have missed them.
-func (c *Client) CopyRevocations(ctx context.Context, list func() (map[network.Identity]uint64, error)) error {
+// CopyRevocations stores the result of list at a registry majority. It fails if a recovery may have missed them.
+func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, error)) error {
 	before, err := c.group.GetCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	revisions, err := list()
-	if err != nil || len(revisions) == 0 {
+	listed, err := list()
+	var copies []*revocation
+	for trader, revision := range listed.Traders {
+		copies = append(copies, &revocation{Subject: trader[:], Generation: before.Generation.Number, Revision: revision})
+	}
+	for _, id := range listed.Credentials {
+		copies = append(copies, &revocation{Subject: id[:], IsCredential: true, Generation: math.MaxUint64})
+	}
+	if err != nil || len(copies) == 0 {
 		return err
 	}
-	var copies []*revocation
-	for trader, revision := range revisions {
-		copies = append(copies, &revocation{Trader: trader[:], Generation: before.Generation.Number, Revision: revision})
-	}
-	request := &peerpb.TraderRevocations{Revocations: mergeRevocations(copies)}
+	request := &peerpb.Revocations{Revocations: mergeRevocations(copies)}
 	// A registry node of the previous version keeps no copy, which must not stop revocations during an upgrade.
-	if _, err := c.callMajority(ctx, transport.KindTraderRevocations, request, true); err != nil {
+	if _, err := c.callMajority(ctx, transport.KindRevocations, request, true); err != nil {
 		return err
 	}
 	if c.isSuperseded(before.Generation) {

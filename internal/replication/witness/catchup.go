@@ -1,0 +1,195 @@
+package witness
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A registry node counts toward the majority of a starting gateway, or of a claim, only once it has caught up:
+//
+//   - If it has no records, because it is new or wiped, it has merged those of enough peers. It can tell that from
+//     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
+//   - It has asked the keypers for the copy that it left with them, because its disk may be restored from a backup.
+
+const (
+	// keyperTimeout is how long after its start a node waits for keypers that are down.
+	keyperTimeout = 2 * time.Second
+	// copyInterval is the age below which a copy of the disks of both groups can pass for current.
+	copyInterval = 2 * time.Second
+	// pullInterval bounds how long a connected node lacks a write that a majority has without it.
+	pullInterval      = time.Minute
+	catchUpRetryDelay = 50 * time.Millisecond
+)
+
+func listIdentities(members []network.Member) []network.Identity {
+	return convert.Map(members, func(member network.Member) network.Identity { return member.Identity })
+}
+
+// isCaughtUp requires the mutex.
+func (s *Server) isCaughtUp() bool { return s.table.GetHasMergedPeers() && s.hasAskedKeypers }
+
+func (s *Server) waitUntilCaughtUp(ctx context.Context) error {
+	for {
+		s.mutex.Lock()
+		isCaughtUp := s.isCaughtUp()
+		s.mutex.Unlock()
+		if isCaughtUp || !wakeup.Sleep(ctx, catchUpRetryDelay) {
+			return ctx.Err()
+		}
+	}
+}
+
+// servePull returns the table for an empty request, and the revocations of a market for its ID.
+func (s *Server) servePull(_ context.Context, _ network.Identity, market []byte) ([]byte, error) {
+	if len(market) == 0 {
+		data, _, err := s.encodeTable()
+		return data, err
+	}
+	revocations, err := s.revocations.addRevocations(hex.EncodeToString(market), nil)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&peerpb.Revocations{Revocations: revocations})
+}
+
+// pullFrom merges all that peer has.
+func (s *Server) pullFrom(ctx context.Context, peer network.Identity) error {
+	ctx, cancel := context.WithTimeout(ctx, pullInterval)
+	defer cancel()
+	data, err := s.runtime.Mesh.Call(ctx, peer, transport.KindPullGenerations, nil)
+	if errors.Is(err, transport.ErrUnsupportedKind) {
+		return nil // The previous version keeps no records.
+	} else if err != nil {
+		return err
+	}
+	table, err := s.mergeTable(data)
+	if err != nil {
+		return err
+	}
+	for market := range table.GetRecords() {
+		if err := s.pullRevocations(ctx, peer, market); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, market string) error {
+	id, err := hex.DecodeString(market)
+	if err != nil {
+		return err
+	}
+	var pulled peerpb.Revocations
+	data, err := s.runtime.Mesh.Call(ctx, peer, transport.KindPullGenerations, id)
+	if err := errors.Join(err, proto.Unmarshal(data, &pulled)); err != nil {
+		return err
+	}
+	_, err = s.revocations.addRevocations(market, pulled.GetRevocations())
+	return err
+}
+
+// runPulls pulls after each new connection, which keeps the records alive
+// while the gateways are down and the registry nodes are replaced one by one.
+func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) error {
+	for interval := time.Duration(0); wakeup.Wait(ctx, connections, interval); {
+		s.pullFromAll(ctx)
+		if interval = pullInterval; !s.hasMergedPeers() {
+			interval = reportInterval
+		}
+	}
+	return nil
+}
+
+func (s *Server) pullFromAll(ctx context.Context) {
+	roster, isReplicaCaughtUp := s.follower.GetChain().GetLatestRoster(), s.group.GetStatus().CaughtUp
+	pull := func(ctx context.Context, peer network.Identity) (_ struct{}, err error) {
+		if peer != s.runtime.Self {
+			err = s.pullFrom(ctx, peer)
+		}
+		return struct{}{}, err
+	}
+	// The nodes that are not pulled must be too few to have formed a majority with this node's lost disk.
+	remainingCount, hasPulledAllConnected := len(roster.Registries), true
+	for result := range transport.CallAll(ctx, listIdentities(roster.Registries), pull) {
+		if result.Err == nil {
+			remainingCount--
+		} else if !errors.Is(result.Err, transport.ErrNotConnected) {
+			hasPulledAllConnected = false
+		}
+		if remainingCount == 0 || remainingCount+1 < roster.GetRegistryMajority() {
+			s.recordMergedPeers()
+		}
+	}
+	// The Raft group goes on with fewer nodes than that after an operator has declared the others lost.
+	if isReplicaCaughtUp && hasPulledAllConnected {
+		s.recordMergedPeers()
+	}
+}
+
+func (s *Server) hasMergedPeers() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.GetHasMergedPeers()
+}
+
+func (s *Server) recordMergedPeers() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.table.GetHasMergedPeers() {
+		s.table.HasMergedPeers = true
+		s.recordChange()
+	}
+}
+
+// runKeyperCopies renews the keypers' copy only after it has read it.
+func (s *Server) runKeyperCopies(ctx context.Context) error {
+	startContext, cancel := context.WithTimeout(ctx, keyperTimeout)
+	defer cancel()
+	for !s.mergeKeyperCopy(startContext) && wakeup.Sleep(startContext, catchUpRetryDelay) {
+	}
+	s.mutex.Lock()
+	s.hasAskedKeypers = true
+	s.mutex.Unlock()
+	for wakeup.Sleep(ctx, copyInterval) {
+		data, _, err := s.encodeTable()
+		if err != nil {
+			return err
+		}
+		for _, keyper := range s.follower.GetChain().GetLatestRoster().Keypers {
+			s.runtime.Mesh.Send(keyper.Identity, transport.KindGenerationCopy, data)
+		}
+	}
+	return nil
+}
+
+// mergeKeyperCopy reports whether a threshold of the keypers has answered. It merges
+// a copy that more of them return than may be lying, because a false one would stop the gateways.
+func (s *Server) mergeKeyperCopy(ctx context.Context) bool {
+	roster, answerCount, holderCounts := s.follower.GetChain().GetLatestRoster(), 0, map[string]int{}
+	fetch := func(ctx context.Context, keyper network.Identity) ([]byte, error) {
+		return s.runtime.Mesh.Call(ctx, keyper, transport.KindFetchGenerationCopy, nil)
+	}
+	for result := range transport.CallAll(ctx, listIdentities(roster.Keypers), fetch) {
+		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
+			continue
+		}
+		answerCount++
+		if holderCounts[string(result.Value)]++; holderCounts[string(result.Value)] != len(roster.Keypers)-roster.Threshold+1 {
+			continue
+		}
+		if _, err := s.mergeTable(result.Value); err != nil {
+			s.runtime.Log.Warn("ignoring the keypers' copy of the generation records", "error", err)
+		}
+	}
+	return answerCount >= roster.Threshold
+}
