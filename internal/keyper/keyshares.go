@@ -28,7 +28,8 @@ const (
 	// One more batch per leadGrowthInterval extends the lead to maxLeadRounds, as far as the schedule allows.
 	// A keyper that returns after an hour at the default period then has its backlog's key shares on disk.
 	maxLeadRounds = 4096
-	// Such a batch has no deadline, and is growthFactor times as large.
+	// Beyond slowLeadRounds the keyper has finished its start, and a batch is growthFactor times as large.
+	slowLeadRounds     = 640
 	growthFactor       = 4
 	leadGrowthInterval = time.Second
 	// urgentBatchRounds applies if the very next round lacks its key share, as after a start.
@@ -202,7 +203,7 @@ func (k *keyShares) computeAhead(ctx context.Context, leadRounds network.Round) 
 	count := batchRounds + rand.IntN(batchRounds)
 	if first == due+1 {
 		count = urgentBatchRounds
-	} else if first > due+minLeadRounds {
+	} else if first > due+slowLeadRounds {
 		count *= growthFactor
 	}
 	count = min(count, int(entry.Assignment.LastRound-first)+1)

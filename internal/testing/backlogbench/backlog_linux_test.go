@@ -1,6 +1,6 @@
 // Package backlogbench_test times the end of an outage, which it shortens by moving the nodes' clocks forward.
 //
-//	make build && go test ./internal/testing/backlogbench -bench . -benchtime 1x -node-binary $PWD/bin/tuvalo-bench -rounds 3600
+//	make build && go test ./internal/testing/backlogbench -bench . -benchtime 1x -node-binary $PWD/bin/tuvalo-bench
 package backlogbench_test
 
 import (
@@ -24,7 +24,7 @@ var (
 	roundCount    = flag.Int("rounds", 600, "the rounds that the outage lasts")
 	stepRounds    = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
 	epochDuration = flag.Duration("epoch-duration", time.Hour, "")
-	warmUp        = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead")
+	warmUp        = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead; an hour of them needs 75s")
 )
 
 // stepInterval lets the registry extend the schedule once for each step.
