@@ -1,5 +1,7 @@
 # A wiped group, and the way back from a lost majority
 
+The keypers' memory of the closed round, and marks up to the end of the schedule, are superseded by [generations](generations.md).
+
 ## The problems
 
 With every gateway wiped and `--bootstrap` in place, a settled round opened as "0 bids" under a new signature
