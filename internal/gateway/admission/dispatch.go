@@ -15,6 +15,8 @@ const (
 	// batchSpacing is the least time between two batches that are not full. A probe and a log entry cost as much
 	// as several bids, and the point check takes 8 points at once. See journal/intake-speed.md.
 	batchSpacing = 4 * time.Millisecond
+	// busyBatchSpacing replaces it without headroom, so that no bid is refused while larger batches would make room.
+	busyBatchSpacing = 25 * time.Millisecond
 	// A batch is full at either of these sizes.
 	fullBatchBids   = 256
 	fullBatchWeight = 512 << 10
@@ -26,9 +28,12 @@ const (
 	batchesPerWindow = 8
 	// shedInterval is how often the queue sheds while no batch can leave it.
 	shedInterval = 25 * time.Millisecond
-	// checkShare is the part of the cores' time that checks of signatures and points may take while there is
-	// no headroom. It is not zero, so that a backlog of rounds or a busy neighbour cannot stop all bidding.
-	checkShare = 0.2
+	// Without headroom, checks of signatures and points may take a part of the cores' time that falls from maxCheckShare
+	// to minCheckShare as the lack of idle time adds up. The gateway so settles at its capacity; switching between no limit
+	// and the lowest lost a quarter of it. The lowest is not zero, so that a backlog of rounds or a busy neighbour cannot
+	// stop all bidding. See journal/overload.md.
+	maxCheckShare = 0.6
+	minCheckShare = 0.2
 )
 
 // checkBudget limits the time of checks, and with it the rate of admission.
@@ -41,11 +46,18 @@ type checkBudget struct {
 }
 
 func newCheckBudget(coreCount int) *checkBudget {
-	perSecond := checkShare * float64(coreCount) * 1e6
+	perSecond := minCheckShare * float64(coreCount) * 1e6
 	return &checkBudget{
 		headroom: newHeadroom(coreCount, newCPUReader(coreCount), time.Now()),
 		cores:    make(chan struct{}, (coreCount+1)/2), microseconds: rate.NewLimiter(rate.Limit(perSecond), int(perSecond/4)),
 	}
+}
+
+func (b *checkBudget) getBatchSpacing() time.Duration {
+	if b.headroom.getDeficit() > 0 {
+		return busyBatchSpacing
+	}
+	return batchSpacing
 }
 
 // acquireCore returns the function to which the caller reports the time of its check.
@@ -54,6 +66,8 @@ func (b *checkBudget) acquireCore(ctx context.Context) (releaseCore func(used ti
 	if !b.headroom.isExhausted(time.Now()) {
 		return func(time.Duration) { <-b.cores }, nil
 	}
+	share := maxCheckShare - (maxCheckShare-minCheckShare)*b.headroom.getDeficit()
+	b.microseconds.SetLimit(rate.Limit(share * float64(b.headroom.coreCount) * 1e6))
 	return func(used time.Duration) {
 		b.microseconds.ReserveN(time.Now(), min(int(used.Microseconds()), b.microseconds.Burst()))
 		<-b.cores
@@ -73,7 +87,7 @@ func (a *Admitter) Run(ctx context.Context) error {
 	defer batches.Wait()
 	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
 	budget, preparing := newCheckBudget(a.CoreCount), &preparation{shrunk: make(chan struct{}, 1)}
-	for nextAt := time.Now(); ; nextAt = time.Now().Add(batchSpacing) {
+	for nextAt := time.Now(); ; nextAt = time.Now().Add(budget.getBatchSpacing()) {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {
 			return err
 		}

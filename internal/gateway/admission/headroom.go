@@ -69,3 +69,6 @@ func (h *headroom) isExhausted(now time.Time) bool {
 	}
 	return h.credit < 0
 }
+
+// getDeficit returns the idle time that was lacking at the last sample, from 0 to 1 of the most that is remembered.
+func (h *headroom) getDeficit() float64 { return max(-h.credit, 0) / maxCredit }
