@@ -31,6 +31,8 @@ const (
 	// requests are in flight. Otherwise maxActiveBatches would leave at once, and then none for a round trip.
 	pacedBatchCount = 40
 	maxBatchSpacing = 25 * time.Millisecond
+	// overloadBatchSpacing leaves a gateway that sheds bids more of its time for them.
+	overloadBatchSpacing = 15 * time.Millisecond
 	// fullBatchBids queued bids are worth a request without waiting for more.
 	fullBatchBids = 64
 	maxBatchBids  = 1024
@@ -179,7 +181,7 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 			}
 		})
 		if len(c.submissions) < fullBatchBids {
-			wakeup.Sleep(ctx, min(max(batchSpacing, sender.latency.getMean()/pacedBatchCount), maxBatchSpacing))
+			wakeup.Sleep(ctx, sender.getBatchSpacing())
 		}
 	}
 }
@@ -269,6 +271,14 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		s.overloadedAt.Store(new(time.Now()))
 	}
 	return verdicts, nil
+}
+
+func (s *batchSender) getBatchSpacing() time.Duration {
+	spacing := batchSpacing
+	if s.isOverloaded() {
+		spacing = overloadBatchSpacing
+	}
+	return min(max(spacing, s.latency.getMean()/pacedBatchCount), maxBatchSpacing)
 }
 
 // allowHedge reports whether a request of bidCount bids that has been unanswered for silence may also go to another gateway.
