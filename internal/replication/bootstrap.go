@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -41,17 +42,17 @@ func (r *replica) tryBootstrap() {
 func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 	config := &r.group.config
 	if !config.Bootstrap || !r.isEmpty() || r.witnessed.Generation.GroupID != 0 ||
-		slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool { return !p.status.GetIsEmpty() }) {
+		slices.ContainsFunc(r.peers.ListLive(), func(p *peertable.Peer) bool { return !p.Status.GetIsEmpty() }) {
 		return nil
 	}
 	genesis := &peerpb.ReplicationMembership{GroupId: newRandomID(), Version: 1}
 	for _, member := range config.InitialMembers {
 		raftID := r.id
-		if p := r.peers[member.Identity]; member.Identity != config.Self {
-			if !r.isLive(p) || p.status.GetMayBootstrap() && bytes.Compare(member.Identity[:], config.Self[:]) < 0 {
+		if p := r.peers.FindByIdentity(member.Identity); member.Identity != config.Self {
+			if !r.peers.IsLive(p) || p.Status.GetMayBootstrap() && bytes.Compare(member.Identity[:], config.Self[:]) < 0 {
 				return nil
 			}
-			raftID = p.status.GetRaftId()
+			raftID = p.Status.GetRaftId()
 		}
 		genesis.Members = append(genesis.Members, &peerpb.ReplicationMember{RaftId: raftID, Identity: member.Identity[:], IsVoter: !member.NonVoting})
 	}

@@ -28,6 +28,12 @@ type lagDetector [maxLag / tickInterval]uint64
 
 // checkLag runs on every tick. leaderCommitIndex is 0 while the replica follows no leader.
 func (d *lagDetector) checkLag(leaderCommitIndex, appliedIndex uint64) (isLagging bool) {
+	if *d == (lagDetector{}) {
+		// A replica that was cut off must not look current while it fetches what it has missed.
+		for tick := range d {
+			d[tick] = leaderCommitIndex
+		}
+	}
 	d[copy(d[:], d[1:])] = leaderCommitIndex
 	return appliedIndex < min(d[0], leaderCommitIndex)
 }
@@ -44,16 +50,16 @@ func (r *replica) publishCommitPath() {
 	voters := listVoters(r.membership)
 	roundTrips := []time.Duration{0}
 	for _, voter := range voters {
-		if p := r.findPeer(voter.GetRaftId()); r.isLive(p) {
-			roundTrips = append(roundTrips, p.getRoundTrip())
+		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) {
+			roundTrips = append(roundTrips, p.GetRoundTrip())
 		}
 	}
 	slices.Sort(roundTrips)
 	path.MajorityRoundTrip = roundTrips[min(len(voters)/2, len(roundTrips)-1)]
 	var leaderCommitIndex uint64
-	if leader := r.findPeer(r.leaderID); leader != nil {
-		leaderCommitIndex = leader.status.GetCommitIndex()
-		path.LeaderRoundTrip, path.AwaitedPeer = leader.getRoundTrip(), leader.identity
+	if leader := r.peers.FindByRaftID(r.leaderID); leader != nil {
+		leaderCommitIndex = leader.Status.GetCommitIndex()
+		path.LeaderRoundTrip, path.AwaitedPeer = leader.GetRoundTrip(), leader.Identity
 	} else if r.isLeader() && len(voters) > 1 {
 		progress := r.getProgress()
 		followers := slices.DeleteFunc(slices.Clone(voters), func(voter *peerpb.ReplicationMember) bool { return voter.GetRaftId() == r.id })

@@ -37,3 +37,11 @@ func TestControlCommandPassesAFullQueue(t *testing.T) {
 		require.NoError(c.t, err)
 	})
 }
+
+func TestReturningReplicaLagsAtOnceAndAnElectionIsNoLag(t *testing.T) {
+	var detector lagDetector
+	require.True(t, detector.checkLag(100, 10))
+	require.False(t, detector.checkLag(110, 100))
+	require.False(t, detector.checkLag(0, 100))
+	require.False(t, detector.checkLag(120, 100))
+}

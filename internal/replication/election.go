@@ -14,9 +14,9 @@ import (
 
 // getFarthestRoundTrip returns the round trip to the farthest voter.
 func (r *replica) getFarthestRoundTrip() (roundTrip time.Duration) {
-	for _, p := range r.peers {
-		if isVoter(r.membership, p.status.GetRaftId()) {
-			roundTrip = max(roundTrip, p.getRoundTrip())
+	for p := range r.peers.All() {
+		if isVoter(r.membership, p.Status.GetRaftId()) {
+			roundTrip = max(roundTrip, p.GetRoundTrip())
 		}
 	}
 	return roundTrip
@@ -27,8 +27,8 @@ func (r *replica) checkLeaderTimeout() {
 		return
 	}
 	incarnation, isConnected := uint64(0), false
-	if leader := r.findPeer(r.leaderID); leader != nil {
-		incarnation, isConnected = leader.status.GetIncarnation(), r.group.config.Mesh.IsConnected(leader.identity)
+	if leader := r.peers.FindByRaftID(r.leaderID); leader != nil {
+		incarnation, isConnected = leader.Status.GetIncarnation(), r.group.config.Mesh.IsConnected(leader.Identity)
 	}
 	if silence, hasFailed := r.election.CheckLeader(incarnation, isConnected); hasFailed {
 		r.log.Warn("leader is not responding", "silence", silence, "is_disconnected", !isConnected)
@@ -90,10 +90,10 @@ func (r *replica) tryCampaign() {
 	voters := listVoters(r.membership)
 	view := election.View{Last: r.last, VoterCount: len(voters)}
 	for _, voter := range voters {
-		if p := r.findPeer(voter.GetRaftId()); r.isLive(p) && p.status.GetIsAdmitted() {
+		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) && p.Status.GetIsAdmitted() {
 			view.Voters = append(view.Voters, election.Voter{
-				RaftID: voter.GetRaftId(), Last: p.getLast(),
-				HasLeader: p.status.GetLeaderId() != raft.None, CanCampaign: p.status.GetCanCampaign(),
+				RaftID: voter.GetRaftId(), Last: p.GetLast(),
+				HasLeader: p.Status.GetLeaderId() != raft.None, CanCampaign: p.Status.GetCanCampaign(),
 			})
 		}
 	}

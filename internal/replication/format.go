@@ -69,8 +69,8 @@ func (r *replica) getMemberReport(member *peerpb.ReplicationMember) MemberReport
 	report := MemberReport{Identity: getIdentity(member), IsVoter: member.GetIsVoter(), Settings: member.GetSettings()}
 	if config := &r.group.config; report.Identity == config.Self {
 		report.MaxFormat, report.Settings = max(firstFormat, config.MaxFormat), config.Settings
-	} else if p := r.peers[report.Identity]; r.isLive(p) {
-		report.MaxFormat, report.Settings = max(firstFormat, p.status.GetMaxFormat()), p.status.GetSettings()
+	} else if p := r.peers.FindByIdentity(report.Identity); r.peers.IsLive(p) {
+		report.MaxFormat, report.Settings = max(firstFormat, p.Status.GetMaxFormat()), p.Status.GetSettings()
 	}
 	return report
 }
@@ -108,8 +108,8 @@ func (r *replica) proposeReports(desired []Member) bool {
 		return false
 	}
 	isJoiningWithOldVersion := func(member Member) bool {
-		p := r.peers[member.Identity]
-		return r.isLive(p) && max(firstFormat, p.status.GetMaxFormat()) < getFormat(next)
+		p := r.peers.FindByIdentity(member.Identity)
+		return r.peers.IsLive(p) && max(firstFormat, p.Status.GetMaxFormat()) < getFormat(next)
 	}
 	if slices.ContainsFunc(desired, isJoiningWithOldVersion) {
 		return false
@@ -128,7 +128,7 @@ func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.R
 	r.group.oldVersionWarning.Do(func() {
 		r.log.Error("ignoring a peer whose version cannot read the group's format; upgrade it", "peer", from, "format", format)
 	})
-	delete(r.peers, from)
+	r.peers.Forget(from)
 	return true
 }
 

@@ -80,7 +80,7 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 
 func (r *replica) isAnyStateUnchecked() bool {
 	return slices.ContainsFunc(r.membership.GetMembers(), func(member *peerpb.ReplicationMember) bool {
-		p := r.peers[getIdentity(member)]
-		return !r.group.repairer.isStateChecked.Load() || p != nil && p.status.GetIsCheckingState()
+		p := r.peers.FindByIdentity(getIdentity(member))
+		return !r.group.repairer.isStateChecked.Load() || p != nil && p.Status.GetIsCheckingState()
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 )
 
 func (r *replica) isLeader() bool { return r.leaderID == r.id }
@@ -50,12 +52,12 @@ func (r *replica) getProgress() map[uint64]tracker.Progress {
 }
 
 // isEligibleSuccessor reports whether p, which may be nil, can lead and will remain a voter.
-func (r *replica) isEligibleSuccessor(p *peer) bool {
-	if !r.isLive(p) || !p.status.GetCanCampaign() || !isVoter(r.membership, p.status.GetRaftId()) {
+func (r *replica) isEligibleSuccessor(p *peertable.Peer) bool {
+	if !r.peers.IsLive(p) || !p.Status.GetCanCampaign() || !isVoter(r.membership, p.Status.GetRaftId()) {
 		return false
 	}
 	desired, _ := r.group.getDesiredMembers()
-	member, isDesired := findMember(desired, p.identity)
+	member, isDesired := findMember(desired, p.Identity)
 	return isDesired && !member.NonVoting
 }
 
@@ -64,7 +66,7 @@ func (r *replica) isEligibleSuccessor(p *peer) bool {
 func (r *replica) transferLeadership() bool {
 	var targetID, targetMatch uint64
 	for id, progress := range r.getProgress() {
-		if r.isEligibleSuccessor(r.findPeer(id)) && progress.Match >= targetMatch {
+		if r.isEligibleSuccessor(r.peers.FindByRaftID(id)) && progress.Match >= targetMatch {
 			targetID, targetMatch = id, progress.Match
 		}
 	}
@@ -81,6 +83,6 @@ func (r *replica) isShutdownComplete() bool {
 		return false
 	}
 	hasSuccessor := r.leaderID != raft.None && !r.isLeader()
-	hasCandidate := slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool { return p.status.GetCanCampaign() })
+	hasCandidate := slices.ContainsFunc(r.peers.ListLive(), func(p *peertable.Peer) bool { return p.Status.GetCanCampaign() })
 	return hasSuccessor && len(r.pending.proposals) == 0 || !hasCandidate || time.Since(r.shutdownAt) > transferTimeout
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 )
 
 // MaxCommandSize bounds a command and its result.
@@ -39,8 +40,7 @@ const (
 	// on every tick.
 	statusInterval = 250 * time.Millisecond
 	retryInterval  = 20 * time.Millisecond
-	// A peer is live while it is connected and its status is younger than this.
-	peerTimeout = time.Second
+	peerTimeout    = peertable.Timeout
 	// A leader that has not heard from a majority for this long steps down.
 	checkQuorumTimeout = time.Second
 	// A leader whose append has been in progress for this long steps down.

@@ -108,8 +108,8 @@ func (r *replica) listPossibleMemberships() []*peerpb.ReplicationMembership {
 		return nil
 	}
 	pending := []*peerpb.ReplicationMembership{r.pendingMembership}
-	for _, p := range r.listLivePeers() {
-		pending = append(pending, p.status.GetPendingMembership())
+	for _, p := range r.peers.ListLive() {
+		pending = append(pending, p.Status.GetPendingMembership())
 	}
 	return append(slices.DeleteFunc(pending, func(m *peerpb.ReplicationMembership) bool { return m.GetVersion() <= newest.GetVersion() }), newest)
 }
@@ -168,17 +168,17 @@ func (r *replica) isSuperseded(member *peerpb.ReplicationMember) bool {
 	if getIdentity(member) == r.group.config.Self {
 		return member.GetRaftId() != r.id
 	}
-	if p := r.foreignPeers[getIdentity(member)]; r.isLive(p) {
-		return p.getGeneration().Compare(getGeneration(r.getNewestMembership())) < 0
+	if p := r.peers.FindForeign(getIdentity(member)); r.peers.IsLive(p) {
+		return getPeerGeneration(p).Compare(getGeneration(r.getNewestMembership())) < 0
 	}
-	p := r.peers[getIdentity(member)]
-	return r.isLive(p) && p.status.GetRaftId() != member.GetRaftId()
+	p := r.peers.FindByIdentity(getIdentity(member))
+	return r.peers.IsLive(p) && p.Status.GetRaftId() != member.GetRaftId()
 }
 
 // isActive reports whether member can acknowledge entries now.
 func (r *replica) isActive(member *peerpb.ReplicationMember) bool {
-	p := r.findPeer(member.GetRaftId())
-	return member.GetRaftId() == r.id || r.isLive(p) && p.status.GetIsVerified()
+	p := r.peers.FindByRaftID(member.GetRaftId())
+	return member.GetRaftId() == r.id || r.peers.IsLive(p) && p.Status.GetIsVerified()
 }
 
 func (r *replica) removeObsoleteLearner(desired []Member) bool {
@@ -193,8 +193,8 @@ func (r *replica) removeObsoleteLearner(desired []Member) bool {
 
 func (r *replica) addLearner(desired []Member) bool {
 	for _, member := range desired {
-		if p := r.peers[member.Identity]; r.isLive(p) && p.status.GetIsVerified() && findReplica(r.membership, p.status.GetRaftId()) == nil {
-			return r.proposeChange(raftpb.ConfChangeAddLearnerNode, &peerpb.ReplicationMember{RaftId: p.status.GetRaftId(), Identity: member.Identity[:]})
+		if p := r.peers.FindByIdentity(member.Identity); r.peers.IsLive(p) && p.Status.GetIsVerified() && findReplica(r.membership, p.Status.GetRaftId()) == nil {
+			return r.proposeChange(raftpb.ConfChangeAddLearnerNode, &peerpb.ReplicationMember{RaftId: p.Status.GetRaftId(), Identity: member.Identity[:]})
 		}
 	}
 	return false
@@ -206,7 +206,7 @@ func (r *replica) promoteLearner(desired []Member) bool {
 			continue
 		}
 		progress := r.getProgress()[learner.GetRaftId()]
-		if progress.State != tracker.StateReplicate || progress.Match < r.promotionIndex || !r.findPeer(learner.GetRaftId()).status.GetIsCaughtUp() {
+		if progress.State != tracker.StateReplicate || progress.Match < r.promotionIndex || !r.peers.FindByRaftID(learner.GetRaftId()).Status.GetIsCaughtUp() {
 			continue
 		}
 		// The old Raft ID stays until now, so that the quorum does not shrink for

@@ -33,10 +33,10 @@ func (r *replica) rebalanceLeadership() {
 	if successorID == raft.None || !r.isLeaderReady() || r.pendingMembership != nil || !r.shutdownAt.IsZero() {
 		return
 	}
-	successor, progress := r.findPeer(successorID), r.getProgress()[successorID]
-	if r.isLive(successor) && progress.State == tracker.StateReplicate && progress.Match >= r.placement.commitIndexes[0] {
-		r.log.Info("transferring leadership to a voter nearer to the traffic", "peer", successor.identity,
-			"latency", r.computeEstimate().Latency, "expected_latency", time.Duration(successor.status.GetLeaderLatency()))
+	successor, progress := r.peers.FindByRaftID(successorID), r.getProgress()[successorID]
+	if r.peers.IsLive(successor) && progress.State == tracker.StateReplicate && progress.Match >= r.placement.commitIndexes[0] {
+		r.log.Info("transferring leadership to a voter nearer to the traffic", "peer", successor.Identity,
+			"latency", r.computeEstimate().Latency, "expected_latency", time.Duration(successor.Status.GetLeaderLatency()))
 		r.placement.RecordTransfer(time.Now())
 		r.node.TransferLeader(successorID)
 	}
@@ -44,10 +44,10 @@ func (r *replica) rebalanceLeadership() {
 
 func (r *replica) computeEstimate() election.Estimate {
 	links := []election.Link{{ProposalRate: r.placement.GetProposalRate(), IsVoter: true}}
-	for _, p := range r.listLivePeers() {
+	for _, p := range r.peers.ListLive() {
 		links = append(links, election.Link{
-			RoundTrip: p.getRoundTrip(), ProposalRate: p.status.GetProposalRate(),
-			IsVoter: isVoter(r.membership, p.status.GetRaftId()),
+			RoundTrip: p.GetRoundTrip(), ProposalRate: p.Status.GetProposalRate(),
+			IsVoter: isVoter(r.membership, p.Status.GetRaftId()),
 		})
 	}
 	return election.ComputeEstimate(links, len(listVoters(r.membership)))
@@ -63,10 +63,10 @@ func (r *replica) updatePlacement() {
 		return
 	}
 	candidates := map[uint64]election.Estimate{}
-	for _, p := range r.peers {
+	for p := range r.peers.All() {
 		if r.isEligibleSuccessor(p) {
-			candidates[p.status.GetRaftId()] = election.Estimate{
-				Latency: time.Duration(p.status.GetLeaderLatency()), ReachableRate: p.status.GetReachableRate(),
+			candidates[p.Status.GetRaftId()] = election.Estimate{
+				Latency: time.Duration(p.Status.GetLeaderLatency()), ReachableRate: p.Status.GetReachableRate(),
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // While Raft probes for the end of a follower's log, it answers every heartbeat response with a new
@@ -16,15 +17,23 @@ import (
 // A smaller probe is cheap enough to repeat on every heartbeat.
 const largeAppendSize = 4 << 10
 
-// trimRepeatedProbe removes the entries from a large probe that p has been sent already. The
-// answer to the empty append ends the probing just as well, in case the first copy was lost.
-func (r *replica) trimRepeatedProbe(p *peer, message *raftpb.Message) {
+// probeFilter holds, for each peer, the leader's term and the preceding index of the last large append.
+type probeFilter map[network.Identity]raftlog.Position
+
+// recordAppend reports whether message is large and starts where the last large one did.
+func (f probeFilter) recordAppend(to network.Identity, message *raftpb.Message) (isRepeated bool) {
 	if proto.Size(message) < largeAppendSize {
-		return
+		return false
 	}
-	probe := raftlog.Position{Term: message.GetTerm(), Index: message.GetIndex()}
-	if probe == p.lastLargeAppend && r.getProgress()[message.GetTo()].State == tracker.StateProbe {
+	start := raftlog.Position{Term: message.GetTerm(), Index: message.GetIndex()}
+	isRepeated, f[to] = f[to] == start, start
+	return isRepeated
+}
+
+// trimRepeatedProbe removes the entries from a large probe that has been sent already. The
+// answer to the empty append ends the probing just as well, in case the first copy was lost.
+func (r *replica) trimRepeatedProbe(to network.Identity, message *raftpb.Message) {
+	if r.probes.recordAppend(to, message) && r.getProgress()[message.GetTo()].State == tracker.StateProbe {
 		message.Entries = nil
 	}
-	p.lastLargeAppend = probe
 }

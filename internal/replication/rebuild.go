@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -143,14 +144,9 @@ func (r *replica) isForeign(membership *peerpb.ReplicationMembership) bool {
 }
 
 // handleForeignPeer lets only a leader end this replica, so a stray disk with a high generation cannot take its files.
-func (r *replica) handleForeignPeer(p *peer) {
-	if r.foreignPeers[p.identity] == nil {
-		r.log.Warn("a peer's data belongs to another bootstrap or rebuild of the group", "peer", p.identity)
-	}
-	r.foreignPeers[p.identity] = p
-	delete(r.peers, p.identity)
+func (r *replica) handleForeignPeer(p *peertable.Peer) {
 	own := getGeneration(r.membership)
-	if p.getGeneration().Compare(own) > 0 && p.claimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.status.GetMembership()) {
+	if getPeerGeneration(p).Compare(own) > 0 && p.ClaimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.Status.GetMembership()) {
 		r.stop(&restartError{change: func() error { return r.group.replaceSupersededStore(own.GroupID) }})
 	}
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,8 +20,6 @@ import (
 type recoveryState struct {
 	recovery   *recovery.Machine
 	isCaughtUp bool
-	// lost holds the identities that this node's operator has declared lost.
-	lost map[network.Identity]bool
 }
 
 func (r *replica) getHorizon() uint64 { return max(r.term, r.storage.metadata.Horizon) }
@@ -78,13 +75,13 @@ func (r *replica) buildRecoveryView() recovery.View {
 		}
 		view.Memberships = append(view.Memberships, voters)
 	}
-	for _, p := range r.listLivePeers() {
-		status := p.status
+	for _, p := range r.peers.ListLive() {
+		status := p.Status
 		view.Peers = append(view.Peers, recovery.Peer{
 			RaftID: status.GetRaftId(), Term: status.GetTerm(), DurableTerm: status.GetDurableTerm(),
-			Horizon: status.GetHorizon(), Last: p.getLast(), IsVerified: status.GetIsVerified(),
-			KnowsPromotion: isVoter(status.GetMembership(), status.GetRaftId()), ClaimsLeadership: p.claimsLeadership(),
-			FenceTerm: status.GetFenceTerm(), FenceAge: time.Since(p.fenceRequestedAt), Leader: r.readLeaderReport(status),
+			Horizon: status.GetHorizon(), Last: p.GetLast(), IsVerified: status.GetIsVerified(),
+			KnowsPromotion: isVoter(status.GetMembership(), status.GetRaftId()), ClaimsLeadership: p.ClaimsLeadership(),
+			FenceTerm: status.GetFenceTerm(), FenceAge: p.GetFenceAge(), Leader: r.readLeaderReport(status),
 		})
 	}
 	return view
@@ -115,22 +112,18 @@ func (r *replica) updateCaughtUp() {
 
 func (r *replica) declareLost(identity network.Identity) error {
 	switch {
-	case identity == r.group.config.Self || r.isLive(r.findAnyPeer(identity)):
+	case identity == r.group.config.Self || r.peers.IsRunning(identity):
 		return fmt.Errorf("declare %s lost: the node is running", identity)
 	case !slices.ContainsFunc(r.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return hasIdentity(m, identity) }):
 		return fmt.Errorf("declare %s lost: not a member of the %s group", identity, r.group.config.Name)
 	}
 	r.log.Warn("peer is declared lost", "peer", identity)
-	r.lost[identity], r.isBroadcastDue = true, true
+	r.peers.DeclareLost(identity)
+	r.isBroadcastDue = true
 	return nil
 }
 
 // isLost reports whether identity is unreachable and declared lost at any node.
 func (r *replica) isLost(identity network.Identity) bool {
-	if identity == r.group.config.Self || r.isLive(r.findAnyPeer(identity)) {
-		return false
-	}
-	return r.lost[identity] || slices.ContainsFunc(r.listLivePeers(), func(p *peer) bool {
-		return slices.ContainsFunc(p.status.GetLost(), func(lost []byte) bool { return bytes.Equal(lost, identity[:]) })
-	})
+	return identity != r.group.config.Self && r.peers.IsLost(identity)
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -88,13 +89,13 @@ func (r *replica) sendRequestedCommand(follower network.Identity, index uint64) 
 }
 
 // sendAppend sends a MsgApp in its compact form if possible, and reports whether it is queued.
-func (r *replica) sendAppend(p *peer, message *raftpb.Message) bool {
+func (r *replica) sendAppend(p *peertable.Peer, message *raftpb.Message) bool {
 	mesh := r.group.config.Mesh
-	r.trimRepeatedProbe(p, message)
+	r.trimRepeatedProbe(p.Identity, message)
 	if compact := r.compactor.Compact(time.Now(), message); compact != nil {
-		return mesh.Send(p.identity, transport.KindCompactAppend, marshalMessage(compact))
+		return mesh.Send(p.Identity, transport.KindCompactAppend, marshalMessage(compact))
 	}
-	return mesh.Send(p.identity, transport.KindRaftMessage, marshalMessage(message))
+	return mesh.Send(p.Identity, transport.KindRaftMessage, marshalMessage(message))
 }
 
 // tickAssembler runs on every tick.

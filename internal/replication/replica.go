@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
@@ -26,15 +27,14 @@ var errShutdown = errors.New("shutdown")
 // field that is not marked otherwise.
 type replica struct {
 	// Constant.
-	group       *Group
-	log         *slog.Logger
-	raftLog     *raftlog.Log
-	id          uint64
-	incarnation uint64
-	startedAt   time.Time
-	ctx         context.Context
-	stop        context.CancelCauseFunc
-	tasks       chan func()
+	group     *Group
+	log       *slog.Logger
+	raftLog   *raftlog.Log
+	id        uint64
+	startedAt time.Time
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	tasks     chan func()
 
 	// Shared with the workers.
 	workers sync.WaitGroup
@@ -69,11 +69,15 @@ type replica struct {
 	pacer     pacer
 	placement placement
 	compactor relay.Compactor
+	peers     *peertable.Table
+	probes    probeFilter
+	// transfers holds the snapshots that are being sent.
+	transfers map[network.Identity]*snapshotTransfer
 	lag       lagDetector
 	// shutdownAt is when a graceful shutdown began.
 	shutdownAt time.Time
 
-	peerTable
+	statusSchedule
 	recoveryState
 	membershipState
 	waitingState
@@ -134,7 +138,9 @@ func (g *Group) newReplica() (*replica, error) {
 		log:         g.log.With("raft_id", fmt.Sprintf("%x", metadata.RaftID)),
 		raftLog:     g.store.log,
 		id:          metadata.RaftID,
-		incarnation: newRandomID(),
+		peers:       peertable.New(newRandomID(), g.config.Mesh.IsConnected),
+		probes:      probeFilter{},
+		transfers:   map[network.Identity]*snapshotTransfer{},
 		startedAt:   time.Now(),
 		tasks:       make(chan func()),
 		storage:     newStorageQueue(metadata),
@@ -145,8 +151,7 @@ func (g *Group) newReplica() (*replica, error) {
 		replayIndex: metadata.Commit,
 	}
 	_, r.last = r.raftLog.GetBounds()
-	r.peers, r.lost = make(map[network.Identity]*peer), make(map[network.Identity]bool)
-	r.foreignPeers, r.witnessed = make(map[network.Identity]*peer), g.witnessed.get()
+	r.witnessed = g.witnessed.get()
 	r.recovery = recovery.NewMachine(g.store.isTrusted)
 	r.hasQuarantine = g.store.hasQuarantine
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
@@ -296,8 +301,8 @@ func (r *replica) receiveEnvelopes(first envelope) {
 }
 
 func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Message) {
-	p := r.peers[from]
-	if p == nil || p.status.GetRaftId() != message.GetFrom() || message.GetTo() != r.id || !r.admitMessage(message) {
+	p := r.peers.FindByIdentity(from)
+	if p == nil || p.Status.GetRaftId() != message.GetFrom() || message.GetTo() != r.id || !r.admitMessage(message) {
 		return
 	}
 	switch message.GetType() {
@@ -391,8 +396,8 @@ func (r *replica) changeLeader(leaderID uint64) {
 		return
 	}
 	leader := r.group.config.Self
-	if p := r.findPeer(leaderID); p != nil {
-		leader = p.identity
+	if p := r.peers.FindByRaftID(leaderID); p != nil {
+		leader = p.Identity
 	}
 	r.route.setLeader(leader, r.term)
 	r.group.metrics.leaderChanges.Inc()

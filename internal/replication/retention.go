@@ -20,11 +20,11 @@ func (r *replica) updateRetainedIndex() {
 			if progress.State == tracker.StateReplicate {
 				index = progress.Match
 			}
-			switch p := r.findPeer(id); {
+			switch p := r.peers.FindByRaftID(id); {
 			case id == r.id:
-			case p != nil && p.transfer != nil:
-				retainedIndex = min(retainedIndex, p.transfer.sourceIndex)
-			case r.isLive(p) && p.status.GetIsAdmitted():
+			case p != nil && r.transfers[p.Identity] != nil:
+				retainedIndex = min(retainedIndex, r.transfers[p.Identity].sourceIndex)
+			case r.peers.IsLive(p) && p.Status.GetIsAdmitted():
 				retainedIndex = min(retainedIndex, index)
 			}
 		}

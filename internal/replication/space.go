@@ -30,11 +30,11 @@ func (r *replica) updateGroupSpace() {
 	for _, voter := range voters {
 		isLow := r.isLowOnSpace.Load()
 		if voter.GetRaftId() != r.id {
-			p := r.findPeer(voter.GetRaftId())
-			if !r.isLive(p) {
+			p := r.peers.FindByRaftID(voter.GetRaftId())
+			if !r.peers.IsLive(p) {
 				continue
 			}
-			isLow = p.status.GetIsLowOnSpace()
+			isLow = p.Status.GetIsLowOnSpace()
 		}
 		if isLow {
 			lowCount++

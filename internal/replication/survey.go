@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -82,31 +83,27 @@ func (g *Group) callReplica(ctx context.Context, call func(*replica) error) erro
 }
 
 // listRunningReplicas returns the live peers of every generation, and this replica as they see it.
-func (r *replica) listRunningReplicas() map[network.Identity]*peer {
+func (r *replica) listRunningReplicas() map[network.Identity]*peertable.Peer {
 	config := &r.group.config
-	running := map[network.Identity]*peer{config.Self: {identity: config.Self, status: &peerpb.ReplicationStatus{
+	running := map[network.Identity]*peertable.Peer{config.Self: {Identity: config.Self, Status: &peerpb.ReplicationStatus{
 		RaftId: r.id, LeaderId: r.leaderID, LastTerm: r.last.Term, LastIndex: r.last.Index,
 		Membership: r.membership, PendingMembership: r.pendingMembership, MaxFormat: config.MaxFormat,
 	}}}
-	for _, peers := range []map[network.Identity]*peer{r.peers, r.foreignPeers} {
-		for identity, p := range peers {
-			if r.isLive(p) {
-				running[identity] = p
-			}
-		}
+	for _, p := range r.peers.ListRunning() {
+		running[p.Identity] = p
 	}
 	return running
 }
 
-func (p *peer) getGeneration() Generation { return getGeneration(p.status.GetMembership()) }
+func getPeerGeneration(p *peertable.Peer) Generation { return getGeneration(p.Status.GetMembership()) }
 
-func compareLogs(p, other *peer) int {
-	return cmp.Or(p.getGeneration().Compare(other.getGeneration()), p.getLast().Compare(other.getLast()))
+func compareLogs(p, other *peertable.Peer) int {
+	return cmp.Or(getPeerGeneration(p).Compare(getPeerGeneration(other)), p.GetLast().Compare(other.GetLast()))
 }
 
 // isRebuilding reports whether the peer's log ends before its generation began to accept commands.
-func (p *peer) isRebuilding() bool {
-	return cmp.Or(p.status.GetPendingMembership(), p.status.GetMembership()).GetIsRebuilding()
+func isRebuilding(p *peertable.Peer) bool {
+	return cmp.Or(p.Status.GetPendingMembership(), p.Status.GetMembership()).GetIsRebuilding()
 }
 
 func (r *replica) surveyReplicas() Survey {
@@ -114,19 +111,19 @@ func (r *replica) surveyReplicas() Survey {
 	self := running[r.group.config.Self]
 	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0}, self
 	for _, p := range running {
-		if p.status.GetLeaderId() != raft.None && !r.isObsolete(p.status.GetMembership()) {
+		if p.Status.GetLeaderId() != raft.None && !r.isObsolete(p.Status.GetMembership()) {
 			survey.HasLeader = true
 		}
-		if max(firstFormat, p.status.GetMaxFormat()) < r.group.config.MaxFormat {
-			survey.Outdated = append(survey.Outdated, p.identity)
+		if max(firstFormat, p.Status.GetMaxFormat()) < r.group.config.MaxFormat {
+			survey.Outdated = append(survey.Outdated, p.Identity)
 		}
-		if isNewer(p.status.GetMembership(), membership) {
-			membership = p.status.GetMembership()
+		if isNewer(p.Status.GetMembership(), membership) {
+			membership = p.Status.GetMembership()
 		}
 		if compareLogs(p, newest) > 0 {
 			newest = p
 		}
-		survey.LacksCommands = survey.LacksCommands || compareLogs(p, self) > 0 && !p.isRebuilding()
+		survey.LacksCommands = survey.LacksCommands || compareLogs(p, self) > 0 && !isRebuilding(p)
 	}
 	desired, _ := r.group.getDesiredMembers()
 	for _, member := range slices.Backward(desired) {
@@ -136,7 +133,7 @@ func (r *replica) surveyReplicas() Survey {
 			newest = p
 		}
 	}
-	survey.Newest, survey.NewestIndex, survey.IsNewest = newest.identity, newest.getLast().Index, compareLogs(self, newest) == 0
+	survey.Newest, survey.NewestIndex, survey.IsNewest = newest.Identity, newest.GetLast().Index, compareLogs(self, newest) == 0
 	survey.HasDesiredMajority = isDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil })
 	survey.GenerationNumber = max(membership.GetGeneration(), r.witnessed.Generation.Number)
 
@@ -145,7 +142,7 @@ func (r *replica) surveyReplicas() Survey {
 		survey.VoterCount++
 		identity := getIdentity(voter)
 		p := running[identity]
-		if p != nil && r.witnessed.provesRollback(identity, p.getGeneration(), p.getLast()) {
+		if p != nil && r.witnessed.provesRollback(identity, getPeerGeneration(p), p.GetLast()) {
 			survey.RolledBackCount++
 		}
 		switch {
@@ -153,11 +150,11 @@ func (r *replica) surveyReplicas() Survey {
 			if !slices.Contains(survey.Unreachable, identity) {
 				survey.Unreachable = append(survey.Unreachable, identity)
 			}
-		case p.status.GetRaftId() != voter.GetRaftId() || p.status.GetMembership() != nil && p.getGeneration() != generation:
+		case p.Status.GetRaftId() != voter.GetRaftId() || p.Status.GetMembership() != nil && getPeerGeneration(p) != generation:
 			survey.Wiped = append(survey.Wiped, identity)
 		default:
 			survey.IntactCount++
-			if !r.witnessed.IsAheadOf(generation, p.getLast()) {
+			if !r.witnessed.IsAheadOf(generation, p.GetLast()) {
 				survey.CurrentCount++
 			}
 		}

@@ -3,7 +3,6 @@ package replication
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
@@ -24,38 +23,38 @@ type snapshotTransfer struct {
 
 func (r *replica) startSnapshotTransfer(message *raftpb.Message) {
 	followerID := message.GetTo()
-	p := r.findPeer(followerID)
-	if p == nil || p.transfer != nil {
+	p := r.peers.FindByRaftID(followerID)
+	if p == nil || r.transfers[p.Identity] != nil {
 		r.node.ReportSnapshot(followerID, raft.SnapshotFailure)
 		return
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
-	p.transfer = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
-	r.log.Info("sending snapshot", "peer", p.identity)
-	sender := snapshotSender{r.group.config.Mesh, p.identity, r.group.limits.snapshotChunkSize}
+	r.transfers[p.Identity] = &snapshotTransfer{cancel: cancel, sourceIndex: r.applied.GetIndex()}
+	r.log.Info("sending snapshot", "peer", p.Identity)
+	sender := snapshotSender{r.group.config.Mesh, p.Identity, r.group.limits.snapshotChunkSize}
 	r.startWorker(func() error {
 		result := raft.SnapshotFinish
 		err := r.group.View(func(state pebble.Reader) error { return sender.sendSnapshot(ctx, state, message) })
 		if err != nil {
 			result = raft.SnapshotFailure
 			if ctx.Err() == nil {
-				r.log.Warn("send snapshot", "peer", p.identity, "error", err)
+				r.log.Warn("send snapshot", "peer", p.Identity, "error", err)
 			}
 			wakeup.Sleep(ctx, maintenanceInterval) // Backs off before Raft tries again.
 		}
 		cancel()
 		return r.runInLoop(context.Background(), func() {
-			p.transfer = nil
+			delete(r.transfers, p.Identity)
 			r.node.ReportSnapshot(followerID, result)
 		})
 	})
 }
 
 func (r *replica) cancelUselessSnapshots() {
-	for _, p := range r.peers {
-		if p.transfer != nil && (!r.isLeader() || time.Since(p.receivedAt) > snapshotPeerTimeout ||
-			r.getProgress()[p.status.GetRaftId()].State != tracker.StateSnapshot) {
-			p.transfer.cancel()
+	for identity, transfer := range r.transfers {
+		if p := r.peers.FindByIdentity(identity); p == nil || !r.isLeader() || p.GetSilence() > snapshotPeerTimeout ||
+			r.getProgress()[p.Status.GetRaftId()].State != tracker.StateSnapshot {
+			transfer.cancel()
 		}
 	}
 }

@@ -67,13 +67,13 @@ func (r *replica) logWaiting() {
 	var unreachable, withoutData, unverified []network.Identity
 	for _, voter := range listVoters(r.getNewestMembership()) {
 		identity := getIdentity(voter)
-		switch p := r.peers[identity]; {
+		switch p := r.peers.FindByIdentity(identity); {
 		case identity == r.group.config.Self:
-		case !r.isLive(p):
+		case !r.peers.IsLive(p):
 			unreachable = append(unreachable, identity)
-		case p.status.GetRaftId() != voter.GetRaftId():
+		case p.Status.GetRaftId() != voter.GetRaftId():
 			withoutData = append(withoutData, identity)
-		case !p.status.GetIsVerified():
+		case !p.Status.GetIsVerified():
 			unverified = append(unverified, identity)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
@@ -20,10 +21,9 @@ const (
 	// checked apart, and less often, because nothing but a ping is answered on it.
 	outboundPingAfter = 20
 	outboundTimeout   = 30
-
-	minRedialDelay = 20 * time.Millisecond
-	maxRedialDelay = time.Second
 )
+
+var redialBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
 
 // peer holds the connections to and from one node.
 type peer struct {
@@ -53,14 +53,13 @@ func newPeer(mesh *Mesh, description Peer) *peer {
 
 // maintain keeps a session with the peer open until the peer is removed.
 func (p *peer) maintain() {
-	delay := minRedialDelay
-	for p.ctx.Err() == nil {
+	for failureCount := 0; p.ctx.Err() == nil; failureCount++ {
 		conn, err := p.dial(p.ctx, Live)
 		if err == nil {
 			start := time.Now()
 			p.runSession(conn)
-			if time.Since(start) > maxRedialDelay {
-				delay = minRedialDelay
+			if time.Since(start) > redialBackoff.Max {
+				failureCount = 0
 			}
 		} else {
 			p.mesh.config.Log.Debug("dial peer", "address", p.Address, "error", err)
@@ -69,8 +68,7 @@ func (p *peer) maintain() {
 				p.symptoms.oneWay.record(err.Error())
 			}
 		}
-		wakeup.Wait(p.ctx, p.redial, delay/2+rand.N(delay/2))
-		delay = min(2*delay, maxRedialDelay)
+		wakeup.Wait(p.ctx, p.redial, redialBackoff.DrawDelay(failureCount, rand.Int64N))
 	}
 }
 

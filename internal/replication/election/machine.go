@@ -5,14 +5,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 )
 
 const (
 	// processingTime is the allowance for scheduling in each phase of an election.
 	processingTime = 20 * time.Millisecond
-	// maxBackoffExponent bounds the random back-off at 16 election times.
-	maxBackoffExponent = 4
+	// maxBackoffFactor bounds the random back-off, in election times.
+	maxBackoffFactor = 16
 )
 
 // Machine is one replica's election state. It is not safe for concurrent use.
@@ -121,8 +122,9 @@ func (m *Machine) computeCampaignDelay(rank int, isAnyVoterPending bool) time.Du
 	delay := time.Duration(rank) * electionTime
 	switch {
 	case m.isElectionInProgress:
-		backoff := electionTime << min(m.campaignCount, maxBackoffExponent)
-		delay += electionTime + backoff/2 + time.Duration(m.random.Int64N(int64(backoff)))
+		meanWait := backoff.Policy{Min: electionTime, Max: maxBackoffFactor * electionTime}.GetDelay(m.campaignCount)
+		// The spread is at least a whole election, so that two candidates rarely split the vote again.
+		delay += electionTime + meanWait/2 + time.Duration(m.random.Int64N(int64(meanWait)))
 	case isAnyVoterPending:
 		delay += electionTime / 2 // That voter may have the best log.
 	}

@@ -133,7 +133,7 @@ func TestFailedCampaignsBackOffUntilALeaderIsKnown(t *testing.T) {
 	s.SetLeader(s.now, 0)
 	s.RecordSupport(s.now)
 	for count := range 8 {
-		backoff, delay := electionTime<<min(count, maxBackoffExponent), s.measureCampaignDelay(view)
+		backoff, delay := min(electionTime<<count, maxBackoffFactor*electionTime), s.measureCampaignDelay(view)
 		require.GreaterOrEqual(t, delay, electionTime+backoff/2)
 		require.LessOrEqual(t, delay, electionTime+3*backoff/2)
 	}
