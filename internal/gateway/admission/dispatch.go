@@ -53,8 +53,10 @@ func newCheckBudget(coreCount int) *checkBudget {
 	}
 }
 
-func (b *checkBudget) getBatchSpacing() time.Duration {
-	if b.headroom.getDeficit() > 0 {
+// getBatchSpacing returns the delay after a batch of bidCount bids that was not full.
+func (b *checkBudget) getBatchSpacing(bidCount int) time.Duration {
+	// After a single bid, the cores are busy with something else.
+	if b.headroom.getDeficit() > 0 && bidCount > 1 {
 		return busyBatchSpacing
 	}
 	return batchSpacing
@@ -87,7 +89,7 @@ func (a *Admitter) Run(ctx context.Context) error {
 	defer batches.Wait()
 	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
 	budget, preparing := newCheckBudget(a.CoreCount), &preparation{shrunk: make(chan struct{}, 1)}
-	for nextAt := time.Now(); ; nextAt = time.Now().Add(budget.getBatchSpacing()) {
+	for nextAt := time.Now(); ; {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {
 			return err
 		}
@@ -103,6 +105,9 @@ func (a *Admitter) Run(ctx context.Context) error {
 		if len(outcomes) == 0 {
 			releaseCore(0)
 			continue
+		}
+		if countWeight(outcomes) < maxWeight {
+			nextAt = time.Now().Add(budget.getBatchSpacing(len(outcomes)))
 		}
 		// One trader's large request is never split here, and must leave room for the others.
 		charged := int64(min(countBytes(outcomes), a.window.getSize()/4))

@@ -71,6 +71,13 @@ func newFairQueue() *fairQueue {
 
 func getWeight(outcome *Outcome) int { return max(len(outcome.Sealed.Bytes()), minBidWeight) }
 
+func countWeight(outcomes []*Outcome) (weight int) {
+	for _, outcome := range outcomes {
+		weight += getWeight(outcome)
+	}
+	return weight
+}
+
 // shedGroup refuses the group's bids. If the queue is long only because this gateway is cut off, it fails their
 // request instead, so that the client tries another gateway.
 func (q *fairQueue) shedGroup(g group) {
@@ -92,10 +99,7 @@ func (q *fairQueue) addGroups(groups map[flowKey][]*Outcome, now time.Time) {
 		q.nonEmptySince = now
 	}
 	for key, outcomes := range groups {
-		added := group{outcomes: outcomes, arrivedAt: now}
-		for _, outcome := range outcomes {
-			added.weight += getWeight(outcome)
-		}
+		added := group{outcomes: outcomes, weight: countWeight(outcomes), arrivedAt: now}
 		target := q.flows[key]
 		if target == nil {
 			target = &flow{key: key}
