@@ -51,3 +51,31 @@ exceeds the page cache. A filter block in each run would help those traders; it 
 
 The CPU times vary more between runs than between rows, so they show no growth but cannot bound it to 10%. The state database of the last
 row took 6 MB. Start-up grows only until the Raft log, which it reads, has its full size.
+
+## Random IDs on a long history
+
+A trader without our SDKs may well use random IDs. To measure that, a real gateway process, alone in its group, got 604,800 rounds of one
+bid each, and its index was padded to 50 million random entries; 50 million real bids would take 27 GB. It then took 5,000 bids a second
+with random IDs for 15 s and opened them. All files were in the page cache, and the machine had other load. The gateway's CPU, in µs a bid:
+
+| | Whole run | Its second half | Peak memory, MB |
+|---|---|---|---|
+| Empty | 376, 416, 404 | 309, 359, 337 | 574 to 592 |
+| A week, no filters | 509, 466, 494 | 456, 396, 409 | 634 to 642 |
+| Filters, built key by key | 607, 580 | 580, 563 | 729 to 733 |
+| Filters, built in batches | 448, 450, 447 | 364, 360, 345 | 737 to 749 |
+
+The first filters made it worse. Building them took 9.9 s, nearly all in cache misses that came one at a time; setting 1,024 keys' bits
+in one loop takes 2.5 s. The whole run includes that. `BenchmarkFind` now takes 1.3 µs for a random ID in 17 runs, and 0.17 for a time-ordered one.
+
+| Option | Verdict |
+|---|---|
+| A filter block in each run's file | Not built. A new format, and every gateway pays for it |
+| Fewer, larger runs | Not built. Still one read each, for more writes |
+| Filters in memory, built once a run is searched often | Chosen. Time-ordered IDs never cause one |
+
+Runs of over 33 million entries get none, which bounds the memory. At 3 billion random IDs there are up to 13 such runs, and each costs a read.
+
+The first bid was stored 0.4 to 0.7 s after the start of that devnet, which had been stopped cleanly. Reading the
+code found a worse case: the index was flushed only every 131,072 entries, so with one bid a round a crash left as many files to read before
+the first bid. It is now also flushed every 2,048 rounds.

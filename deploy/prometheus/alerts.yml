@@ -128,7 +128,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A write and fsync of the Raft log takes more than 50 ms on average."}
       - alert: TuvaloDiskFilling
-        expr: tuvalo_disk_available_bytes / tuvalo_disk_size_bytes < 0.15
+        expr: tuvalo_disk_available_bytes / tuvalo_disk_size_bytes < 0.15 or tuvalo_disk_available_inodes / tuvalo_disk_inodes < 0.15
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Less than 15% of the data directory's file system is free."}

@@ -216,10 +216,14 @@ tests:
       - {series: 'tuvalo_disk_available_bytes{instance="failing"}', values: '10x90'}
       - {series: 'tuvalo_disk_size_bytes{instance="healthy"}', values: '100x90'}
       - {series: 'tuvalo_disk_size_bytes{instance="failing"}', values: '100x90'}
+      - {series: 'tuvalo_disk_available_inodes{instance="inodes"}', values: '10x90'}
+      - {series: 'tuvalo_disk_inodes{instance="inodes"}', values: '100x90'}
     alert_rule_test:
       - eval_time: 61m
         alertname: TuvaloDiskFilling
         exp_alerts:
+          - exp_labels: {instance: inodes, severity: warning}
+            exp_annotations: {summary: "Less than 15% of the data directory's file system is free."}
           - exp_labels: {instance: failing, severity: warning}
             exp_annotations: {summary: "Less than 15% of the data directory's file system is free."}
   - interval: 1m

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -20,6 +19,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -108,15 +108,25 @@ func (r *Runtime) registerDiskMetrics() {
 	factory := promauto.With(r.Metrics)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_fsyncs_total", Help: "Fsyncs in the data directory."},
 		func() float64 { return float64(r.Data.GetSyncCount()) })
-	addGauge := func(name, help string, read func(vfs.DiskUsage) uint64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			usage, err := r.Env.FS.GetDiskUsage(r.Config.DataDirectory)
-			if err != nil {
-				return math.NaN()
+	// Of several file systems, a pair of gauges describes the one with the least left.
+	addGauges := func(availableName, totalName, unit string, read func(datadir.Usage) (available, total uint64)) {
+		measure := func() (available, total float64) {
+			available, total = math.NaN(), math.NaN()
+			for _, usage := range r.Data.MeasureVolumes() {
+				if free, all := read(usage); all > 0 && (math.IsNaN(total) || float64(free)/float64(all) < available/total) {
+					available, total = float64(free), float64(all)
+				}
 			}
-			return float64(read(usage))
-		})
+			return available, total
+		}
+		const subject = " of the fullest file system under the data directory."
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: availableName, Help: "Free " + unit + subject},
+			func() float64 { available, _ := measure(); return available })
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: totalName, Help: "All " + unit + subject},
+			func() float64 { _, total := measure(); return total })
 	}
-	addGauge("tuvalo_disk_available_bytes", "Free space in the data directory's file system.", func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes })
-	addGauge("tuvalo_disk_size_bytes", "Size of the data directory's file system.", func(usage vfs.DiskUsage) uint64 { return usage.TotalBytes })
+	addGauges("tuvalo_disk_available_bytes", "tuvalo_disk_size_bytes", "bytes",
+		func(usage datadir.Usage) (uint64, uint64) { return usage.AvailableBytes, usage.TotalBytes })
+	addGauges("tuvalo_disk_available_inodes", "tuvalo_disk_inodes", "inodes",
+		func(usage datadir.Usage) (uint64, uint64) { return usage.AvailableInodes, usage.TotalInodes })
 }

@@ -143,8 +143,14 @@ func (s *Store) indexRound(ctx context.Context, round network.Round) (roundset.S
 	return empty.Union(roundset.New(round, round)), cmp.Or(err, ctx.Err())
 }
 
+// After a crash, no bid is admitted until the rounds since the last flush are indexed. Each costs a seek, however small it is.
+const maxUnflushedRounds = 2048
+
 func (s *Store) flushIDsIfDue() error {
-	if s.ids.GetPendingCount() < idindex.FlushCount && !s.ids.HasDamage() {
+	s.mutex.Lock()
+	isRecent := s.indexed.SettledThrough < s.flushedThrough+maxUnflushedRounds
+	s.mutex.Unlock()
+	if isRecent && s.ids.GetPendingCount() < idindex.FlushCount && !s.ids.HasDamage() {
 		return nil
 	}
 	return s.flushIDs()
@@ -166,6 +172,7 @@ func (s *Store) flushIDs() error {
 		s.advanceInventories()
 	}
 	checkpoint := s.indexed.Encode()
+	s.flushedThrough = s.indexed.SettledThrough
 	s.mutex.Unlock()
 	if len(lost) > 0 {
 		s.log.Error("the ID index is damaged; indexing its rounds again", "round_count", lost.Count())

@@ -58,6 +58,8 @@ type Store struct {
 	generation uint64
 	// held describes the segments, including what is not synced, and indexed the ID index.
 	held, synced, indexed Inventory
+	// flushedThrough is the settled round of the ID index's last checkpoint.
+	flushedThrough network.Round
 	// tails holds the segments that have changed since the last Sync.
 	tails map[SegmentID]*tail
 	// bufferedBytes is the size of all tails.
@@ -119,6 +121,7 @@ func (s *Store) openFiles() (err error) {
 	var checkpoint []byte
 	s.ids, checkpoint, err = idindex.Open(directory)
 	s.indexed, _ = ParseInventory(checkpoint)
+	s.flushedThrough = s.indexed.SettledThrough
 	return err
 }
 

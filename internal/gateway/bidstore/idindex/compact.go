@@ -26,7 +26,7 @@ func (r *run) getTier() (tier int) {
 	return tier
 }
 
-// Compact deletes the runs that hold no round above expiredThrough, and merges runs until no tier is full.
+// Compact deletes the runs that hold no round above expiredThrough, merges runs until no tier is full, and builds filters.
 // It stops at a damaged run without an error; see HasDamage.
 func (x *Index) Compact(ctx context.Context, expiredThrough network.Round) error {
 	isExpired := func(r *run) bool { return r.LastRound <= expiredThrough }
@@ -55,7 +55,7 @@ func (x *Index) Compact(ctx context.Context, expiredThrough network.Round) error
 			return err
 		}
 	}
-	return nil
+	return x.buildFilters(ctx)
 }
 
 // selectMergeInputs returns the oldest runs of the lowest full tier, or nil.

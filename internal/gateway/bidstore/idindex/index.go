@@ -10,8 +10,8 @@
 // An entry of an inner page holds the last key of a child and, as the offset, the child's index.
 //
 // Keys sort by the start of the bid ID. All new time-ordered IDs therefore fall into one remembered gap
-// of each run, and their lookups read nothing. Any other ID costs about one read for each run.
-// Neither memory nor the time of Open depends on the number of entries.
+// of each run, and their lookups read nothing. Any other ID costs about one read for each run,
+// so a run that is read often gets a filter. Memory is bounded, and Open reads no run.
 package idindex
 
 import (
@@ -134,6 +134,7 @@ func (x *Index) Find(key Key) (locations []Location, err error) {
 	locations = x.frozen.find(key, x.active.find(key, nil))
 	x.memoryMutex.RUnlock()
 
+	probe := newProbe(key)
 	x.runsMutex.RLock()
 	defer x.runsMutex.RUnlock()
 	for _, r := range x.runs {
@@ -141,7 +142,8 @@ func (x *Index) Find(key Key) (locations []Location, err error) {
 		case r.isDropped.Load():
 		case r.isDamaged.Load():
 			return nil, fmt.Errorf("read %s: %w", r.getName(), datadir.ErrCorrupt)
-		case !r.isInGap(key):
+		case !r.isInGap(key) && !r.isFilteredOut(probe):
+			r.searchCount.Add(1)
 			if locations, err = r.find(x.cache, r.PageCount-1, key, locations); err != nil {
 				return nil, err
 			}

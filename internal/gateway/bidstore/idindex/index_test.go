@@ -128,6 +128,32 @@ func TestDamagedRunFailsLookupsUntilItsRoundsAreReported(t *testing.T) {
 	}
 }
 
+func TestRandomIDsSearchFewRunsOnceFiltersAreBuilt(t *testing.T) {
+	const runCount, runSize = 5, 4000
+	index, _ := openIndex(t, datadirtest.Open(t, vfs.NewMem()))
+	for number := 1; number <= runCount*runSize; number++ {
+		if index.Add(makeKey(number), Location{Round: 1}) == runSize {
+			require.Empty(t, index.Freeze())
+			require.NoError(t, index.Flush([]byte{1}))
+		}
+	}
+	countSearches := func(firstNumber, expectedCount int) (searchCount uint64) {
+		for number := firstNumber; number < firstNumber+runCount*runSize; number++ {
+			found, err := index.Find(makeKey(number))
+			require.NoError(t, err)
+			require.Len(t, found, expectedCount)
+		}
+		require.NoError(t, index.Compact(t.Context(), 0))
+		for _, r := range index.runs {
+			searchCount += r.searchCount.Swap(0)
+		}
+		return searchCount
+	}
+	require.Greater(t, countSearches(1<<20, 0), uint64(runCount*runSize))
+	require.Less(t, countSearches(1<<20, 0), uint64(runCount*runSize/20))
+	countSearches(1, 1)
+}
+
 var entryCount = flag.Uint64("entries", 5_000_000, "synthetic entries of BenchmarkFind, of 24 bytes each on disk")
 
 // writeSyntheticRuns writes the runs that merges leave of count entries, with keys spread evenly up to lastKey.
@@ -169,13 +195,21 @@ func BenchmarkFind(b *testing.B) {
 			openTime := time.Since(start)
 			for _, isRandom := range []bool{false, true} {
 				b.Run(fmt.Sprint("random IDs ", isRandom), func(b *testing.B) {
-					for id := bid.NewID(); b.Loop(); {
+					id := bid.NewID()
+					findNewID := func() {
 						if binary.BigEndian.PutUint64(id[8:], rand.Uint64()); isRandom {
 							copy(id[:8], id[8:])
 						}
 						if _, err := index.Find(ComputeKey(network.Identity{}, id)); err != nil {
 							b.Fatal(err)
 						}
+					}
+					for range 1 << 15 {
+						findNewID()
+					}
+					require.NoError(b, index.buildFilters(b.Context()))
+					for b.Loop() {
+						findNewID()
 					}
 					var memory runtime.MemStats
 					runtime.GC()

@@ -63,6 +63,9 @@ type run struct {
 	gap atomic.Pointer[keyGap]
 	// lastPageIndex is the page at which the latest search ended.
 	lastPageIndex atomic.Uint64
+	searchCount   atomic.Uint64
+	// filter is nil until lookups need one.
+	filter atomic.Pointer[filter]
 }
 
 // keyGap is an open interval in which a run has no key.
