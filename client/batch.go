@@ -260,6 +260,7 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 	if err != nil {
 		return nil, err
 	}
+	s.client.warnOfIncompleteRounds(response.Msg.GetIncompleteRounds())
 	verdicts := response.Msg.GetVerdicts()
 	if len(verdicts) != len(request.Bids) {
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))

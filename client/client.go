@@ -48,7 +48,8 @@ type Options struct {
 	AcceptIncomplete bool
 	// Openers add their cores to the opening of rounds. See LoadOpeners.
 	Openers []Opener
-	// Logger gets a warning if a round is overdue, or an opener fails or lies. The default is slog.Default.
+	// Logger gets a warning if a round is overdue, if an opener fails or lies, or if a bid is stored
+	// in a round that is marked as incomplete. The default is slog.Default.
 	Logger *slog.Logger
 }
 
@@ -60,6 +61,8 @@ type Client struct {
 	chain   atomic.Pointer[network.Chain]
 	// isBound is set before Connect returns. From then on chain selects one market ID, and lists its gateways.
 	isBound bool
+	// warnedSecond is the Unix time of the last warning about an incomplete round.
+	warnedSecond atomic.Int64
 	// nodes carries small, urgent calls. bulkNodes has its own connections, so
 	// that an opening round or a range of proofs never queues ahead of a bid.
 	nodes, bulkNodes *endpointPool

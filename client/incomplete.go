@@ -1,8 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -24,4 +27,15 @@ func markIncomplete(err error) error {
 		}
 	}
 	return err
+}
+
+// warnOfIncompleteRounds tells a trader that it has bid in marked rounds, at most once a second.
+func (c *Client) warnOfIncompleteRounds(rounds []uint64) {
+	if len(rounds) == 0 {
+		return
+	}
+	if second := time.Now().Unix(); c.warnedSecond.Swap(second) != second {
+		cmp.Or(c.options.Logger, slog.Default()).Warn("the bid is stored, but its round is marked as incomplete: "+
+			"submit again any bid from before the gateways' recovery, and ask the exchange whether it holds this auction", "round", rounds[0])
+	}
 }

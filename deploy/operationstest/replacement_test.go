@@ -43,6 +43,10 @@ func TestEveryNodeIsReplacedAndRestartedUnderLoad(t *testing.T) {
 			d.startNodes(successor)
 			d.changeRoster(formatReplacement([]*operatedNode{old}, []*operatedNode{successor}), approvals...)
 			d.waitForVote(successor)
+			d.waitForMetric(successor, "tuvalo_replica_removed 0")
+			if old.IsRunning() {
+				d.waitForMetric(old, "tuvalo_replica_removed 1")
+			}
 			old.Stop()
 			nodes = append(nodes, successor)
 		}
@@ -94,10 +98,15 @@ func (d *deployment) waitForVote(node *operatedNode) {
 	if node.Role == network.RoleKeyper || bytes.Contains(d.readFile(node.join("descriptor.json")), []byte("non_voting")) {
 		return
 	}
+	d.waitForMetric(node, fmt.Sprintf("tuvalo_replication_voting{group=%q} 1", node.Role))
+}
+
+func (d *deployment) waitForMetric(node *operatedNode, sample string) {
+	d.Helper()
 	wait.Until(d, func() error {
 		metrics, err := node.fetchAdminPage("/metrics")
-		if err == nil && !strings.Contains(metrics, fmt.Sprintf("tuvalo_replication_voting{group=%q} 1", node.Role)) {
-			err = fmt.Errorf("%s does not vote", node.Name)
+		if err == nil && !strings.Contains(metrics, "\n"+sample+"\n") {
+			err = fmt.Errorf("%s does not report %s", node.Name, sample)
 		}
 		return err
 	})

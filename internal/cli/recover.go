@@ -84,7 +84,7 @@ func printRecovery(command *cobra.Command, report *tuvalov1.RecoverGroupResponse
 	)
 	if output.Role == string(network.RoleGateway) {
 		advice = fmt.Sprintf("rounds %s may lack acknowledged bids, and open only with --accept-incomplete\n"+
-			"if the group had lost its majority, recent administrative acts may be lost: check \"trader list\" and the cutoff\n"+
+			"if the group had lost its majority, recent enrolments and changes of the cutoff may be lost: check them\n"+
 			"in that case all delegated credentials have ended: issue new ones", output.IncompleteRounds)
 	}
 	return printResult(

@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // rebuilder implements replicaadmin.Rebuilder.
@@ -120,6 +121,18 @@ func (g *gateway) ReportRebuild() *tuvalov1.RecoverGroupResponse {
 
 func encodeIncompleteRounds(rounds roundset.Range) *tuvalov1.IncompleteRounds {
 	return &tuvalov1.IncompleteRounds{FirstRound: uint64(rounds.First), LastRound: uint64(rounds.Last)}
+}
+
+// listIncompleteRounds returns the marked rounds among those of receipts.
+func (g *gateway) listIncompleteRounds(receipts []proof.Receipt) (rounds []uint64) {
+	marked := g.log.GetIncompleteRounds()
+	for i := range receipts {
+		if marked.Contains(receipts[i].Round) {
+			rounds = append(rounds, uint64(receipts[i].Round))
+		}
+	}
+	slices.Sort(rounds)
+	return slices.Compact(rounds)
 }
 
 // checkComplete refuses a request that names an incomplete round, unless the caller has said that it

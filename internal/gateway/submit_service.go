@@ -93,6 +93,7 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 			})
 		}
 	}
+	incompleteRounds := s.listIncompleteRounds(receipts)
 	key, marketID := s.runtime.Keys.Identity, s.runtime.MarketID
 	if request.GetAcceptReceiptPaths() {
 		proof.SignReceipts(receipts, key, marketID, rosterVersion)
@@ -113,7 +114,7 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 		receipts = receipts[1:]
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
-	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts}, nil
+	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: incompleteRounds}, nil
 }
 
 func (s bidService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {

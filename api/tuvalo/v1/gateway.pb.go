@@ -221,9 +221,11 @@ func (x *SubmitBidsRequest) GetAcceptReceiptPaths() bool {
 type SubmitBidsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One verdict per bid, in the order of the request.
-	Verdicts      []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdicts []*Verdict `protobuf:"bytes,1,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The rounds of these receipts that a recovery has marked as incomplete. The bids are stored, but the exchange may void the round.
+	IncompleteRounds []uint64 `protobuf:"varint,40,rep,packed,name=incomplete_rounds,json=incompleteRounds,proto3" json:"incomplete_rounds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitBidsResponse) Reset() {
@@ -259,6 +261,13 @@ func (*SubmitBidsResponse) Descriptor() ([]byte, []int) {
 func (x *SubmitBidsResponse) GetVerdicts() []*Verdict {
 	if x != nil {
 		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *SubmitBidsResponse) GetIncompleteRounds() []uint64 {
+	if x != nil {
+		return x.IncompleteRounds
 	}
 	return nil
 }
@@ -2276,9 +2285,10 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"Y\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
 	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
-	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\"D\n" +
+	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\"q\n" +
 	"\x12SubmitBidsResponse\x12.\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\"t\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x12.tuvalo.v1.VerdictR\bverdicts\x12+\n" +
+	"\x11incomplete_rounds\x18( \x03(\x04R\x10incompleteRounds\"t\n" +
 	"\aVerdict\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x12.tuvalo.v1.ReceiptH\x00R\areceipt\x12.\n" +
 	"\arefusal\x18\x02 \x01(\v2\x12.tuvalo.v1.RefusalH\x00R\arefusalB\t\n" +

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -30,6 +32,17 @@ func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role
 func Register(runtime *node.Runtime, source *registrysync.Follower, group *replication.Group) {
 	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions))
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) { fillStatus(group.GetStatus(), status) })
+	// A removed replica hears from no leader, and is retired only once its roster's last epoch is erased.
+	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_replica_removed", Help: "1 if this registry node or gateway has a replica, but the latest roster does not list it.",
+	}, func() float64 {
+		chain := source.GetChain()
+		_, isListed := chain.FindMember(chain.GetLatestRoster(), runtime.Role, runtime.Self)
+		if isListed || group.GetStatus().AppliedIndex == 0 {
+			return 0
+		}
+		return 1
+	})
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
 	setMembers := func() {
 		// The gateways of a removed market keep their last membership until they are stopped.

@@ -35,7 +35,8 @@ func handleCall[R any, P interface {
 		if market == (network.Hash{}) {
 			return nil, fmt.Errorf("%s is not a gateway of any market", gateway)
 		}
-		if err := proto.Unmarshal(payload, request); err != nil {
+		// Unknown fields would be stored, and escape the bounds on what is known.
+		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, request); err != nil {
 			return nil, err
 		}
 		result, err := serve(ctx, caller{gateway, market.String()}, request)

@@ -12,8 +12,10 @@ package witness
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,8 +28,10 @@ import (
 const (
 	// maxStartCount bounds a record. Older starts are combined, after which a recovery may mark more rounds.
 	maxStartCount = 64
-	// maxNumber leaves room for every later generation.
+	// maxNumber plus the Unix time in milliseconds bounds a number. The bound grows, so that every number has a successor.
 	maxNumber = 1 << 61
+	// maxRecordSize holds 64 voters and all starts. It keeps one market from filling the messages that all share.
+	maxRecordSize = 8 << 10
 )
 
 // record is immutable, and nil for a group of which nothing is known.
@@ -60,8 +64,18 @@ func getCheckpoint(r *record) replication.Checkpoint {
 }
 
 func checkRecord(r *record) error {
-	if r.GetNumber() > maxNumber {
-		return fmt.Errorf("generation number is %d, expected at most %d", r.GetNumber(), uint64(maxNumber))
+	if limit := maxNumber + uint64(time.Now().UnixMilli()); r.GetNumber() > limit {
+		return fmt.Errorf("generation number is %d, expected at most %d", r.GetNumber(), limit)
+	}
+	if size := proto.Size(r); size > maxRecordSize {
+		return fmt.Errorf("generation record has %d bytes, expected at most %d", size, maxRecordSize)
+	}
+	// These bounds keep the merger of two valid records below maxRecordSize.
+	for voter := range r.GetSynced() {
+		if len(voter) != hex.EncodedLen(len(network.Identity{})) || len(r.GetSynced()) > network.MaxGateways {
+			return fmt.Errorf("generation record has voter %.80q among %d, expected identities of at most %d",
+				voter, len(r.GetSynced()), network.MaxGateways)
+		}
 	}
 	if count := len(r.GetStarts()); count > maxStartCount {
 		return fmt.Errorf("generation record has %d starts, expected at most %d", count, maxStartCount)

@@ -138,7 +138,7 @@ func (s *Server) recordChange() {
 	wakeup.Signal(s.writeDue)
 }
 
-// mergeTable returns the table that data encodes.
+// mergeTable returns the table that data encodes. A registry node has checked its records, by its own clock.
 func (s *Server) mergeTable(data []byte) (*peerpb.GenerationTable, error) {
 	table := &peerpb.GenerationTable{}
 	if err := proto.Unmarshal(data, table); err != nil {
@@ -147,9 +147,6 @@ func (s *Server) mergeTable(data []byte) (*peerpb.GenerationTable, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for market, other := range table.GetRecords() {
-		if err := checkRecord(other); err != nil {
-			return nil, err
-		}
 		s.mergeRecord(market, other)
 	}
 	return table, nil

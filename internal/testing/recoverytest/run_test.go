@@ -126,6 +126,29 @@ func TestRecoveryOfOneMarketLeavesTheOthersUntouched(t *testing.T) {
 	require.NotEmpty(t, recovered.checkInvariants().IncompleteRounds)
 }
 
+func TestTradingGoesOnOutsideTheReservedRounds(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	const lostOffset, unusedOffset = 9000, 3000
+	lost, err := r.submitBid(r.ctx, r.TraderKey, lostOffset)
+	require.NoError(t, err)
+	r.waitForReport()
+	r.restartNodes(r.gateways, r.wipeDisk)
+	r.recoverGroup(r.gateways, false)
+	require.NoError(t, r.exchange.EnrollTraders(r.ctx, client.Trader{Identity: getIdentity(r.TraderKey)}))
+	submitWithCLI := func(round network.Round) string {
+		command := exec.CommandContext(r.ctx, r.gateways[0].Command[0], "bid", "submit", "--round", fmt.Sprint(round),
+			"--network", r.Join(devnet.NetworkFileName), "--key", r.Join(devnet.TraderKeyFileName))
+		command.Stdin = strings.NewReader(payload)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return string(output)
+	}
+	require.Contains(t, submitWithCLI(lost.Round), "marked as incomplete")
+	require.NotContains(t, submitWithCLI(lost.Round-unusedOffset), "incomplete")
+	require.NotContains(t, submitWithCLI(lost.Round+unusedOffset), "incomplete")
+}
+
 // With the registry's records gone too, only the keypers can tell a wiped market from a new one.
 func TestWipedMarketIsNotFoundedAgain(t *testing.T) {
 	t.Parallel()
@@ -149,6 +172,8 @@ func TestMutationsAreFound(t *testing.T) {
 	mutationtest.Run(t, "../..", []string{"test", "-c", "-vet=off"}, func(t *testing.T, binary, check string) {
 		for seed := range 4 {
 			command := exec.CommandContext(t.Context(), binary, "-test.run=TestSeeds", "-seed-count=1", fmt.Sprint("-first-seed=", seed+1))
+			// With this variable inherited, devnettest.Main would run the binary as the CLI.
+			command.Env = append(command.Environ(), "TUVALO_TEST_COMMAND=")
 			if output, _ := command.CombinedOutput(); strings.Contains(string(output), "violates "+check) { // A violation exits with 1.
 				t.Log("seed", seed+1)
 				return
