@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -26,6 +27,16 @@ func newRetentionSetting(config node.GatewayConfig) *replicaadmin.Setting {
 	}
 }
 
+// getCloseLead returns how far a long margin puts the closed round, which measures the
+// retention, ahead of the trigger. The rounds stay closed when that margin is lowered again.
+func (g *gateway) getCloseLead() time.Duration {
+	progress := g.log.GetProgress()
+	latest, _ := g.follower.GetTrigger()
+	leadRoundCount := progress.ClosedThrough - min(latest.GetRound(), progress.ClosedThrough)
+	lead := min(time.Duration(leadRoundCount)*g.runtime.Chain.Genesis.GetPeriod(), network.MaxCutoffMargin)
+	return max(max(lead, progress.Cutoff.Margin)-maxShortMargin, 0)
+}
+
 // runRetention makes the leader expire the rounds that every voter's bid_retention allows it to.
 // A deletion cannot be undone, so nothing expires while a voter's value is unknown.
 func (g *gateway) runRetention(ctx context.Context) error {
@@ -37,10 +48,8 @@ func (g *gateway) runRetention(ctx context.Context) error {
 				break
 			}
 			retention := time.Duration(values.Highest)
-			// The closed round measures the retention, and jumps ahead when the margin is raised.
-			closeLead := max(g.log.GetProgress().Cutoff.Margin-maxShortMargin, 0)
 			var err error
-			more, err = g.trees.ExpireNext(ctx, uint64((retention+closeLead)/g.runtime.Chain.Genesis.GetPeriod())+1)
+			more, err = g.trees.ExpireNext(ctx, uint64((retention+g.getCloseLead())/g.runtime.Chain.Genesis.GetPeriod())+1)
 			if err != nil && ctx.Err() == nil {
 				g.runtime.Log.Warn("expired bids not deleted yet", "error", err)
 			} else if more {
