@@ -76,6 +76,6 @@ in one loop takes 2.5 s. The whole run includes that. `BenchmarkFind` now takes 
 
 Runs of over 33 million entries get none, which bounds the memory. At 3 billion random IDs there are up to 13 such runs, and each costs a read.
 
-The first bid was stored 0.4 to 0.7 s after the start of that devnet, which had been stopped cleanly. Reading the
+The first bid was stored 0.4 to 0.7 s after the start of that devnet, and 0.4 and 0.6 s after a SIGKILL of its gateway. Reading the
 code found a worse case: the index was flushed only every 131,072 entries, so with one bid a round a crash left as many files to read before
 the first bid. It is now also flushed every 2,048 rounds.
