@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"log/slog"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -77,14 +76,17 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	if len(kernel.Supported) == 0 {
 		speed = portableCoreSpeed
 	}
-	return append(workers, keyWorker{"this client", getProfile("", speed*countLocalThreads()), o.deriveLocally})
+	return append(workers, keyWorker{"this client", getProfile("", speed*keypool.CountClientThreads()), o.deriveLocally})
 }
 
-// countLocalThreads leaves a quarter of the Ps to the program, and to receiving and decrypting the other workers' keys.
-func countLocalThreads() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
+// ReserveCores raises GOMAXPROCS above the number of cores, so that the client can compute bid keys on all of
+// them and still read answers at once. While every P is busy, Go polls the network only every 10 ms.
+// It affects the whole process, so it is not the default. A service without openers should
+// call it before the first NewExchange. See journal/early-plaintexts.md.
+func ReserveCores() { keypool.ReserveCores() }
 
 func (c *Client) startKeyPool() *keypool.Pool {
-	pool := keypool.New(countLocalThreads())
+	pool := keypool.New(keypool.CountClientThreads())
 	c.tasks.Go(func() { pool.Run(c.lifetime, slog.New(slog.DiscardHandler)) })
 	return pool
 }

@@ -34,3 +34,20 @@ comes at 86 ms. Each cell is the median and the maximum of 60 rounds in one run,
 |---|---|---|
 | 4,000 | 114, 119 | 113, 121 |
 | 14,000 | 152, 155 | 160, 169 |
+
+## The client stalled, not the links
+
+On separate machines in four regions with 0.1% loss and no opener, `peak`'s rounds of 14,000 bids took up to 232 ms. We suspected lost packets. A trace of
+every request showed all six workers, the client's own cores included, falling silent together for 10 to 35 ms. An execution trace on one machine found a cause: six
+Ps computed pairings, the other two were busy too, and the runtime then polls the network only every 10 ms. The scheduler took that for slow workers and moved their parts.
+
+`client.ReserveCores` adds Ps, as the gateways do, and lets the pool use every core. The CLI and `tuvalo-bench` call it. A library must not change `GOMAXPROCS` by itself.
+
+| One run of 320 rounds each, on different machines | Before | After |
+|---|---|---|
+| Silences above 7 ms in a busy round, median sum | 50 ms | 8 ms |
+| A busy round, median | 184 ms | 180 ms |
+| Open p99 | 215 ms | 195 ms |
+
+The stalls are gone, but the machines may explain the latencies. Three alternating runs on one overloaded machine showed no gain. The remainder is pairings:
+a gateway there computed about 40,000 keys a second, at which such a round cannot end before about 170 ms.

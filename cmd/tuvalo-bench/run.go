@@ -76,6 +76,7 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 		return err
 	}
 	defer limitGarbage()()
+	client.ReserveCores() // As the CLI does.
 	output := &printer{output: command.OutOrStdout(), asJSON: f.asJSON}
 	f.options.OnEvent = output.printEvent
 	report, err := scenario.Run(command.Context(), file, f.options)

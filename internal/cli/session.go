@@ -140,6 +140,9 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 				return err
 			}
 		}
+		if flags.readsBids && flags.key == exchangeKey {
+			client.ReserveCores()
+		}
 		if flags.readsBids && os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(openingGarbagePercent))
 			defer runtime.KeepAlive(make([]byte, heapBallastSize))

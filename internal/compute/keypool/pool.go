@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -76,13 +77,22 @@ func New(threadCount int) *Pool {
 	return p
 }
 
-// ReserveCores returns the number of cores, for the pool of a server, and adds Ps for all other
+// ReserveCores returns the number of cores, for a pool that uses them all, and adds Ps for all other
 // goroutines. If the pool held every P, the runtime would poll the network only every 10 ms.
 var ReserveCores = sync.OnceValue(func() int {
 	coreCount := runtime.GOMAXPROCS(0)
 	runtime.GOMAXPROCS(coreCount + max(2, min(coreCount, 8), coreCount/2))
+	reservedCoreCount.Store(int64(coreCount))
 	return coreCount
 })
+
+var reservedCoreCount atomic.Int64
+
+// CountClientThreads returns the size of the SDK's pool. A library must not change GOMAXPROCS, so unless the program
+// has called ReserveCores, this leaves a quarter of the Ps to it and to receiving the other workers' keys.
+func CountClientThreads() int {
+	return cmp.Or(int(reservedCoreCount.Load()), max(runtime.GOMAXPROCS(0)*3/4, 1))
+}
 
 // Run runs tasks until ctx ends, on threads of low priority. The contexts of all jobs must end with ctx.
 func (p *Pool) Run(ctx context.Context, logger *slog.Logger) {
