@@ -18,6 +18,10 @@ import (
 // A damaged archive segment is salvaged, so that only the rounds whose settlement may be lost count.
 // Unless ignoreUnreachable is set, it fails if a member does not answer for such a segment.
 func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bidstore.Rounds, err error) {
+	// After a rebuild, no member could repair damage that is found in these rounds.
+	if err := s.store.ScrubUnsettledRounds(ctx); err != nil {
+		return lost, err
+	}
 	var view bidstore.View
 	err = s.group.View(func(state pebble.Reader) (err error) {
 		view, err = bidlog.ReadView(state)

@@ -45,22 +45,37 @@ func (s *Store) verifyView(view View, skipped Rounds, report func(id SegmentID, 
 	}
 }
 
+// scrubSegments marks the damaged ones among the segments of the current view, until proceed returns false.
+// Without includesArchive it reads only the unsettled rounds.
+func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bool) {
+	s.mutex.Lock()
+	view, missing, generation := s.view, s.held.Missing, s.generation
+	view.Extents = maps.Clone(view.Extents)
+	s.mutex.Unlock()
+	maps.DeleteFunc(view.Extents, func(id SegmentID, _ Extent) bool { return id.Kind == KindArchive && !includesArchive })
+	s.verifyView(view, missing, func(id SegmentID, size uint64, err error) bool {
+		if s.getSegmentView(id).generation != generation {
+			return false
+		}
+		if datadir.IsLost(err) {
+			_ = s.markDamaged(id, err) // It fails only if the round has expired since the pass started.
+		} else if err != nil {
+			s.log.Warn("segment not scrubbed", "error", err)
+		}
+		return proceed(size)
+	})
+}
+
+// ScrubUnsettledRounds adds the unsettled rounds with latent damage to GetMissing.
+func (s *Store) ScrubUnsettledRounds(ctx context.Context) error {
+	s.scrubSegments(false, func(uint64) bool { return ctx.Err() == nil })
+	return ctx.Err()
+}
+
 // runScrub finds latent damage while the other gateways still have a good copy.
 func (s *Store) runScrub(ctx context.Context) error {
 	for pause := firstScrubDelay; wakeup.Sleep(ctx, pause); pause = scrubPause {
-		s.mutex.Lock()
-		view, missing, generation := s.view, s.held.Missing, s.generation
-		view.Extents = maps.Clone(view.Extents)
-		s.mutex.Unlock()
-		s.verifyView(view, missing, func(id SegmentID, size uint64, err error) bool {
-			if s.getSegmentView(id).generation != generation {
-				return false
-			}
-			if datadir.IsLost(err) {
-				_ = s.markDamaged(id, err) // It fails only if the round has expired since the pass started.
-			} else if err != nil {
-				s.log.Warn("segment not scrubbed", "error", err)
-			}
+		s.scrubSegments(true, func(size uint64) bool {
 			return wakeup.Sleep(ctx, time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond))
 		})
 	}
