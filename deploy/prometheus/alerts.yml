@@ -38,6 +38,7 @@ groups:
       - alert: TuvaloNodeNotReady
         expr: >-
           tuvalo_node_ready == 0
+          unless on (instance) tuvalo_replica_removed == 1
           unless on (instance) tuvalo_node_retired == 1
         for: 5m
         labels: {severity: warning}
@@ -117,6 +118,7 @@ groups:
       - alert: TuvaloNoLeader
         expr: >-
           tuvalo_replication_has_leader == 0
+          unless on (instance) tuvalo_replica_removed == 1
           unless on (instance) tuvalo_node_retired == 1
         for: 1m
         labels: {severity: critical}

@@ -26,6 +26,8 @@ tests:
     input_series:
       - {series: 'tuvalo_node_ready{instance="healthy"}', values: '1x57 0x2 1x30'}
       - {series: 'tuvalo_node_ready{instance="failing"}', values: '0x90'}
+      - {series: 'tuvalo_node_ready{instance="removed"}', values: '0x90'}
+      - {series: 'tuvalo_replica_removed{instance="removed"}', values: '1x90'}
       - {series: 'tuvalo_node_ready{instance="retired"}', values: '0x90'}
       - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x90'}
     alert_rule_test:
@@ -190,6 +192,8 @@ tests:
     input_series:
       - {series: 'tuvalo_replication_has_leader{instance="healthy"}', values: '1x90'}
       - {series: 'tuvalo_replication_has_leader{instance="failing"}', values: '0x90'}
+      - {series: 'tuvalo_replication_has_leader{instance="removed"}', values: '0x90'}
+      - {series: 'tuvalo_replica_removed{instance="removed"}', values: '1x90'}
       - {series: 'tuvalo_replication_has_leader{instance="retired"}', values: '0x90'}
       - {series: 'tuvalo_node_retired{instance="retired"}', values: '1x90'}
     alert_rule_test:
