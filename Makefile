@@ -120,7 +120,7 @@ scenario-mutations:
 # Builds a sample of the mutations, and requires that the simulation, the history test and tuvalo-bench find them.
 .PHONY: test-mutants
 test-mutants:
-	go test ./internal/testing/simulation ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
+	go test ./internal/testing/simulation ./internal/testing/recoverytest ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
 
 # The pairing kernel uses an experimental package, whose API differs between Go releases.
 .PHONY: test-next-go

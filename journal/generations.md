@@ -51,6 +51,9 @@ bid). With the registry restarted it marked all 36,000. The effect on acknowledg
 | A rolled-back majority elected the survivor, and nothing was marked. The run passed, but a lagging survivor would have lost bids | The report has each voter's last synced entry, and a replica behind its own gives up its vote |
 | Gateways logged an emptied round's anchor as another gateway's lie | A marked round raises no such alert |
 
+Of the seeds 1 to 30, 28 then passed. In the other two a revoked trader was refused, but the test's own dialer made the SDK report an unknown outcome.
+Each of six mutations was found by seed 1 or 2.
+
 ## What a review by a model found
 
 The first version let any registry node answer at once, on the guess that catching up added nothing to a majority read. The review had three failing

@@ -125,7 +125,8 @@ func (r *run) grantAccess() (revoke func()) {
 func (r *run) connectTo(gateway *devnet.Node) *client.Client {
 	dial := func(ctx context.Context, protocol, address string) (net.Conn, error) {
 		if slices.ContainsFunc(r.gateways, func(other *devnet.Node) bool { return other != gateway && other.Config.PublicListen == address }) {
-			return nil, errors.New("the test has excluded this gateway")
+			// The SDK knows only from this type of error that a bid was not sent.
+			return nil, &net.OpError{Op: "dial", Err: errors.New("the test has excluded this gateway")}
 		}
 		return (&net.Dialer{}).DialContext(ctx, protocol, address)
 	}
