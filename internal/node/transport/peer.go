@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -134,6 +135,15 @@ func (s *session) getLink(lane Lane) *link {
 	return s.links[lane]
 }
 
+// getPingDelay returns the monitor intervals of silence before a ping. A named market's
+// gateway sends to a keyper only every 2 s, and a ping would cost more than that saves.
+func (p *peer) getPingDelay() int32 {
+	if own := &p.mesh.config; own.Role == network.RoleKeyper && p.Role == network.RoleGateway && p.MarketID != own.NetworkID {
+		return pingAfter + 1
+	}
+	return pingAfter
+}
+
 // checkSilence pings a quiet peer and disconnects one that does not answer. A
 // new connection recovers from a healed partition sooner than TCP's back-off.
 func (p *peer) checkSilence() {
@@ -144,7 +154,7 @@ func (p *peer) checkSilence() {
 	switch silent, unanswered := p.silentIntervals.Add(1), current.unansweredIntervals.Add(1); {
 	case silent > silenceTimeout || unanswered > outboundTimeout:
 		current.cancel()
-	case silent > pingAfter || unanswered > outboundPingAfter:
+	case silent > p.getPingDelay() || unanswered > outboundPingAfter:
 		current.links[Live].queue.push(frame{frameType: framePing})
 	}
 }

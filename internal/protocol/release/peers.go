@@ -16,6 +16,8 @@ const (
 	// otherwise every idleHeartbeatInterval.
 	heartbeatInterval     = time.Second
 	idleHeartbeatInterval = 1200 * time.Millisecond
+	// No keyper waits for a named market's gateway, and each hears from up to hundreds of them.
+	marketHeartbeatInterval = 2 * heartbeatInterval
 	// livenessTimeout is the silence after which a peer counts as down.
 	livenessTimeout = 4 * time.Second
 	// maxLiveLag is the number of triggered rounds that a node in step with the network may lack.
@@ -195,6 +197,13 @@ func (m *Machine) alignHeartbeats(previousTrigger network.Round) {
 	}
 }
 
+func (m *Machine) getHeartbeatInterval(target *peer) time.Duration {
+	if target.isKeyper && m.config.IsInNamedMarket(m.config.Self) {
+		return marketHeartbeatInterval
+	}
+	return heartbeatInterval
+}
+
 // flushHeartbeats expires silent peers and addresses those that are due a message.
 func (m *Machine) flushHeartbeats(now time.Time) {
 	if !m.isDue(now, m.heartbeatAt) {
@@ -205,7 +214,7 @@ func (m *Machine) flushHeartbeats(now time.Time) {
 			m.markDown(target)
 		}
 		// A peer that gets every round's shares needs no heartbeat.
-		if target.connected && now.Sub(target.sentAt) >= heartbeatInterval*3/4 {
+		if target.connected && now.Sub(target.sentAt) >= m.getHeartbeatInterval(target)-heartbeatInterval/4 {
 			target.getOutbox()
 		}
 	}
