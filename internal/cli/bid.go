@@ -163,8 +163,11 @@ func newBidLookupCommand() *cobra.Command {
 			return err
 		case lookup.Receipt != nil:
 			return printReceipt(s, newReceiptOutput(s.genesis, lookup.Receipt, nil, false))
+		case lookup.ExpiredRound > 0 && lookup.ExpiredRound == lookup.ClosedRound:
+			return fmt.Errorf("bid %s is not stored; rounds up to %d are past their retention or may be incomplete", id, lookup.ExpiredRound)
 		case lookup.ExpiredRound > 0:
-			return fmt.Errorf("bid %s is not stored; this is final if its round is %d to %d, and earlier rounds are past their retention", id, lookup.ExpiredRound+1, lookup.ClosedRound)
+			return fmt.Errorf("bid %s is not stored; this is final if its round is %d to %d, "+
+				"and earlier rounds are past their retention or may be incomplete", id, lookup.ExpiredRound+1, lookup.ClosedRound)
 		}
 		return fmt.Errorf("bid %s is not stored; this is final if its round is at most %d", id, lookup.ClosedRound)
 	})

@@ -143,16 +143,21 @@ func (s *Store) readSegment(ctx context.Context, id SegmentID, read func(*segmen
 }
 
 func (s *Store) retryAfterRepair(ctx context.Context, id SegmentID, read func() error) error {
+	// The backfill may complete the segment during the read, whose failure would then pass for damage.
+	wasMissing := s.GetMissing().Contains(id)
 	err := read()
 	if !datadir.IsLost(err) {
 		return err
 	}
-	if err := s.markDamaged(id, err); err != nil {
-		return err
+	if !wasMissing {
+		_ = s.markDamaged(id, err) // Expiry is checked below.
 	}
 	s.mutex.Lock()
-	fetcher := s.fetcher
+	fetcher, expiryErr := s.fetcher, s.view.checkRetained(id)
 	s.mutex.Unlock()
+	if expiryErr != nil {
+		return expiryErr
+	}
 	if fetcher != nil {
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 		defer cancel()
