@@ -38,10 +38,8 @@ const (
 	// maxLiveStep is the largest advance of the trigger that counts as live
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
-	// A message waits for a pass over a large backlog up to flushIntervalPerRound for each round, or minFlushInterval
-	// if that is longer. Passes then take the same small part of a core for a backlog of any size.
-	flushIntervalPerRound = 8 * time.Microsecond
-	minFlushInterval      = 5 * time.Millisecond
+	// backlogFlushInterval is the longest that a message waits for a pass over a large backlog.
+	backlogFlushInterval = 5 * time.Millisecond
 )
 
 // Config holds the fixed inputs of a Machine.
@@ -232,8 +230,7 @@ func (m *Machine) HandleDamage(rounds roundset.Set) {
 // Flush advances every round and returns the accumulated output.
 func (m *Machine) Flush(now time.Time) Output {
 	// A pass costs time for each round, so in a backlog several messages share one.
-	interval := max(minFlushInterval, time.Duration(len(m.rounds))*flushIntervalPerRound)
-	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(interval)) {
+	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(backlogFlushInterval)) {
 		deadline := m.output.Deadline
 		m.output.Deadline = time.Time{}
 		return Output{Deadline: deadline}
