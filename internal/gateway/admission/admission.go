@@ -8,7 +8,7 @@
 //   - A bid is proposed only after a probe, sent after the bid arrived, has shown that its round was not due.
 //   - A refusal is true. One that depends on what this replica lacks (an enrolment, a schedule entry, an earlier
 //     copy of the bid) is given only after catching up, and "too late" only after the round's close has been
-//     applied. "Overloaded" waits for a catch-up only briefly, and says so if it had none (shed.go).
+//     applied. That includes "overloaded" (shed.go).
 //   - If a verdict cannot be established, the whole call fails and the caller retries.
 //   - A bid that has to wait for a catch-up or a close delays no other request.
 package admission
@@ -155,7 +155,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	if a.GetTiming().IsLagging {
 		// One late bid would hold up the verdicts of its whole request until this replica has applied the close.
-		return nil, fmt.Errorf("%w: this gateway lags behind the bid log's leader", ErrNothingStored)
+		return nil, fmt.Errorf("%w: %w", ErrNothingStored, errLagging)
 	}
 	call, outcomes := &request{done: make(chan struct{}), undecidedCount: len(bids)}, make([]Outcome, len(bids))
 	groups := map[flowKey][]*Outcome{}
@@ -179,6 +179,12 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	if call.err != nil {
 		return nil, call.err
+	}
+	// After a proposal, giving up on the catch-up would leave every outcome of the request unknown.
+	if call.proposedCount == 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, maxCatchUpWait)
+		defer cancel()
 	}
 	if err := a.reviewShedBids(ctx, outcomes, arrivedAt); err != nil {
 		if call.proposedCount == 0 {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -11,10 +12,13 @@ import (
 
 const (
 	// maxCatchUpWait bounds a refusal's wait for entries, which arrive on the very link that may be too slow.
+	// The client then asks another gateway. The leader needs only heartbeats to catch up.
 	maxCatchUpWait = 500 * time.Millisecond
 	// limitedDuration is how long Intake.IsLimited outlasts a refusal.
 	limitedDuration = 10 * time.Second
 )
+
+var errLagging = errors.New("this gateway lags behind the bid log's leader")
 
 // Intake describes how the log limits admission.
 type Intake struct {
@@ -52,7 +56,7 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 	}
 	explanation += "; this request has not stored the bid"
 	if !a.catchUps.waitCurrent(ctx, arrivedAt) {
-		explanation += ", and this gateway lags too far to tell whether an earlier one has"
+		return errLagging // A refusal of a stored bid would make its trader seal the order again.
 	}
 	progress := a.Log.GetProgress()
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
@@ -95,10 +99,8 @@ func (c *sharedCatchUps) serveRequests(ctx context.Context, log *bidlog.Log) {
 	}
 }
 
-// waitCurrent reports whether, within maxCatchUpWait, the log holds everything that was committed at instant.
+// waitCurrent reports whether, before ctx ends, the log holds everything that was committed at instant.
 func (c *sharedCatchUps) waitCurrent(ctx context.Context, instant time.Time) bool {
-	ctx, cancel := context.WithTimeout(ctx, maxCatchUpWait)
-	defer cancel()
 	for {
 		completed := c.completed.GetChannel()
 		if currentAt := c.currentAt.Load(); currentAt != nil && !currentAt.Before(instant) {

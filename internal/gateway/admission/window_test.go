@@ -175,14 +175,16 @@ func TestLargeRequestEntersASlowLinkInPartsAndInOrder(t *testing.T) {
 	})
 }
 
-func TestRefusalDoesNotWaitForALaggingReplica(t *testing.T) {
+func TestSheddingGatewayThatCannotCatchUpRefusesNoStoredBid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		admitter, cluster, bids := newRegionalAdmitter(t, nil, 1)
+		cluster.Transmit = nil
+		cluster.Submit(bids...)
 		cluster.Transmit = func(int) { <-t.Context().Done() }
 		admitter.queue.weight = 2 * sharedQueueWeight
 		start := time.Now()
-		outcomes := requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictOverloaded)
-		require.Contains(t, outcomes[0].Explanation, "lags too far")
+		_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+		require.ErrorIs(t, err, ErrNothingStored)
 		require.Less(t, time.Since(start), time.Second)
 	})
 }
