@@ -217,24 +217,21 @@ func (a *Admitter) refuseUnscheduled(outcome *Outcome) {
 }
 
 // decideByLog gives the outcome a verdict of the bid log.
-func (o *Outcome) decideByLog(verdict bidlog.Verdict) {
-	var explanation string
+func (o *Outcome) decideByLog(verdict bidlog.Verdict) { o.decide(verdict, o.explainVerdict(verdict)) }
+
+func (o *Outcome) explainVerdict(verdict bidlog.Verdict) (explanation string) {
 	switch sealed := o.Sealed; verdict {
 	case bidlog.VerdictIDConflict:
 		explanation = fmt.Sprintf("trader %s has used bid ID %s for other content", sealed.Trader, sealed.ID)
 	case bidlog.VerdictExpired:
 		explanation = fmt.Sprintf("round %d is closed and its bids are past their retention", sealed.Round)
 	case bidlog.VerdictTooLate:
-		explanation = explainTooLate(sealed.Round)
+		explanation = fmt.Sprintf("round %d closed without this bid", sealed.Round)
 	case bidlog.VerdictNotEnrolled:
 		explanation = fmt.Sprintf("trader %s is not enrolled", sealed.Trader)
 	case bidlog.VerdictRoundFull:
 		explanation = fmt.Sprintf("round %d is at or near its maximum of bids or bytes, and takes no more from trader %s",
 			sealed.Round, sealed.Trader)
 	}
-	o.decide(verdict, explanation)
-}
-
-func explainTooLate(round network.Round) string {
-	return fmt.Sprintf("round %d closed without this bid", round)
+	return explanation
 }

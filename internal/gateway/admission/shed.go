@@ -14,6 +14,8 @@ const (
 	// maxCatchUpWait bounds a refusal's wait for entries, which arrive on the very link that may be too slow.
 	// The client then asks another gateway. The leader needs only heartbeats to catch up.
 	maxCatchUpWait = 500 * time.Millisecond
+	// maxCheckedConflicts bounds the signatures that a shed request costs. Further conflicts are too late, which is true too.
+	maxCheckedConflicts = 8
 	// limitedDuration is how long Intake.IsLimited outlasts a refusal.
 	limitedDuration = 10 * time.Second
 )
@@ -38,7 +40,7 @@ func (a *Admitter) GetIntake() Intake {
 }
 
 // reviewShedBids changes the verdict of each shed bid that was stored before its request's arrival, or whose round has closed.
-// It checks no signature: a bid with the hash of a stored one has passed every check.
+// A bid with the hash of a stored one has passed every check.
 func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arrivedAt time.Time) error {
 	var shed []*Outcome
 	for i := range outcomes {
@@ -60,15 +62,25 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 	}
 	progress := a.Log.GetProgress()
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
+	var conflicts []*Outcome
 	for i, status := range statuses {
 		switch round := shed[i].Sealed.Round; {
 		case status.Verdict == bidlog.VerdictDuplicate:
 			shed[i].Verdict = status.Verdict
 		case progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired:
 			// A final verdict ends the retries of a client that has another copy unanswered.
-			shed[i].Verdict, shed[i].Explanation = bidlog.VerdictTooLate, explainTooLate(round)
+			shed[i].Verdict, shed[i].Explanation = bidlog.VerdictTooLate, shed[i].explainVerdict(bidlog.VerdictTooLate)
+			if status.Verdict == bidlog.VerdictIDConflict && len(conflicts) < maxCheckedConflicts {
+				conflicts = append(conflicts, shed[i])
+			}
 		default:
 			shed[i].Explanation = explanation
+		}
+	}
+	for _, outcome := range conflicts {
+		// Only its trader may learn that an ID is in use.
+		if outcome.Sealed.VerifySignature(a.Chain.MarketID) == nil {
+			outcome.Verdict, outcome.Explanation = bidlog.VerdictIDConflict, outcome.explainVerdict(bidlog.VerdictIDConflict)
 		}
 	}
 	return err

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -121,7 +122,13 @@ func newRegionalAdmitter(t *testing.T, link *testLink, bidCount int) (*Admitter,
 	bids := cluster.SealMany(cluster.NewSealer(50).Encapsulate(cluster.EnrollTrader("trader", 100_000)), bidCount)
 	admitter, replica, _ := newAdmitter(t, cluster)
 	replica.CatchUp()
-	cluster.Transmit = func(byteCount int) { link.commitBytes(byteCount) }
+	cluster.Transmit = func(byteCount int) {
+		if byteCount == 0 {
+			time.Sleep(testRoundTrip) // A read barrier uses the live lane.
+		} else {
+			link.commitBytes(byteCount)
+		}
+	}
 	return admitter, cluster, bids
 }
 
@@ -237,10 +244,15 @@ func TestOverdueProposalClosesALargeWindow(t *testing.T) {
 	})
 }
 
-func TestShedBidOfAClosedRoundIsTooLate(t *testing.T) {
-	admitter, cluster, bids := newRegionalAdmitter(t, nil, 1)
+func TestShedBidOfAClosedRoundGetsAFinalVerdict(t *testing.T) {
+	admitter, cluster, bids := newRegionalAdmitter(t, nil, 2)
 	cluster.Transmit = nil
+	cluster.Submit(bids[0])
 	cluster.CloseRounds(50, 0)
+	conflicting := cluster.Seal(cluster.NewSealer(50).Encapsulate(cluster.DeriveKey("trader")), bids[0].Sealed.ID, nil)
+	forged := slices.Clone(conflicting.Sealed.Bytes())
+	forged[len(forged)-1] ^= 1
 	admitter.queue.weight = 2 * sharedQueueWeight
-	requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictTooLate)
+	requireVerdicts(t, admitter, append(getBytes(bids[0], bids[1], conflicting), forged),
+		stored, bidlog.VerdictTooLate, bidlog.VerdictIDConflict, bidlog.VerdictTooLate)
 }
