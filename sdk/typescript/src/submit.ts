@@ -13,6 +13,7 @@ const MAX_BATCH_BIDS = 1024;
 /** Leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request. */
 const MAX_BATCH_BYTES = (1 << 20) - (32 << 10);
 const MAX_QUEUED_BIDS = 1 << 16;
+const WARNING_INTERVAL_MS = 1000;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
 const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
@@ -51,6 +52,7 @@ export class Submitter {
   #meanLatencyMs = 0;
   /** Falls when a proxy refuses a smaller request. */
   #maxBatchBytes = MAX_BATCH_BYTES;
+  #warnedAtMs = -Infinity;
 
   constructor(private readonly nodes: NodePool) {}
 
@@ -125,17 +127,27 @@ export class Submitter {
     const sent = [...waiting];
     const startMs = performance.now();
     for (const submission of sent) submission.unansweredCount++;
-    const { verdicts } = await gateway.bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal }).catch((error: unknown) => {
+    const { verdicts, incompleteRounds } = await gateway.bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal }).catch((error: unknown) => {
       if (hasCause(error, hasStoredNothing)) for (const submission of sent) submission.unansweredCount--;
       throw error;
     });
     this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
     if (verdicts.length !== sent.length) throw new VerificationError(`${verdicts.length} verdicts for ${sent.length} bids`);
+    this.#warnOfIncompleteRound(incompleteRounds[0]);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
     const deliverVerdicts = () => sent.map((submission, index) => this.#deliverVerdict(submission, verdicts[index], waiting, checkSigner));
     await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverVerdicts()));
     if (waiting.size > 0) throw new Error("the gateway is overloaded");
     return verdicts;
+  }
+
+  #warnOfIncompleteRound(round: bigint | undefined): void {
+    if (round === undefined || performance.now() - this.#warnedAtMs < WARNING_INTERVAL_MS) return;
+    this.#warnedAtMs = performance.now();
+    console.warn(
+      `tuvalo: the bid is stored, but round ${round} is marked as incomplete: ` +
+        "submit again any bid from before the gateways' recovery, and ask the exchange whether it holds this auction",
+    );
   }
 
   async #deliverVerdict(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>, checkSigner: (signer: string) => Promise<void>): Promise<void> {

@@ -18,7 +18,7 @@ async function wipeGateway(devnet, { name, pid, url, command }) {
   return spawn(command[0], command.slice(1), { stdio: "ignore" });
 }
 
-test("an incomplete round is refused unless acceptIncomplete is set", async (context) => {
+test("a bid in an incomplete round causes a warning, and the round is refused unless acceptIncomplete is set", async (context) => {
   const devnet = await startDevnet();
   const restarted = [];
   context.after(async () => {
@@ -37,10 +37,13 @@ test("an incomplete round is refused unless acceptIncomplete is set", async (con
   await waitUntil("the gateways are recovered", () => recoverGroup().catch(() => false));
   await devnet.runAsExchange("trader", "enroll", trader.identity);
 
+  const warn = context.mock.method(console, "warn", () => {});
   const receipt = await waitUntil("a bid arrives before its cutoff", async () => {
     const bid = await client.seal(trader, await client.findRoundAfter(3, OPTIONS), "1250", OPTIONS);
     return client.submit(bid, OPTIONS).catch((error) => assert.equal(error.reason, "too_late", error));
   });
+  assert.equal(warn.mock.callCount(), 1);
+  assert.match(warn.mock.calls[0].arguments[0], new RegExp(`round ${receipt.round} is marked as incomplete`));
   await assert.rejects(client.checkInclusion(receipt, OPTIONS), /may be incomplete.*acceptIncomplete/);
   const { included, root } = await client.checkInclusion(receipt, { ...OPTIONS, acceptIncomplete: true });
   assert.deepEqual([included, root.mayBeIncomplete], [true, true]);
