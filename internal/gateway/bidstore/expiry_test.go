@@ -2,6 +2,7 @@ package bidstore
 
 import (
 	"maps"
+	"path"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,7 +50,7 @@ func runStore(t *testing.T, s *Store) {
 
 func requireRoundFiles(t *testing.T, s *Store, expected ...network.Round) {
 	t.Helper()
-	rounds, err := s.listRounds()
+	rounds, err := s.listRounds(bidsDirectory)
 	require.NoError(t, err)
 	require.Equal(t, expected, rounds)
 }
@@ -92,5 +93,28 @@ func TestExpiredSegmentIsDeletedWheneverItAppears(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		requireRoundFiles(t, s, testRound+1)
+	})
+}
+
+func TestQuarantinedRoundsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := openStore(t, vfs.NewMem())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.Sync())
+		retainedID := GetBidsID(testRound + 1)
+		require.NoError(t, s.directory.WriteFile(retainedID.String(), nil))
+		require.NoError(t, s.QuarantineDivergedRounds(View{Fork: Fork{ID: 1}}))
+		names, err := s.directory.ListFiles(rootName)
+		require.NoError(t, err)
+		quarantine := path.Join(rootName, names[len(names)-1])
+		// An operator's archive of the directory must not stop the store.
+		require.NoError(t, s.directory.WriteFile(quarantine+".tar", nil))
+
+		runStore(t, s)
+		s.Expire(testRound)
+		time.Sleep(time.Hour)
+		names, err = s.directory.ListFiles(quarantine)
+		require.NoError(t, err)
+		require.Equal(t, []string{path.Base(retainedID.String())}, names)
 	})
 }

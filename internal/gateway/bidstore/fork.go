@@ -1,10 +1,12 @@
 package bidstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"regexp"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -74,7 +76,7 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 	}
 	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
 	s.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
-	rounds, err := s.listRounds()
+	rounds, err := s.listRounds(bidsDirectory)
 	if err := errors.Join(err, directory.MakeDirectory(name), s.syncSegments(s.unsynced.listSegments(0), nil)); err != nil {
 		return err
 	}
@@ -84,4 +86,27 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 		}
 	}
 	return directory.RecordFailure(errors.Join(err, directory.SyncDirectory(name), directory.SyncDirectory(bidsDirectory)))
+}
+
+var quarantinePattern = regexp.MustCompile(`^superseded-[0-9a-f]{16}$`)
+
+// removeQuarantinedRounds deletes the files of the rounds up to through that QuarantineDivergedRounds has moved.
+// The store never reads those directories and operators handle them, so an error does not stop it.
+func (s *Store) removeQuarantinedRounds(through network.Round) {
+	names, err := s.directory.ListFiles(rootName)
+	for _, name := range names {
+		if !quarantinePattern.MatchString(name) {
+			continue
+		}
+		rounds, listErr := s.listRounds(path.Join(rootName, name))
+		err = cmp.Or(err, listErr)
+		for _, round := range rounds {
+			if round <= through {
+				err = cmp.Or(err, s.directory.FS.Remove(s.directory.Join(rootName, name, path.Base(GetBidsID(round).String()))))
+			}
+		}
+	}
+	if err != nil {
+		s.log.Warn("cannot delete expired rounds from a superseded directory", "error", err)
+	}
 }

@@ -51,6 +51,9 @@ func (s *Store) RemoveExpired(ctx context.Context) error {
 	// This comes first, so that a write during the pass lowers it again.
 	s.removedThrough = max(after, through)
 	s.mutex.Unlock()
+	if through > 0 && time.Since(s.listedAt) >= listingInterval {
+		s.removeQuarantinedRounds(through)
+	}
 	rounds, err := s.listRemovalCandidates(after, through)
 	for i := 0; i < len(rounds) && err == nil; i++ {
 		if err = ctx.Err(); err == nil {
@@ -69,13 +72,13 @@ func (s *Store) listRemovalCandidates(after, through network.Round) (rounds []ne
 		return rounds, nil
 	}
 	s.listedAt = time.Now()
-	rounds, err = s.listRounds()
+	rounds, err = s.listRounds(bidsDirectory)
 	return slices.DeleteFunc(rounds, func(round network.Round) bool { return round > through }), err
 }
 
-// listRounds returns the rounds that have a file.
-func (s *Store) listRounds() (rounds []network.Round, err error) {
-	names, err := s.directory.ListFiles(bidsDirectory)
+// listRounds returns the rounds that have a file in subdirectory.
+func (s *Store) listRounds(subdirectory string) (rounds []network.Round, err error) {
+	names, err := s.directory.ListFiles(subdirectory)
 	for _, name := range names {
 		if round, err := strconv.ParseUint(name, 10, 64); err == nil {
 			rounds = append(rounds, network.Round(round))
