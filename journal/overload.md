@@ -35,6 +35,22 @@ It now stops hedging while gateways shed, and resubmits in that one case until t
 Considered and not built: throttling by the age of the pairing backlog. One legal round of a million bids, or the backlog of
 an outage, would then refuse all bids.
 
+## Just above capacity
+
+A gateway took fewer bids just above its capacity than far above it. It switched between no limit, where small batches waste its time, and 20%, where it idled.
+Three gateways pinned to one core each, on separate machines from the client; 1,000 traders with reused encapsulations; 10 s per load, one run per row.
+
+| Acknowledged of so many bids/s offered | 12,600 | 15,000 | 18,000 | 25,200 |
+|---|---|---|---|---|
+| With the [admission window](slow-links.md) | 11,300 | | | 15,400 |
+| + a share that falls with the lack of idle time, and batches 25 ms apart meanwhile (measured together) | All | 13,300 | 13,300 | 15,500 |
+| + the SDK spaces requests by 15 ms while bids are shed, on a later commit | All | All | 17,000 | 19,000 |
+| On other machines: c75aba3 | All | 14,700 | 16,600 | 11,500 |
+| On those: all changes | All | All | All | 20,900 |
+
+The third row also holds 15,000 without shedding, where its change does nothing, so part of its gain is noise or other commits. Its lowest goodput above capacity
+is 89.6% of its best. The last row has only one load above capacity.
+
 ## Bytes
 
 One trader at the default rate stored 850 GB a day. A byte rate of 1 KiB per bid leaves 88 GB a day with five gateways, which
