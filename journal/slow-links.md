@@ -86,10 +86,30 @@ seconds. The two runs without any refusal had none.
 | A base latency from the fastest recent commit | A gateway that starts late takes the others' queue for distance, and each then raises the target |
 | A window that follows the slowest voter | One paused follower would stop all intake |
 | A smaller allowance than 250 ms | At 5% loss a commit takes about 150 ms longer without any queue |
-| A `minRelayedSize` that depends on the load | It needs a flag in the forwarded proposal. A gateway's batches pass 16 KiB from about 5,500 bids/s on anyway (computed) |
 
 ## A sudden drop
 
-On one machine, `slow-links` cuts each link to a tenth of the load at once. The next round opened after 2.6 to 2.8 s in three runs, because a quarter of a second
-of bids had been proposed before any commit was late. Holding proposals while one is overdue did not help there, where the distance is 80 ms. Without distance, as
-in `slow-link-minority`, it took 1.3 s; that case was not run without the rule.
+Bids that were proposed before any commit was late must still cross the link. On one heavily loaded machine, the slowest round after a drop to a tenth of the load:
+
+| Scenario | Each late commit shrinks the window by its part of the bytes | By that part times its lateness (chosen) |
+|---|---|---|
+| `slow-links`, 80 ms apart | 2,587; 2,824; 2,642 | 1,716 |
+| `slow-link-minority`, no distance | 1,349; 3,470 | 438 |
+
+The first rule leaves about a tenth of the excess, which is enough for a second backlog. The second came after the runs on separate machines. In its one run, at a load
+average of 90 on 32 cores, `slow-links` missed two bounds at half capacity: open p99 622 and refusal p99 1,207. The run before had 214 and 890.
+
+Only the last of the first three runs held proposals back while one was overdue, so that rule gains nothing at 80 ms. It is meant for one site, which was not run without it.
+
+## The balance of one group's links
+
+Bytes that each of five gateways sent, over their mean, on one machine. One run of 14 s each, with 1,000 traders.
+
+| Code | Bids/s | Gateways |
+|---|---|---|
+| c75aba3 | 30,000 | 0.06, 0.95, 1.24, 1.28, 1.47 |
+| With step 5, and sealed bids fetched evenly | 30,000 | 0.85, 0.99, 1.00, 1.04, 1.11 |
+| The same | 10,000 | 0.85, 0.90, 0.93, 0.96, 1.36 |
+
+The old SDK left one gateway almost unused. A `minRelayedSize` that depends on the load was not built: it needs a flag in the forwarded proposal, and batches
+pass its 16 KiB by themselves at the rates where balance matters.

@@ -223,7 +223,9 @@ func (w *window) releaseCharge(released charge, isCommitted bool) {
 	proven := estimateSize(min(released.aheadBytes, w.committedBytes-released.committedBytes))
 	if excess := w.size - estimateSize(released.aheadBytes); latency > target && excess > 0 {
 		// Each proposal counts by its part of the bytes, so one round trip removes most of the excess.
-		w.size -= excess * float64(released.byteCount) / float64(released.aheadBytes)
+		// A later one counts for more: after a tenfold drop, a tenth of the excess would be a second backlog.
+		weight := float64(released.byteCount) / float64(released.aheadBytes) * float64(latency) / float64(target)
+		w.size -= excess * min(weight, 1)
 	} else if proven > w.size {
 		w.size = min(proven, w.size+float64(growthPerByte*released.byteCount), maxWindowBytes)
 	}
