@@ -94,6 +94,9 @@ func TestRollingUpgrade(t *testing.T) {
 	openAndSubmitBids()
 	n.upgradeNodes(absentKeypers...)
 	require.NoError(t, load.Wait())
+	if !*isFullSize {
+		require.NoError(t, n.runLoad("small"), "the previous version's Go SDK")
+	}
 	progress, err := n.client.GetProgress(n.ctx)
 	require.NoError(t, err)
 
@@ -107,4 +110,9 @@ func TestRollingUpgrade(t *testing.T) {
 	n.submitBid(4)
 	n.requireBids()
 	n.requireProofs(previousProofPath)
+
+	// This comes last, because the previous version's clients cannot verify a roster with a named market.
+	n.createMarket("closing")
+	n.requireAuction("closing")
+	n.requireAuction("default")
 }
