@@ -20,15 +20,15 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// startLyingGateway replaces the process of gateway. The result offers any bid set to the devnet's registry nodes.
-func startLyingGateway(t *testing.T, gateway *devnet.Node) func(proof.BidSet) {
+// startLyingGateway replaces the process of gateway. offerBidSet offers any bid set to the devnet's registry nodes.
+func startLyingGateway(t *testing.T, gateway *devnet.Node) (_ *transport.Mesh, offerBidSet func(proof.BidSet)) {
 	gateway.Stop()
 	setup := func(runtime *node.Runtime) error {
 		_, err := registrysync.New(registrysync.NewConfig(runtime))
 		return err
 	}
 	runtime := devnettest.RequireServer(t, network.RoleGateway, gateway.Config, node.NewEnvironment(), setup).Runtime
-	return func(set proof.BidSet) {
+	return runtime.Mesh, func(set proof.BidSet) {
 		offer := anchor.EncodeMessage(proof.SignBidSet(set, runtime.Keys.Identity, runtime.Chain.ID, 0))
 		for _, member := range runtime.Chain.Genesis.Roster.Registries {
 			runtime.Mesh.Send(member.Identity, transport.KindBidSet, offer)
@@ -40,7 +40,7 @@ func TestLyingGatewayGetsOneSetAnchoredAndNoneAfterTheKey(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{GatewayCount: 1})
 	connection, _ := connectAfterFirstProof(t, cluster)
-	offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
+	_, offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
 	// anchorNextSet offers two sets for a coming round. Its result also shows that all earlier offers were handled.
 	anchorNextSet := func() (first proof.BidSet) {
 		wait.Until(t, func() error {
