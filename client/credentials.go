@@ -41,18 +41,19 @@ func IssueCredential(
 	lifetime time.Duration,
 	scopes ...Scope,
 ) (Credential, error) {
-	return IssueMarketCredential(genesis.ComputeID(), rootKey, name, lifetime, scopes...)
+	return IssueMarketCredential(genesis, genesis.ComputeID(), rootKey, name, lifetime, scopes...)
 }
 
 // IssueMarketCredential returns a new key to which rootKey delegates scopes in one market, for at most 366 days.
 // It contacts no node, so the root key can stay on an offline machine.
 func IssueMarketCredential(
-	marketID network.Hash, rootKey ed25519.PrivateKey, name string, lifetime time.Duration, scopes ...Scope,
+	genesis *network.Genesis, marketID network.Hash, rootKey ed25519.PrivateKey,
+	name string, lifetime time.Duration, scopes ...Scope,
 ) (Credential, error) {
 	if err := checkKey(rootKey); err != nil {
 		return Credential{}, err
 	}
-	return credential.Issue(rootKey, marketID, name, lifetime, scopes...)
+	return credential.Issue(rootKey, genesis.ComputeID(), marketID, name, lifetime, scopes...)
 }
 
 // SaveCredential writes the result of IssueCredential to a new file with mode 0600.

@@ -52,7 +52,7 @@ func newCredentialIssueCommand() *cobra.Command {
 			*scopeNames,
 			func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) },
 		)
-		issued, err := client.IssueMarketCredential(marketID, rootKey, arguments[0], *lifetime, scopes...)
+		issued, err := client.IssueMarketCredential(chain.Genesis, marketID, rootKey, arguments[0], *lifetime, scopes...)
 		if err == nil {
 			err = client.SaveCredential(*outputPath, issued)
 		}

@@ -16,9 +16,12 @@ import (
 )
 
 // accessPolicy admits the exchange's root key, and a key whose certificate carries the root's grant to
-// read any market's bids. An opener knows no revocations, so it answers each client only
-// from what that client has sent.
-type accessPolicy struct{ root network.Identity }
+// read the bids of any market of the network. An opener knows no revocations, so it
+// answers each client only from what that client has sent.
+type accessPolicy struct {
+	root      network.Identity
+	networkID network.Hash
+}
 
 // findGrant returns the grant, in force now, of the key that the client has proved in the handshake.
 func (p accessPolicy) findGrant(state *tls.ConnectionState) (credential.Grant, error) {
@@ -33,7 +36,7 @@ func (p accessPolicy) findGrant(state *tls.ConnectionState) (credential.Grant, e
 	if len(attachments) != 1 || attachments[0] == "" {
 		return credential.Grant{}, err
 	}
-	grant, grantError := credential.VerifyGrantOfAnyMarket(attachments[0], p.root, time.Now())
+	grant, grantError := credential.VerifyGrantOfAnyMarket(attachments[0], p.root, p.networkID, time.Now())
 	if grantError != nil || grant.ID != credential.ID(identity) || !grant.Allows(credential.ScopeReadBids) {
 		return credential.Grant{}, errors.Join(err, grantError)
 	}

@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pool, registry, mux := keypool.New(config.ThreadCount), prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(newService(config.Genesis, pool, registry), node.BulkHandlerOptions))
-	access := accessPolicy{root: config.Exchange}
+	access := accessPolicy{root: config.Exchange, networkID: config.Genesis.ComputeID()}
 	server := &http.Server{
 		Handler:           access.authorizeRequests(mux),
 		TLSConfig:         access.newTLSConfig(certificate),

@@ -129,7 +129,7 @@ func TestBadRequestsAreRefusedWithTheirCause(t *testing.T) {
 func TestACredentialIsServedOnlyIfItReadsBids(t *testing.T) {
 	f := startOpener(t)
 	issue := func(scope credential.Scope) credential.Credential {
-		issued, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), "service", time.Hour, scope)
+		issued, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), f.Genesis.ComputeID(), "service", time.Hour, scope)
 		require.NoError(t, err)
 		return issued
 	}
@@ -148,7 +148,7 @@ func TestACredentialIsServedOnlyIfItReadsBids(t *testing.T) {
 // An opener knows no revocations, so a leaked credential can still call it.
 func TestOneClientsRoundKeyDoesNotReachAnother(t *testing.T) {
 	f := startOpener(t)
-	leaked, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), "leaked", time.Hour, credential.ScopeReadBids)
+	leaked, err := credential.Issue(f.ExchangeKey, f.Genesis.ComputeID(), f.Genesis.ComputeID(), "leaked", time.Hour, credential.ScopeReadBids)
 	require.NoError(t, err)
 	certificate, err := pinnedtls.CreateCertificate(leaked.Key, leaked.SignedGrant)
 	require.NoError(t, err)

@@ -92,7 +92,8 @@ func (r *run) enrollNewTrader() ed25519.PrivateKey {
 }
 
 func (r *run) issueCredential() client.Credential {
-	issued, err := client.IssueMarketCredential(r.client.GetChain().MarketID, r.ExchangeKey, "delegate", time.Hour, client.ScopeManageTraders)
+	issued, err := client.IssueMarketCredential(r.Genesis, r.client.GetChain().MarketID, r.ExchangeKey,
+		"delegate", time.Hour, client.ScopeManageTraders)
 	require.NoError(r, err)
 	return issued
 }

@@ -77,6 +77,8 @@ type grantClaims struct {
 	Scopes []Scope `json:"scopes"`
 	// IssuedAtMillis is finer than the claim "iat", so a credential can be issued right after a recovery.
 	IssuedAtMillis int64 `json:"iat_ms"`
+	// NetworkID is set for a named market, whose ID in the audience does not show its network.
+	NetworkID network.Hash `json:"network_id,omitzero"`
 }
 
 func (c *grantClaims) readGrant() (Grant, error) {
@@ -108,13 +110,16 @@ func VerifyGrant(signed string, root network.Identity, marketID network.Hash, no
 }
 
 // VerifyGrantOfAnyMarket is VerifyGrant for an opener, which follows no roster and holds no market's data.
-func VerifyGrantOfAnyMarket(signed string, root network.Identity, now time.Time) (Grant, error) {
+func VerifyGrantOfAnyMarket(signed string, root network.Identity, networkID network.Hash, now time.Time) (Grant, error) {
 	var claims grantClaims
 	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
 		return Grant{}, err
 	}
 	if len(claims.Audience) != 1 || !strings.HasPrefix(claims.Audience[0], grantAudiencePrefix) {
 		return Grant{}, errors.New("the audience is not that of a grant")
+	}
+	if claims.NetworkID != networkID && claims.Audience[0] != formatGrantAudience(networkID) {
+		return Grant{}, fmt.Errorf("the credential was issued for another network than %s", networkID)
 	}
 	return verifyGrant(signed, root, claims.Audience[0], now)
 }
@@ -170,7 +175,7 @@ type Credential struct {
 // Issue returns a new key with root's grant of scopes. It contacts no node.
 func Issue(
 	root ed25519.PrivateKey,
-	marketID network.Hash,
+	networkID, marketID network.Hash,
 	name string,
 	lifetime time.Duration,
 	scopes ...Scope,
@@ -184,6 +189,9 @@ func Issue(
 	}
 	now := time.Now()
 	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli()}
+	if marketID != networkID {
+		claims.NetworkID = networkID
+	}
 	claims.Issuer, claims.Subject = network.GetIdentity(root).String(), network.GetIdentity(key).String()
 	claims.Audience, claims.ExpiresAt = jwt.ClaimStrings{formatGrantAudience(marketID)}, jwt.NewNumericDate(now.Add(lifetime))
 	signed, err := jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(root)

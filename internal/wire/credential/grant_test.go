@@ -23,7 +23,7 @@ func issueBearer(t testing.TB, holder Credential, lifetime time.Duration) string
 }
 
 func issueReader(t testing.TB, root ed25519.PrivateKey, networkID network.Hash) Credential {
-	reader, err := Issue(root, networkID, "settlement", time.Hour, ScopeReadBids)
+	reader, err := Issue(root, networkID, networkID, "settlement", time.Hour, ScopeReadBids)
 	require.NoError(t, err)
 	return reader
 }
