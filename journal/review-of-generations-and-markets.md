@@ -1,7 +1,7 @@
 # Review of generations, markets and the admission window
 
 A review by a model that wrote none of the change after c75aba3. It read the code against the promises, and proved each finding
-with a test that failed first. It is no audit.
+with a test that fails without the fix. It is no audit.
 
 ## Findings
 
@@ -13,9 +13,11 @@ with a test that failed first. It is no audit.
 | A recovery's source had latent damage in an unsettled round. The other survivor quarantined its good copy, and the round never opened | The source scrubs those rounds first | `TestRecoveryRepairsAnOpenRoundFromTheOtherSurvivor` |
 | One report of the highest allowed generation number made every later recovery impossible | The bound grows with time | `TestHighestAcceptedGenerationHasASuccessor` |
 | One gateway could inflate its record beyond the messages that all markets share | Records have a size limit | `TestOneMarketCannotInflateTheTable` |
-| A shedding gateway that lagged refused a committed bid as overloaded. Only the message's text said that it could not tell | It fails the call | `TestLaggingGatewayDoesNotRefuseAStoredBidAsOverloaded` |
+| A shedding gateway that lagged refused a committed bid as overloaded. Only the message's text said that it could not tell | It fails the call | `TestSheddingGatewayThatCannotCatchUpRefusesNoStoredBid` |
 | Raising the cutoff margin to a minute and lowering it again expired bids up to a minute early | The retention allows for the actual lead | `TestBriefLongMarginDoesNotShortenTheRetention` |
+| An opener admitted a credential that the same root key had issued for another network. The change's author reported this | A named market's grant names its network | `TestOnlyCredentialsOfTheOpenersNetworkAreAdmitted` |
 
+The fencing of offers was right but untested; `TestOffersOfAnOlderGenerationAreNotCountersigned` fails without it.
 The TypeScript SDK also lacked a way to ask whether a bid was sealed to a due round. It now exports `checkSecrecy`.
 
 The first three have one cause. A register at a majority needs no log, but it also gets none of the log's rules for a node with an old
@@ -61,7 +63,7 @@ timer. Two passed when limited by a count instead. The code of the third has sin
 ## Tests compared with c75aba3
 
 `wrong_refusal`, `TestLogOutlastsASnapshot`, `TestTransferSurvivesFaults` and `TestUpgradeRepairsLatentDamageOnEveryGateway` have their
-original bounds again. No scenario file was changed and no mutation was deleted. These became less strict or were removed:
+original bounds again. No scenario file of c75aba3 was changed and no mutation was deleted. These became less strict or were removed:
 
 | Test | Change | Why it is justified |
 |---|---|---|
@@ -72,13 +74,25 @@ original bounds again. No scenario file was changed and no mutation was deleted.
 | `TestKeyperRemembersNoClosedRoundBeyondItsTrigger` | Removed | The witness replaces that memory |
 | `TestMissesAreRequestedFromTheLeader` | Expects one request instead of retries | One copy in flight is the design, and Raft retransmits |
 | `TestCutoffFollowsTheRegistrysClocksWithinItsLimit` | The close is 40 ms later | That is what lets `wrong_refusal` drop its tolerance |
+| TypeScript: a watch polls only if a stream is silent | Replaced | A watch now polls once a round is overdue. The test still forbids polls beside a working stream, and adds a deadline |
+
+The alerts' stall cases and the live page's forged receipts moved to other files and became stricter.
+
+Three new tests were changed after they were written. None lost a check:
+
+- The recovery test's dialer now fails as a real one does. Before, the SDK counted a bid for an excluded gateway as possibly sent.
+- The window test's link no longer queues a read barrier behind bids, and neither does the transport.
+- `burst-before-cutoff` sends the same 20,000 bids 10 ms earlier, because its last ones aimed at the next auction. The review did not repeat that run.
 
 ## Left as it is
 
+- A block of format 1 that no replica can supply is corrected from its CRC, and other damage passes for one flipped bit about once in 30,000
+  times. Without the correction, a bit flipped in every table stops the upgrade for good. Replicas' blocks differ, so they cannot
+  confirm each other's bytes. A remedy is to compare state hashes at one index before a corrected replica serves a repair.
 - After a restart of the whole network, a recovery marks every scheduled round: 7,560 in the first row of the CLI runs.
 - A registry node now writes every second, so a full disk stops it at once and not at its next log entry.
 - A market can be removed while a bid that was admitted just before its retirement has been waiting over a second for its commit.
 - If a recovery's source loses its disk before the others have caught up, their logs are only in their `superseded-*` directories.
 - If something else keeps every gateway's disk full, the log uses up the reserve, and nothing expires until an operator frees space.
 
-Only the first of these was run.
+Only the second of these was run.

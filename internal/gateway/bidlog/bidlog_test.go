@@ -285,9 +285,9 @@ func FuzzApply(f *testing.F) {
 	for _, isActivated := range []bool{false, true} {
 		f.Add(isActivated, byte(0), slices.Concat(sealed.Hash[:], sealed.Point[:], size, sealed.Sealed.Bytes()))
 		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
-		// A generation's start with one range, one trader and one lost segment.
-		f.Add(isActivated, byte(17), slices.Concat(make([]byte, 48), []byte{0, 0, 0, 1, 0, 0, 0, 1}, make([]byte, 16+32+17)))
-		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 56} {
+		// A generation's start with one range, trader, credential and lost segment.
+		f.Add(isActivated, byte(17), slices.Concat(make([]byte, 48), slices.Repeat([]byte{0, 0, 0, 1}, 3), make([]byte, 16+32+32+17)))
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 60} {
 			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))
