@@ -4,7 +4,6 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -28,7 +27,7 @@ func TestRecomputeFlagExposesAWronglySealedBid(t *testing.T) {
 	require.NoError(t, keyfile.CreatePEM(keyPath, "PRIVATE KEY", check(x509.MarshalPKCS8PrivateKey(m.ExchangeKey))))
 	runCommand := func(line string) string {
 		arguments := append(strings.Fields(line), "--json", "--network", networkPath, "--key", keyPath)
-		output, err := exec.CommandContext(devnettest.NewContext(t), os.Args[0], arguments...).CombinedOutput()
+		output, err := devnettest.NewCommand(devnettest.NewContext(t), arguments...).CombinedOutput()
 		require.NoError(t, err, string(output))
 		return string(output)
 	}

@@ -13,9 +13,7 @@ import (
 	"encoding/json"
 	"encoding/pem"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,7 +26,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -55,17 +52,8 @@ func (n *operatedNode) join(name string) string { return filepath.Join(n.directo
 
 func newDeployment(t *testing.T) *deployment {
 	d := &deployment{TB: t, ctx: devnettest.NewContext(t), directory: t.TempDir()}
-	var err error
-	d.supervisor, err = devnet.Open(devnet.Options{Directory: t.TempDir(), KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
-	require.NoError(d, err)
-	t.Cleanup(func() {
-		for _, node := range d.supervisor.GetNodes() {
-			if t.Failed() && node.GetPID() != 0 {
-				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(6))
-			}
-		}
-		require.NoError(d, d.supervisor.Stop())
-	})
+	d.supervisor = devnettest.Open(t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
+	devnettest.LogNodesOnFailure(t, d.supervisor)
 	d.certificate, d.certificateKey = d.issueCertificate(time.Now().Add(time.Hour))
 	require.NoError(d, os.WriteFile(d.join("trusted.crt"), d.certificate, 0o600))
 	return d
@@ -97,28 +85,21 @@ func (d *deployment) issueCertificate(expiry time.Time) (certificate, key []byte
 
 // newCommand splits line at white space.
 func (d *deployment) newCommand(line string) *exec.Cmd {
-	executable, _ := os.Executable() // An empty path fails when the command starts.
-	command := exec.CommandContext(d.ctx, executable, strings.Fields(line)...)
+	command := devnettest.NewCommand(d.ctx, strings.Fields(line)...)
 	command.Dir, command.Env = d.directory, append(os.Environ(), "SSL_CERT_FILE="+d.join("trusted.crt"))
 	return command
 }
 
 // tryCommand returns the standard output. Its error includes the standard error.
 func (d *deployment) tryCommand(input, line string) ([]byte, error) {
-	var errorOutput bytes.Buffer
-	command := d.newCommand(line)
-	command.Stdin, command.Stderr = strings.NewReader(input), &errorOutput
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("tuvalo %s: %w: %s", line, err, &errorOutput)
-	}
-	return output, err
+	return devnettest.RunCommand(d.newCommand(line), input)
 }
 
 func (d *deployment) runCommand(format string, values ...any) []byte {
 	d.Helper()
-	output, err := d.tryCommand("", fmt.Sprintf(format, values...))
-	require.NoError(d, err)
+	line := fmt.Sprintf(format, values...)
+	output, err := d.tryCommand("", line)
+	require.NoError(d, err, "tuvalo %s", line)
 	return output
 }
 
@@ -155,30 +136,11 @@ func (d *deployment) startNodes(nodes ...*operatedNode) {
 	}
 }
 
-func (n *operatedNode) fetchAdminPage(path string) (string, error) {
-	response, err := http.Get(n.AdminURL + path)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	return string(body), err
-}
-
 // waitForReadiness waits until /readyz of each node starts with prefix.
 func (d *deployment) waitForReadiness(prefix string, nodes ...*operatedNode) {
 	d.Helper()
 	for _, node := range nodes {
-		wait.Until(d, func() error {
-			if !node.IsRunning() {
-				d.Fatalf("%s has exited", node.Name)
-			}
-			body, err := node.fetchAdminPage("/readyz")
-			if err == nil && !strings.HasPrefix(body, prefix) {
-				err = fmt.Errorf("/readyz of %s is %q, expected %q", node.Name, body, prefix)
-			}
-			return err
-		})
+		devnettest.WaitForReadiness(d, node.Node, prefix)
 	}
 }
 

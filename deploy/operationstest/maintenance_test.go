@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -61,9 +62,7 @@ func TestMaintenance(t *testing.T) {
 
 	var exported string
 	for _, node := range maintained {
-		metrics, err := node.fetchAdminPage("/metrics")
-		require.NoError(d, err)
-		exported += metrics
+		exported += devnettest.RequireMetricsPage(d, node.Node)
 	}
 	for _, path := range []string{rulesFile, "../grafana/dashboard.json"} {
 		used := regexp.MustCompile(`\b(tuvalo|process)_\w+(\{le="[^"]+"\})?`).FindAllString(string(d.readFile(path)), -1)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -80,7 +81,7 @@ func TestEveryNodeIsReplacedAndRestartedUnderLoad(t *testing.T) {
 		}
 		d.startNodes(node)
 		d.waitForVote(node)
-		if metrics, err := node.fetchAdminPage("/metrics"); !strings.Contains(metrics, fmt.Sprintf("expiry_timestamp_seconds %g\n", float64(renewedExpiry.Unix()))) {
+		if metrics, err := devnettest.FetchAdminPage(d.Context(), node.Node, "/metrics"); !strings.Contains(metrics, fmt.Sprintf("expiry_timestamp_seconds %g\n", float64(renewedExpiry.Unix()))) {
 			t.Errorf("%s does not report the renewed certificate's expiry (error: %v)", node.Name, err)
 		}
 	}
@@ -103,13 +104,7 @@ func (d *deployment) waitForVote(node *operatedNode) {
 
 func (d *deployment) waitForMetric(node *operatedNode, sample string) {
 	d.Helper()
-	wait.Until(d, func() error {
-		metrics, err := node.fetchAdminPage("/metrics")
-		if err == nil && !strings.Contains(metrics, "\n"+sample+"\n") {
-			err = fmt.Errorf("%s does not report %s", node.Name, sample)
-		}
-		return err
-	})
+	wait.Until(d, func() error { return devnettest.CheckAdminText(d.Context(), node.Node, "/metrics", "\n"+sample+"\n") })
 }
 
 type takeoverStatus struct {

@@ -3,13 +3,12 @@ package operationstest_test
 import (
 	"errors"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -51,13 +50,7 @@ func TestGatewayOutageDuringATakeoverLosesNoProof(t *testing.T) {
 }
 
 func (d *deployment) fetchGauge(node *operatedNode, name string) int {
-	page, err := node.fetchAdminPage("/metrics")
-	require.NoError(d, err)
-	match := regexp.MustCompile(`(?m)^` + name + ` (\d+)$`).FindStringSubmatch(page)
-	require.NotNil(d, match, "%s has no metric %s", node.Name, name)
-	value, err := strconv.Atoi(match[1])
-	require.NoError(d, err)
-	return value
+	return int(devnettest.RequireMetric(d, node.Node, name))
 }
 
 // By the time it returns, no node accepts its peer connections.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -79,14 +78,9 @@ func TestServiceVoidsAnIncompleteRoundAndGoesOn(t *testing.T) {
 	for _, lost := range gateways[1:] {
 		require.NoError(t, errors.Join(os.RemoveAll(cluster.Join("nodes", lost.Name, "data")), lost.Start()))
 	}
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	wait.Until(t, func() error {
-		output, err := exec.CommandContext(ctx, executable, "admin", "recover", "--admin", gateways[0].AdminURL).CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
+		_, err := devnettest.RunCommand(devnettest.NewCommand(ctx, "admin", "recover", "--admin", gateways[0].AdminURL), "")
+		return err
 	})
 
 	options := settings{

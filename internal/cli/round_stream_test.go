@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -46,12 +45,9 @@ func TestRoundStreamSurvivesPowerLoss(t *testing.T) {
 		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 200 * time.Millisecond,
 	})
 	streamRounds := func(t *testing.T, output io.Writer, cursorPath string, flags ...string) error {
-		command := cli.NewCommand()
-		command.SilenceErrors, command.SilenceUsage = true, true
-		command.SetOut(output)
-		command.SetArgs(append([]string{"round", "stream", "--json", "--count", "3", "--cursor", cursorPath,
-			"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.ExchangeKeyFileName)}, flags...))
-		return command.ExecuteContext(devnettest.NewContext(t))
+		arguments := append([]string{"round", "stream", "--json", "--count", "3", "--cursor", cursorPath,
+			"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.ExchangeKeyFileName)}, flags...)
+		return devnettest.RunCommandInProcess(devnettest.NewContext(t), "", output, arguments...)
 	}
 
 	t.Run("each round is synced before the cursor passes it", func(t *testing.T) {
@@ -131,11 +127,8 @@ func TestRoundStreamContinuesWithARenewedCredential(t *testing.T) {
 		return nil
 	}
 	issueCredential("first", 5*time.Second)
-	command := cli.NewCommand()
-	command.SilenceErrors, command.SilenceUsage = true, true
-	command.SetOut(output)
-	command.SetArgs([]string{"round", "stream", "--json", "--cursor", keyPath + ".cursor",
-		"--network", cluster.Join(devnet.NetworkFileName), "--key", keyPath})
-	require.ErrorContains(t, command.ExecuteContext(devnettest.NewContext(t)), `credential "second"`)
+	streamErr := devnettest.RunCommandInProcess(devnettest.NewContext(t), "", output, "round", "stream", "--json",
+		"--cursor", keyPath+".cursor", "--network", cluster.Join(devnet.NetworkFileName), "--key", keyPath)
+	require.ErrorContains(t, streamErr, `credential "second"`)
 	require.Equal(t, len(rounds)-1, rounds[len(rounds)-1]-rounds[0], "no round is skipped or repeated")
 }

@@ -26,9 +26,9 @@ func TestGatewayDefaults(t *testing.T) {
 
 	t.Run("drand is served only where it is enabled", func(t *testing.T) {
 		enabled, plain := n.gateways[0], n.gateways[3]
-		n.stopNode(plain)
+		plain.Stop()
 		plain.Config.Gateway = node.GatewayConfig{}
-		n.startNode(plain)
+		plain.Start()
 
 		statusCode, _ := fetchPage(t, enabled.URL+"/drand/chains")
 		require.Equal(t, http.StatusNotImplemented, statusCode, "the API answers that a period of 100 ms has no chain")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"os"
 	"reflect"
@@ -17,7 +16,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -30,15 +28,12 @@ import (
 
 // testNetwork runs 4 keypers, 1 registry node, 3 gateways and 1 non-voting gateway in this process.
 type testNetwork struct {
-	*devnet.Cluster
+	*devnettest.InProcessCluster
 	t        testing.TB
 	ctx      context.Context
 	client   *client.Client
 	exchange *client.Exchange
-	gateways []*devnet.Node
-	servers  map[*devnet.Node]*devnettest.Server
-	// environment applies to the nodes that start next.
-	environment node.Environment
+	gateways []*devnettest.InProcessNode
 }
 
 func requireValue[T any](value T, err error) func(testing.TB) T {
@@ -54,36 +49,18 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	n := &testNetwork{t: t, ctx: ctx, servers: map[*devnet.Node]*devnettest.Server{}, environment: node.NewEnvironment()}
-	n.Cluster = devnettest.Open(t, devnet.Options{
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
 		KeyperCount: 4, RegistryCount: 1, GatewayCount: 3, NonVotingGatewayCount: 1, Period: 100 * time.Millisecond,
-		Configure: func(_ string, _ network.Role, config *node.Config) {
-			config.LogLevel, config.Gateway.BidRetention.Duration = slog.LevelError, retention
-		},
+		Configure: func(_ string, _ network.Role, config *node.Config) { config.Gateway.BidRetention.Duration = retention },
 	})
-	for _, member := range n.GetNodes() {
-		n.startNode(member)
-	}
-	n.gateways = n.GetNodes(network.RoleGateway)
-	n.client = requireValue(n.NewClient())(t)
-	t.Cleanup(n.client.Close)
-	n.exchange = requireValue(n.client.NewExchange(n.ExchangeKey))(t)
+	cluster.StartNodes()
+	n := &testNetwork{InProcessCluster: cluster, t: t, ctx: ctx, gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
 	if err := n.exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(n.TraderKey)}); err != nil {
 		t.Fatal(err)
 	}
 	requireValue(n.client.GetLatestRelease(ctx))(t)
 	return n
-}
-
-func (n *testNetwork) startNode(member *devnet.Node) {
-	config := member.Config
-	config.Bootstrap = n.servers[member] == nil && member.Role != network.RoleKeyper
-	n.servers[member] = devnettest.RequireServer(n.t, member.Role, config, n.environment, cli.NodeSetups[member.Role])
-}
-
-// stopNode leaves the check of the node's error to the end of the test.
-func (n *testNetwork) stopNode(member *devnet.Node) {
-	_ = n.servers[member].Stop()
 }
 
 // callUntilAvailable repeats call while it fails with the retryable code UNAVAILABLE.
@@ -99,7 +76,7 @@ func callUntilAvailable[Request, Response any](n *testNetwork, call func(context
 	}
 }
 
-func newBidClient(member *devnet.Node) tuvalov1connect.BidServiceClient {
+func newBidClient(member *devnettest.InProcessNode) tuvalov1connect.BidServiceClient {
 	return tuvalov1connect.NewBidServiceClient(http.DefaultClient, member.URL)
 }
 
@@ -116,7 +93,7 @@ func (n *testNetwork) storeBid(payload []byte) *bid.Sealed {
 }
 
 // openRound returns the payloads of a whole round from one gateway.
-func (n *testNetwork) openRound(member *devnet.Node, round network.Round, token string) (payloads [][]byte, err error) {
+func (n *testNetwork) openRound(member *devnettest.InProcessNode, round network.Round, token string) (payloads [][]byte, err error) {
 	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)})
 	request.Header().Set("Authorization", "Bearer "+token)
 	stream, err := tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, member.URL).OpenRound(n.ctx, request)
@@ -143,11 +120,11 @@ func TestEveryGatewayAgreesAfterOneLosesItsDisk(t *testing.T) {
 	if err := n.exchange.RevokeTraders(n.ctx, sealed.Trader); err != nil {
 		t.Fatal(err)
 	}
-	n.stopNode(n.gateways[0])
+	n.gateways[0].Stop()
 	if err := os.RemoveAll(n.gateways[0].Config.DataDirectory); err != nil {
 		t.Fatal(err)
 	}
-	n.startNode(n.gateways[0])
+	n.gateways[0].Start()
 
 	chain, token := n.client.GetChain(), requireValue(n.exchange.IssueToken(time.Hour))(t)
 	for _, member := range n.gateways {
@@ -181,13 +158,13 @@ func TestRoundsCloseWhileAnyOneGatewayIsDown(t *testing.T) {
 	n := startNetwork(t, 0)
 	for index, member := range n.gateways[:3] {
 		sealed := n.storeBid([]byte{byte(index)})
-		n.stopNode(member)
+		member.Stop()
 		opened := requireValue(n.exchange.OpenRound(n.ctx, sealed.Round))(t)
 		if len(opened.Bids) != 1 || opened.Bids[0].Hash != sealed.ComputeHash() {
 			t.Fatalf("without %s: got %+v, expected bid %s", member.Name, opened.Bids, sealed.ID)
 		}
 		requireValue(n.client.GetProof(n.ctx, sealed.Round))(t)
-		n.startNode(member)
+		member.Start()
 		requireValue(callUntilAvailable(n, newBidClient(member).SubmitBids, &tuvalov1.SubmitBidsRequest{Bids: [][]byte{sealed.Bytes()}}))(t)
 	}
 }

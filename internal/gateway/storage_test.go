@@ -18,8 +18,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/gateway"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -29,10 +27,10 @@ import (
 func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 	n := startNetwork(t, time.Hour)
 	member, token := n.gateways[0], requireValue(n.exchange.IssueToken(time.Hour))(t)
-	n.stopNode(member)
+	member.Stop()
 	disk := requireValue(faultfs.NewFS(member.Config.DataDirectory))(t)
-	n.environment.FS = disk
-	n.startNode(member)
+	member.Environment.FS = disk
+	member.Start()
 	waitOpened := func(sealed *bid.Sealed, payload string) {
 		var payloads [][]byte
 		wait.Until(t, func() (err error) {
@@ -59,7 +57,7 @@ func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 }
 
 // waitForProblem waits until the status of member names a problem that contains text, or until it no longer does.
-func (n *testNetwork) waitForProblem(member *devnet.Node, text string, isExpected bool) {
+func (n *testNetwork) waitForProblem(member *devnettest.InProcessNode, text string, isExpected bool) {
 	nodeClient := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
 	wait.Until(n.t, func() error {
 		response := requireValue(nodeClient.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})))(n.t)
@@ -78,24 +76,22 @@ func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startNetwork(t, 2*time.Second)
-			disks := map[*devnet.Node]*faultfs.QuotaFS{}
+			disks := map[*devnettest.InProcessNode]*faultfs.QuotaFS{}
 			for _, member := range n.gateways {
+				member.Stop()
 				disks[member] = faultfs.NewQuotaFS(vfs.Default)
+				member.Environment.FS = disks[member]
+				t.Cleanup(func() { _ = member.Shutdown() })
 			}
 			restartGateways := func() {
 				for _, member := range n.gateways {
 					// A stop interrupts the writes that wait for space.
-					if err := n.servers[member].Stop(); err != nil {
+					if err := member.Shutdown(); err != nil {
 						require.ErrorContains(t, err, "is full")
 					}
 				}
 				for _, member := range n.gateways {
-					n.environment.FS = disks[member]
-					server := devnettest.StartServer(t.Context(), member.Role, member.Config, n.environment, gateway.Setup)
-					t.Cleanup(func() { _ = server.Stop() })
-					if n.servers[member] = server; server.Runtime == nil {
-						t.Fatalf("start %s: %v", member.Name, server.Stop())
-					}
+					member.Start()
 				}
 			}
 			restartGateways()
@@ -147,7 +143,7 @@ func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
 		})
 	}
 	for _, member := range n.gateways {
-		n.stopNode(member)
+		member.Stop()
 	}
 	segmentName := fmt.Sprintf("history/bids/%012d", round)
 	segment := requireValue(os.ReadFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName)))(t)
@@ -155,7 +151,7 @@ func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
 		for _, name := range []string{segmentName, "history/ids"} {
 			require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, name)))
 		}
-		n.startNode(member)
+		member.Start()
 	}
 	for _, member := range n.gateways {
 		n.waitForProblem(member, "accepts no bids", true)
@@ -175,7 +171,7 @@ func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
 	requireValue(n.exchange.OpenRound(n.ctx, round))(t)
 	var strayPaths []string
 	for _, member := range n.GetNodes() {
-		n.stopNode(member)
+		member.Stop()
 		require.NoError(t, filepath.WalkDir(member.Config.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.IsDir() {
 				for _, name := range []string{".snapshot/hourly.0/file", "lost+found/file", "copy.tmp-1/file", ".DS_Store"} {
@@ -189,7 +185,7 @@ func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
 		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("stray"), 0o600)))
 	}
 	for _, member := range n.GetNodes() {
-		n.startNode(member)
+		member.Start()
 	}
 	// This round is late enough for the nodes' background tasks to have run.
 	lateRound := requireValue(n.client.FindRoundAfter(n.ctx, 20))(t)

@@ -18,23 +18,23 @@ func TestSyncReturnsNothingOfAFutureRound(t *testing.T) {
 	c := startCluster(t, time.Hour)
 	target, peer := c.keypers[0], c.keypers[1]
 	// Without the registry no further round falls due, but the target keeps its saved key shares.
-	c.waitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
+	c.WaitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
 	due := c.getTrigger() + 1
-	c.waitUntil("an attestation, which needs the registry's clock", func() (found bool) {
+	c.WaitUntil("an attestation, which needs the registry's clock", func() (found bool) {
 		_, found = c.getAttestation(target, due)
 		return found
 	})
-	c.stop(c.registry)
+	c.registry.Stop()
 
 	request, err := proto.Marshal(&peerpb.RoundRangeRequest{FirstRound: uint64(due), Count: rangesync.MaxRequestRounds})
-	c.require(err)
-	encoded, err := peer.server.Runtime.Mesh.Call(c.ctx, target.Identity, transport.KindFetchReleases, request)
-	c.require(err)
+	require.NoError(c.t, err)
+	encoded, err := peer.Server.Runtime.Mesh.Call(c.ctx, target.Identity, transport.KindFetchReleases, request)
+	require.NoError(c.t, err)
 	var response peerpb.ReleaseBatch
-	c.require(proto.Unmarshal(encoded, &response))
+	require.NoError(c.t, proto.Unmarshal(encoded, &response))
 	attestations, err := c.observer.FetchAttestations(c.ctx, target.Identity, due, rangesync.MaxRequestRounds)
-	c.require(err)
-	triggered := network.Round(c.readMetric(target, "tuvalo_triggered_round", ""))
+	require.NoError(c.t, err)
+	triggered := network.Round(c.readMetric(target, "tuvalo_triggered_round"))
 	require.NotEmpty(t, response.GetReleases())
 	for _, release := range response.GetReleases() {
 		require.LessOrEqual(t, network.Round(release.GetRound()), triggered)

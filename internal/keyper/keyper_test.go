@@ -30,17 +30,17 @@ func (c *testCluster) requireHistory(target *testNode, last network.Round) netwo
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	stream, err := c.newRoundClient(target).WatchRounds(ctx, connect.NewRequest(&tuvalov1.WatchRoundsRequest{FirstRound: uint64(first)}))
-	c.require(err)
+	require.NoError(c.t, err)
 	for next := first; next <= last; {
 		if !stream.Receive() {
 			c.t.Fatalf("%s: stream ended before round %d: %v", target.Name, next, stream.Err())
 		}
 		for _, actual := range convert.Map(stream.Msg().Releases, new(convert.Reader).ReadRelease) {
 			expected, err := c.observer.WaitRelease(ctx, next)
-			c.require(err)
+			require.NoError(c.t, err)
 			entry, err := c.follower.FetchEntry(ctx, next)
-			c.require(err)
-			c.require(proof.VerifyRelease(c.follower.GetChain(), entry, &actual))
+			require.NoError(c.t, err)
+			require.NoError(c.t, proof.VerifyRelease(c.follower.GetChain(), entry, &actual))
 			if key, err := c.observer.WaitKey(ctx, next); err != nil || actual != expected || key != expected.Key {
 				c.t.Fatalf("%s: got %+v, expected %+v with key %s (%v)", target.Name, actual, expected, key, err)
 			}
@@ -55,28 +55,28 @@ func TestOutageAndPowerLossAcrossKeyChanges(t *testing.T) {
 	c := startCluster(t, 2*time.Second)
 	attested := c.waitForRounds(3)
 	var sent network.Attestation
-	c.waitUntil("attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], attested); return found })
+	c.WaitUntil("attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], attested); return found })
 
 	for _, target := range c.keypers {
-		survived := target.disk.LosePowerKeeping(0)
-		c.stop(target)
-		target.disk = survived
+		survived := target.getDisk().LosePowerKeeping(0)
+		target.Stop()
+		target.Environment.FS = survived
 	}
 	firstOutageRound := c.waitForTriggers(2)
-	c.start(c.keypers[0])
-	c.start(c.keypers[1])
+	c.keypers[0].Start()
+	c.keypers[1].Start()
 	last := c.waitForTriggers(45)
 	if released := c.observer.GetReleasedThrough(); released >= firstOutageRound {
 		t.Fatalf("round %d was released by 2 keypers", released)
 	}
-	c.start(c.keypers[3])
+	c.keypers[3].Start()
 	c.requireHistory(c.keypers[0], last)
 	c.requireHistory(c.keypers[3], last)
 	saved, err := c.observer.FetchAttestations(c.ctx, c.keypers[0].Identity, attested, 1)
 	if err != nil || saved[attested] != sent {
 		t.Fatalf("attestation after the power loss is %+v (%v), but %+v was sent", saved, err, sent)
 	}
-	c.waitUntil("late attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], firstOutageRound); return found })
+	c.WaitUntil("late attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], firstOutageRound); return found })
 	if earliest := c.follower.GetChain().Genesis.GetTriggerTime(last - 1); sent.GetHeldAt().Before(earliest) || sent.GetHeldAt().After(time.Now()) {
 		t.Fatalf("round %d is attested at %v, expected %v or later", firstOutageRound, sent.GetHeldAt(), earliest)
 	}
@@ -86,16 +86,16 @@ func TestWipedKeyperBackfillsAndAttestsWithoutKeyShares(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2*time.Second)
 	target := c.keypers[2]
-	c.stop(target)
-	target.disk = faultfs.NewCrashFS(2)
+	target.Stop()
+	target.Environment.FS = faultfs.NewCrashFS(2)
 	last := c.waitForRounds(50)
-	c.start(target)
+	target.Start()
 	first := c.requireHistory(target, last)
 	for round := first; round <= last; round++ {
 		var attestation network.Attestation
-		c.waitUntil("attestation", func() (found bool) { attestation, found = c.getAttestation(target, round); return found })
+		c.WaitUntil("attestation", func() (found bool) { attestation, found = c.getAttestation(target, round); return found })
 		release, err := c.observer.WaitRelease(c.ctx, round)
-		c.require(err)
+		require.NoError(c.t, err)
 		if chain := c.follower.GetChain(); attestation.Keyper != 2 || !attestation.Verify(chain.ID, chain.GetLatestRoster(), &release) {
 			t.Fatalf("invalid attestation %+v of round %d", attestation, round)
 		}
@@ -104,7 +104,7 @@ func TestWipedKeyperBackfillsAndAttestsWithoutKeyShares(t *testing.T) {
 	if count := c.readMetric(target, "tuvalo_key_shares_computed_total", "on_demand"); count > float64(c.getTrigger()-last) {
 		t.Fatalf("%v key shares were computed on demand in %d rounds", count, c.getTrigger()-last)
 	}
-	c.stop(c.keypers[0])
+	c.keypers[0].Stop()
 	c.waitForRounds(3)
 }
 
@@ -112,12 +112,12 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, time.Hour)
 	target := c.keypers[0]
-	c.stop(c.keypers[3])
-	c.waitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
+	c.keypers[3].Stop()
+	c.WaitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
 	blocked := make(chan struct{})
 	unblock := sync.OnceFunc(func() { close(blocked) })
 	defer unblock()
-	target.disk.SetHook(func(operation errorfs.Op) error {
+	target.getDisk().SetHook(func(operation errorfs.Op) error {
 		if faultfs.IsSync(operation) {
 			<-blocked
 		}
@@ -125,7 +125,7 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	})
 	unsaved := c.waitForTriggers(2)
 	_, err := c.observer.WaitRelease(c.ctx, unsaved)
-	c.require(err)
+	require.NoError(c.t, err)
 	// The lead cannot exceed the number of key shares that were ever computed ahead.
 	aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
 	beyondSaved := c.waitForTriggers(network.Round(aheadCount) + 2)
@@ -135,18 +135,18 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	}
 	unblock()
 	c.requireHistory(target, beyondSaved)
-	c.waitUntil("attestation", func() (found bool) { _, found = c.getAttestation(target, unsaved); return found })
+	c.WaitUntil("attestation", func() (found bool) { _, found = c.getAttestation(target, unsaved); return found })
 
-	target.disk.SetHook(func(operation errorfs.Op) error {
+	target.getDisk().SetHook(func(operation errorfs.Op) error {
 		if faultfs.IsSync(operation) {
 			return syscall.EIO
 		}
 		return nil
 	})
-	if err := target.server.Wait(); !errors.Is(err, syscall.EIO) {
+	if err := target.Server.Wait(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("after a failed fsync the keyper exited with %v", err)
 	}
-	target.server = nil
+	require.ErrorIs(t, target.Shutdown(), syscall.EIO)
 }
 
 func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
@@ -154,15 +154,15 @@ func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
 	const outageRounds = 60
 	c := startCluster(t, time.Hour)
 	target := c.keypers[0]
-	c.stop(c.keypers[3])
+	c.keypers[3].Stop()
 	firstRound, _ := c.follower.GetScheduledRange()
-	c.waitUntil("a lead of three times the outage", func() bool {
+	c.WaitUntil("a lead of three times the outage", func() bool {
 		aheadCount := c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead")
 		return firstRound+network.Round(aheadCount) >= c.getTrigger()+3*outageRounds
 	})
-	c.stop(target)
+	target.Stop()
 	last := c.waitForTriggers(outageRounds)
-	c.start(target)
+	target.Start()
 	_, err := c.observer.WaitRelease(c.ctx, last)
 	require.NoError(t, err)
 	require.Zero(t, c.readMetric(target, "tuvalo_key_shares_computed_total", "on_demand"))
@@ -172,20 +172,20 @@ func TestScrubberRepairsDamagedRecords(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, time.Hour)
 	target, last := c.keypers[1], c.waitForRounds(20)
-	c.waitUntil("attestation", func() (found bool) { _, found = c.getAttestation(target, last); return found })
-	c.stop(target)
-	directory := target.disk.PathJoin(target.Config.DataDirectory, "rounds")
-	names, err := target.disk.List(directory)
-	c.require(err)
+	c.WaitUntil("attestation", func() (found bool) { _, found = c.getAttestation(target, last); return found })
+	target.Stop()
+	directory := target.getDisk().PathJoin(target.Config.DataDirectory, "rounds")
+	names, err := target.getDisk().List(directory)
+	require.NoError(c.t, err)
 	release, err := c.observer.WaitRelease(c.ctx, last)
-	c.require(err)
+	require.NoError(c.t, err)
 	for _, name := range names {
-		c.require(faultfs.RewriteFile(target.disk, target.disk.PathJoin(directory, name), func(data []byte) []byte {
+		require.NoError(c.t, faultfs.RewriteFile(target.getDisk(), target.getDisk().PathJoin(directory, name), func(data []byte) []byte {
 			return []byte(strings.Replace(string(data), string(release.Key[:]), string(release.Signature[:]), 1))
 		}))
 	}
-	c.start(target)
-	c.waitUntil("detection", func() bool { return c.readMetric(target, "tuvalo_round_log_damaged_total", "") == 1 })
+	target.Start()
+	c.WaitUntil("detection", func() bool { return c.readMetric(target, "tuvalo_round_log_damaged_total") == 1 })
 	c.requireHistory(target, last)
 }
 
@@ -219,7 +219,7 @@ func TestRoundServiceErrorsAndReports(t *testing.T) {
 	if err != nil || latest.Msg.Release.Round < uint64(coming) {
 		t.Errorf("latest round: %v, %v", latest, err)
 	}
-	c.waitUntil("a complete report", func() bool {
+	c.WaitUntil("a complete report", func() bool {
 		for _, report := range c.observer.GetReports(10) {
 			if report.Released && report.Latency > 0 && report.Arrivals[c.keypers[1].Identity] == releasedriver.ArrivalKeyShare|releasedriver.ArrivalSignatureShare|releasedriver.ArrivalAttestation {
 				return c.observer.GetStatus().CountSpareKeypers() == 1
@@ -233,7 +233,7 @@ func TestRoundServiceErrorsAndReports(t *testing.T) {
 // clients, and rises whenever a node first uses a lane to a peer.
 func (c *testCluster) countGoroutines() (count int) {
 	var stacks strings.Builder
-	c.require(pprof.Lookup("goroutine").WriteTo(&stacks, 2))
+	require.NoError(c.t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
 	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
 		if !strings.Contains(stack, "internal/node/transport.") && !strings.Contains(stack, "releasedriver.(*Releaser).update.") {
 			count++
@@ -255,10 +255,10 @@ func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	var streams []*connect.ServerStreamForClient[tuvalov1.WatchRoundsResponse]
 	for range streamCount {
 		stream, err := client.WatchRounds(ctx, connect.NewRequest(&tuvalov1.WatchRoundsRequest{}))
-		c.require(err)
+		require.NoError(c.t, err)
 		streams = append(streams, stream)
 	}
-	c.waitUntil("open streams", func() bool { return c.readMetric(target, "tuvalo_round_requests_open", "") == streamCount })
+	c.WaitUntil("open streams", func() bool { return c.readMetric(target, "tuvalo_round_requests_open") == streamCount })
 	c.requireHistory(target, c.waitForRounds(5))
 	if count := c.countGoroutines(); count < streamCount {
 		t.Fatalf("counted %d goroutines with %d open streams", count, streamCount)
@@ -267,7 +267,7 @@ func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	for _, stream := range streams {
 		_ = stream.Close()
 	}
-	c.waitUntil("the streams' end", func() bool {
-		return c.readMetric(target, "tuvalo_round_requests_open", "") == 0 && c.countGoroutines() < goroutineCount+streamCount/20
+	c.WaitUntil("the streams' end", func() bool {
+		return c.readMetric(target, "tuvalo_round_requests_open") == 0 && c.countGoroutines() < goroutineCount+streamCount/20
 	})
 }

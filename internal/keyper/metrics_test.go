@@ -10,7 +10,7 @@ func TestSpareKeyperMetricFallsBelowZero(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, time.Hour)
 	for index, expected := range []float64{1, 0, -1} {
-		c.waitUntil(fmt.Sprint(expected, " spare keypers"), func() bool { return c.readMetric(c.keypers[3], "tuvalo_spare_keypers", "") == expected })
-		c.stop(c.keypers[index])
+		c.WaitUntil(fmt.Sprint(expected, " spare keypers"), func() bool { return c.readMetric(c.keypers[3], "tuvalo_spare_keypers") == expected })
+		c.keypers[index].Stop()
 	}
 }

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -30,20 +28,16 @@ type testNetwork struct {
 }
 
 func startNetwork(t testing.TB) *testNetwork {
-	cluster := devnettest.Open(t, devnet.Options{
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
 		KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: time.Second, EpochDuration: time.Minute,
-		Configure: func(_ string, _ network.Role, config *node.Config) { config.LogLevel = slog.LevelError },
 	})
-	n := &testNetwork{Cluster: cluster}
+	n := &testNetwork{Cluster: cluster.Cluster}
+	cluster.GetNodes(network.RoleKeyper)[3].Setup = func(runtime *node.Runtime) error { n.peer = runtime; return nil }
+	cluster.StartNodes()
 	for _, role := range network.Roles {
-		n.servers = append(n.servers, cluster.GetNodes(role)[0])
-		for index, member := range cluster.GetNodes(role) {
-			setup, config := cli.NodeSetups[role], member.Config
-			config.Bootstrap = role != network.RoleKeyper
-			if index == 3 {
-				setup = func(runtime *node.Runtime) error { n.peer = runtime; return nil }
-			}
-			server := devnettest.RequireServer(t, role, config, node.NewEnvironment(), setup)
+		n.servers = append(n.servers, n.GetNodes(role)[0])
+		for _, member := range cluster.GetNodes(role) {
+			server := member.Server
 			go func() {
 				if err := server.Wait(); err != nil {
 					panic(member.Name + " stopped: " + err.Error()) // A fuzz target may not report from here.
@@ -51,13 +45,10 @@ func startNetwork(t testing.TB) *testNetwork {
 			}()
 		}
 	}
-	var err error
-	n.client, err = cluster.NewClient()
-	require.NoError(t, err)
-	t.Cleanup(n.client.Close)
+	n.client, _ = devnettest.Connect(t, n.Cluster)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	_, err = n.client.GetLatestRelease(ctx)
+	_, err := n.client.GetLatestRelease(ctx)
 	require.NoError(t, err)
 	return n
 }

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -44,6 +43,7 @@ const (
 // cluster runs registry nodes, keypers without a releaser and a gateway without
 // a bid log in one process, over real TLS connections and in-memory disks.
 type cluster struct {
+	wait.Waiter
 	t                             *testing.T
 	directory                     string
 	genesis                       *network.Genesis
@@ -91,6 +91,7 @@ type testNode struct {
 
 func newCluster(t *testing.T, registryCount, keyperCount int, epochRounds uint64) *cluster {
 	c := &cluster{t: t, directory: t.TempDir(), listeners: map[string]string{}}
+	c.Waiter = wait.Waiter{Test: t, Timeout: waitTimeout, DescribeState: c.describeNodes}
 	c.registries, c.keypers, c.gateways = c.addNodes(network.RoleRegistry, registryCount), c.addNodes(network.RoleKeyper, keyperCount), c.addNodes(network.RoleGateway, 1)
 	c.exchange = c.addNodes(network.RoleGateway, 1)[0].keys
 	c.genesis = &network.Genesis{
@@ -263,15 +264,7 @@ func (n *testNode) hasShare(entry *network.ScheduleEntry) bool {
 }
 
 func (n *testNode) readMetric(name string) float64 {
-	families, err := n.runtime.Metrics.(prometheus.Gatherer).Gather()
-	require.NoError(n.cluster.t, err)
-	for _, family := range families {
-		if family.GetName() == name {
-			return family.GetMetric()[0].GetCounter().GetValue() + family.GetMetric()[0].GetGauge().GetValue()
-		}
-	}
-	n.cluster.t.Fatalf("%s has no metric %s", n.member.Name, name)
-	return 0
+	return devnettest.RequireRuntimeMetric(n.cluster.t, n.runtime, name)
 }
 
 func (n *testNode) newRosterClient() tuvalov1connect.RosterServiceClient {
@@ -280,22 +273,19 @@ func (n *testNode) newRosterClient() tuvalov1connect.RosterServiceClient {
 	return tuvalov1connect.NewRosterServiceClient(server.Client(), server.URL)
 }
 
-func (c *cluster) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	if err := wait.Poll(waitTimeout, wait.NewCheck(description, condition)); err != nil {
-		for _, n := range c.nodes {
-			if n.server != nil {
-				c.t.Log(n.runtime.GetStatus())
-			}
+func (c *cluster) describeNodes() (description string) {
+	for _, n := range c.nodes {
+		if n.server != nil {
+			description += fmt.Sprintln(n.runtime.GetStatus())
 		}
-		c.t.Fatal(err)
 	}
+	return description
 }
 
 // waitForEpochAfter returns the gateway's last entry once its epoch is above epoch.
 func (c *cluster) waitForEpochAfter(epoch network.Epoch) (entry *network.ScheduleEntry) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprintf("an epoch after %d is scheduled", epoch), func() bool {
+	c.WaitUntil(fmt.Sprintf("an epoch after %d is scheduled", epoch), func() bool {
 		entry = c.gateways[0].getLastEntry()
 		return entry != nil && entry.Assignment.Epoch > epoch
 	})
@@ -316,7 +306,7 @@ func (c *cluster) waitForSecondEpoch() *network.ScheduleEntry {
 func (c *cluster) waitForShares(entry *network.ScheduleEntry, keypers ...*testNode) {
 	c.t.Helper()
 	for _, n := range keypers {
-		c.waitUntil(fmt.Sprintf("%s has its share of epoch %d", n.member.Name, entry.Assignment.Epoch), func() bool { return n.hasShare(entry) })
+		c.WaitUntil(fmt.Sprintf("%s has its share of epoch %d", n.member.Name, entry.Assignment.Epoch), func() bool { return n.hasShare(entry) })
 	}
 }
 
@@ -333,7 +323,7 @@ func (c *cluster) setDurableLimit(limit uint64) {
 func (c *cluster) waitForTriggers(n *testNode) {
 	c.t.Helper()
 	round := c.genesis.GetDueRound(time.Now()) + 2
-	c.waitUntil(fmt.Sprintf("%s has a trigger for round %d", n.member.Name, round), func() bool { return n.getTriggeredRound() >= round })
+	c.WaitUntil(fmt.Sprintf("%s has a trigger for round %d", n.member.Name, round), func() bool { return n.getTriggeredRound() >= round })
 }
 
 // These methods implement epochkeys.Releases for a node that releases each round at its trigger.

@@ -54,7 +54,7 @@ func TestSharesAreErasedOnlyAfterAThresholdHoldsTheReleases(t *testing.T) {
 	}
 	c.keypers[2].durableLimit.Store(math.MaxUint64)
 	for _, n := range c.keypers {
-		c.waitUntil("the share is erased", func() bool {
+		c.WaitUntil("the share is erased", func() bool {
 			return !n.hasShare(first) && !slices.Contains(n.listStoredShares(), first.Assignment.Epoch)
 		})
 	}
@@ -83,7 +83,7 @@ func TestScheduleSurvivesAWipedAndThenARestartedRegistry(t *testing.T) {
 	before := c.waitForEpochAfter(2)
 	wipeNodes(c.registries[0])
 	startNodes(c.registries[0])
-	c.waitUntil("the wiped node votes", func() bool { return c.registries[0].runtime.GetStatus().GetRaftState() == "follower" })
+	c.WaitUntil("the wiped node votes", func() bool { return c.registries[0].runtime.GetStatus().GetRaftState() == "follower" })
 
 	wipeNodes(c.gateways...)
 	stopNodes(c.registries...)
@@ -102,7 +102,7 @@ func TestEpochIsExtendedBelowTheThresholdAndTheDKGResumes(t *testing.T) {
 	c.waitForEpochAfter(0)
 	stopNodes(c.keypers[2:]...)
 	outageEnd := c.gateways[0].getLastEntry().Assignment.LastRound + 30
-	c.waitUntil("the schedule is extended", func() bool { return c.gateways[0].getLastEntry().Assignment.LastRound > outageEnd })
+	c.WaitUntil("the schedule is extended", func() bool { return c.gateways[0].getLastEntry().Assignment.LastRound > outageEnd })
 	extended := c.gateways[0].getLastEntry().Assignment.Epoch
 	c.holdErasure()
 	startNodes(c.keypers[2])
@@ -137,7 +137,7 @@ func TestKeyperCannotPostTheLeadersCommands(t *testing.T) {
 	c.startAll()
 	entry := c.waitForSecondEpoch()
 	keyper, target, epoch := c.keypers[0].runtime, c.registries[0].member.Identity, entry.Assignment.Epoch
-	c.waitUntil("the keyper is connected", func() bool { return keyper.Mesh.IsConnected(target) })
+	c.WaitUntil("the keyper is connected", func() bool { return keyper.Mesh.IsConnected(target) })
 	for _, command := range []*peerpb.RegistryCommand{
 		{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: dkg.NewSession(keyper.Chain.ID, epoch, entry.Epoch.Roster).NewLeaderEntry(dkg.KindAbort).Bytes()}},
 		{Kind: &peerpb.RegistryCommand_StartDkg{StartDkg: uint64(epoch + 1)}},
@@ -169,7 +169,7 @@ func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 				return nil
 			})
 			startNodes(c.registries[0], c.keypers[1], c.gateways[0])
-			c.waitUntil("the keyper has failed or finished", func() bool { return faulty.server.HasExited() || faulty.follower.GetEntryCount() > 0 })
+			c.WaitUntil("the keyper has failed or finished", func() bool { return faulty.server.HasExited() || faulty.follower.GetEntryCount() > 0 })
 			_ = faulty.server.Stop() // The injected failure may have stopped it.
 			isReached = operationCount.Load() >= failingIndex
 
@@ -194,7 +194,7 @@ func TestRegistryStopsCheckingAFloodOfPosts(t *testing.T) {
 	encoded, err := proto.Marshal(&peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: entry}})
 	require.NoError(t, err)
 	c.waitForEpochAfter(0)
-	c.waitUntil("a post is refused for its rate", func() bool {
+	c.WaitUntil("a post is refused for its rate", func() bool {
 		_, err := c.keypers[0].runtime.Mesh.Call(t.Context(), c.registries[0].member.Identity, transport.KindBoardPost, encoded)
 		return err != nil && strings.Contains(err.Error(), "rate limit")
 	})

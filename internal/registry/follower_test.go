@@ -53,7 +53,7 @@ func formatEntryFileName(index uint64) string {
 
 func (c *cluster) waitForEntryFile(n *testNode, index uint64) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprintf("%s has stored entry %d", n.member.Name, index), func() bool {
+	c.WaitUntil(fmt.Sprintf("%s has stored entry %d", n.member.Name, index), func() bool {
 		_, err := n.runtime.Data.ReadFile(formatEntryFileName(index))
 		return err == nil
 	})
@@ -87,7 +87,7 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 	startNodes(source)
 	c.importHistory(source, entryCount)
 	startNodes(target)
-	c.waitUntil("the newest entry is known", func() bool { return target.follower.GetEntryCount() == entryCount })
+	c.WaitUntil("the newest entry is known", func() bool { return target.follower.GetEntryCount() == entryCount })
 	c.requireEntry(target, 200)
 	c.waitForEntryFile(target, entryCount-1)
 
@@ -95,11 +95,11 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 		stopNodes(target)
 		require.NoError(t, faultfs.FlipBit(target.fs, "/data/"+name, 20))
 		startNodes(target)
-		c.waitUntil("the newest entry is known", func() bool { return target.follower.GetEntryCount() == entryCount })
+		c.WaitUntil("the newest entry is known", func() bool { return target.follower.GetEntryCount() == entryCount })
 		for _, index := range []uint64{0, 1, entryCount / 2, entryCount - 1} {
 			c.requireEntry(target, index)
 		}
-		c.waitUntil(name+" is repaired", func() bool { _, err := target.runtime.Data.ReadFile(name); return err == nil })
+		c.WaitUntil(name+" is repaired", func() bool { _, err := target.runtime.Data.ReadFile(name); return err == nil })
 	}
 
 	stopNodes(source, target)
@@ -151,7 +151,7 @@ func TestOwnLookupDoesNotQueueBehindAClientsLookup(t *testing.T) {
 		entry, err := n.follower.GetEntry(getFirstRound(50))
 		isFound.Store(err == nil && entry.Assignment.Index == 50)
 	})
-	c.waitUntil("the node's own lookup has returned entry 50", isFound.Load)
+	c.WaitUntil("the node's own lookup has returned entry 50", isFound.Load)
 }
 
 func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
@@ -206,7 +206,7 @@ func TestCallFailsOverFromASilentPeer(t *testing.T) {
 		<-ctx.Done()
 		return nil, errors.New("silent")
 	})
-	c.waitUntil("the peers are connected", func() bool {
+	c.WaitUntil("the peers are connected", func() bool {
 		return !slices.ContainsFunc(peers, func(peer network.Identity) bool { return !caller.runtime.Mesh.IsConnected(peer) })
 	})
 	var answerer network.Identity

@@ -29,7 +29,7 @@ func (c *cluster) waitForTakeover() network.Round {
 	c.t.Helper()
 	gateway := c.gateways[0]
 	version := gateway.follower.GetChain().GetLatestRoster().Version
-	c.waitUntil("the new committee has an epoch", func() bool { return gateway.getLastEntry().Epoch.Roster.Version == version })
+	c.WaitUntil("the new committee has an epoch", func() bool { return gateway.getLastEntry().Epoch.Roster.Version == version })
 	entry := gateway.getLastEntry()
 	for entry.Epoch.Roster.Version == version {
 		var err error
@@ -51,7 +51,7 @@ func (c *cluster) requireErasureWaits(lastRound network.Round) {
 	c.t.Helper()
 	for _, n := range c.keypers {
 		expectedCount := n.refusedCheckCount.Load() + 5
-		c.waitUntil(fmt.Sprintf("%s has repeated the refused check", n.member.Name), func() bool {
+		c.WaitUntil(fmt.Sprintf("%s has repeated the refused check", n.member.Name), func() bool {
 			if erased := c.gateways[0].follower.GetErasure().LastRound; erased >= lastRound {
 				c.t.Fatalf("the epochs are erased through round %d, although round %d is not archived", erased, n.unarchivedRound.Load())
 			}
@@ -62,7 +62,7 @@ func (c *cluster) requireErasureWaits(lastRound network.Round) {
 
 func (c *cluster) waitForErasure(lastRound network.Round) {
 	c.t.Helper()
-	c.waitUntil(fmt.Sprintf("round %d is erased", lastRound), func() bool { return c.gateways[0].follower.GetErasure().LastRound >= lastRound })
+	c.WaitUntil(fmt.Sprintf("round %d is erased", lastRound), func() bool { return c.gateways[0].follower.GetErasure().LastRound >= lastRound })
 }
 
 func TestRetirementWaitsForTheArchiveFor48Hours(t *testing.T) {

@@ -33,7 +33,7 @@ func (c *cluster) changeRoster(via *testNode, keypers, registries []*testNode) {
 	client, roster := via.newRosterClient(), c.buildRoster(keypers, registries)
 	for _, n := range c.keypers {
 		request := connect.NewRequest(&tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(roster), Approval: c.signRoster(n.keys, &roster)})
-		c.waitUntil("the approval is accepted", func() bool {
+		c.WaitUntil("the approval is accepted", func() bool {
 			_, err := client.ProposeRoster(c.t.Context(), request)
 			if connect.CodeOf(err) != connect.CodeUnavailable {
 				require.NoError(c.t, err)
@@ -41,7 +41,7 @@ func (c *cluster) changeRoster(via *testNode, keypers, registries []*testNode) {
 			return err == nil
 		})
 	}
-	c.waitUntil("the roster is followed", func() bool { return c.gateways[0].follower.GetChain().GetLatestRoster().Version == roster.Version })
+	c.WaitUntil("the roster is followed", func() bool { return c.gateways[0].follower.GetChain().GetLatestRoster().Version == roster.Version })
 	c.keypers = keypers
 }
 
@@ -94,24 +94,24 @@ func TestMostlyNewCommitteeTakesOverAndTheOldOneIsDropped(t *testing.T) {
 	startNodes(added...)
 	c.waitForEpochAfter(0)
 	c.changeRoster(c.registries[1], append(added, old[0]), c.registries)
-	c.waitUntil("the new committee has an epoch", func() bool { return c.gateways[0].getLastEntry().Epoch.Roster.Version == 1 })
+	c.WaitUntil("the new committee has an epoch", func() bool { return c.gateways[0].getLastEntry().Epoch.Roster.Version == 1 })
 	c.waitForShares(c.gateways[0].getLastEntry(), c.keypers...)
 
 	removed := old[1]
-	c.waitUntil("the old member is a peer of the new ones", func() bool { return added[0].runtime.Mesh.IsConnected(removed.member.Identity) })
+	c.WaitUntil("the old member is a peer of the new ones", func() bool { return added[0].runtime.Mesh.IsConnected(removed.member.Identity) })
 	// The old committee's votes may erase its earlier epochs, but not its last one.
 	for _, n := range old {
 		n.durableLimit.Store(math.MaxUint64)
 	}
-	c.waitUntil("one share is left", func() bool { return len(removed.listStoredShares()) <= 1 })
+	c.WaitUntil("one share is left", func() bool { return len(removed.listStoredShares()) <= 1 })
 	c.waitForEpochAfter(c.gateways[0].getLastEntry().Assignment.Epoch + 4)
 	if shares := removed.listStoredShares(); len(shares) != 1 {
 		t.Fatalf("the old member has the shares of epochs %v before the new committee holds the history, expected one", shares)
 	}
 	c.setDurableLimit(math.MaxUint64)
-	c.waitUntil("the old member has erased its shares", func() bool { return len(removed.listStoredShares()) == 0 })
+	c.WaitUntil("the old member has erased its shares", func() bool { return len(removed.listStoredShares()) == 0 })
 	for _, n := range slices.Concat(c.registries, c.keypers, c.gateways) {
-		c.waitUntil("the old member is dropped", func() bool { return !removed.runtime.Mesh.IsConnected(n.member.Identity) })
+		c.WaitUntil("the old member is dropped", func() bool { return !removed.runtime.Mesh.IsConnected(n.member.Identity) })
 	}
 }
 
@@ -127,7 +127,7 @@ func TestRegistryMajorityIsReplacedWhileAKeyperIsAway(t *testing.T) {
 		registries[index] = added
 		startNodes(added)
 		c.changeRoster(removed, c.keypers, registries)
-		c.waitUntil("the new node votes", func() bool {
+		c.WaitUntil("the new node votes", func() bool {
 			return slices.Contains([]string{"leader", "follower"}, added.runtime.GetStatus().GetRaftState())
 		})
 		stopNodes(removed)

@@ -42,7 +42,7 @@ func TestOneWrongClockAndOneStoppedNodeDisturbNoTrigger(t *testing.T) {
 	c.registries[1].clockOffset.Store(int64(30 * time.Second))
 	c.gateways[0].clockOffset.Store(int64(-time.Hour))
 	startNodes(slices.Concat(c.registries[:4], c.gateways)...)
-	c.waitUntil("the clocks are sampled", func() bool { return c.registries[1].readMetric("tuvalo_clock_offset_seconds") > 29 })
+	c.WaitUntil("the clocks are sampled", func() bool { return c.registries[1].readMetric("tuvalo_clock_offset_seconds") > 29 })
 	c.waitForTriggers(c.gateways[0])
 	c.registries[1].clockOffset.Store(int64(-30 * time.Second))
 	c.checkTriggersAndProbes(c.gateways[0])
@@ -75,7 +75,7 @@ func TestKeyperCutOffFromTheRegistryFollowsThroughItsPeers(t *testing.T) {
 	c.block(func(from, to *testNode) bool { return from == isolated && to.role != network.RoleKeyper })
 	c.startAll()
 	entry := c.waitForEpochAfter(2)
-	c.waitUntil("the schedule is relayed", func() bool { return isolated.follower.GetEntryCount() > entry.Assignment.Index })
+	c.WaitUntil("the schedule is relayed", func() bool { return isolated.follower.GetEntryCount() > entry.Assignment.Index })
 	c.waitForTriggers(isolated)
 }
 
@@ -88,14 +88,14 @@ func TestReplayedTriggersCostNoSignatureCheck(t *testing.T) {
 	old, _ := sender.follower.GetTrigger()
 	c.waitForTriggers(receiver)
 	stopNodes(c.registries...)
-	c.waitUntil("the sender is connected", func() bool { return sender.runtime.Mesh.IsConnected(receiver.member.Identity) })
+	c.WaitUntil("the sender is connected", func() bool { return sender.runtime.Mesh.IsConnected(receiver.member.Identity) })
 
 	const replayCount = 1000
 	verified, dropped := receiver.readMetric("tuvalo_ticks_verified_total"), receiver.readMetric("tuvalo_ticks_dropped_total")
 	for range replayCount {
 		sender.runtime.Mesh.Send(receiver.member.Identity, transport.KindTicks, old.Encode())
 	}
-	c.waitUntil("the replays are dropped", func() bool { return receiver.readMetric("tuvalo_ticks_dropped_total") >= dropped+2*replayCount })
+	c.WaitUntil("the replays are dropped", func() bool { return receiver.readMetric("tuvalo_ticks_dropped_total") >= dropped+2*replayCount })
 	// The registry's last ticks may still have been in flight.
 	if count := receiver.readMetric("tuvalo_ticks_verified_total") - verified; count > replayCount/10 {
 		t.Fatalf("%v signature checks during %d replays", count, replayCount)

@@ -46,6 +46,7 @@ type testNode struct {
 
 // cluster runs Groups on crashable disks, in a synctest bubble.
 type cluster struct {
+	wait.Waiter
 	t         *testing.T
 	network   *testNetwork
 	nodes     []*testNode
@@ -80,6 +81,7 @@ func listMembers(indexes ...int) (members []Member) {
 func runStoppedCluster(t *testing.T, voterCount int, seed uint64, test func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, network: newTestNetwork(seed), bootstrap: true, acknowledged: map[uint64]string{}}
+		c.Waiter = wait.Waiter{Test: t, Timeout: time.Minute, DescribeState: c.describe}
 		c.newMachine = func() StateMachine { return &listMachine{} }
 		for index := range voterCount + 2 {
 			c.nodes = append(c.nodes, &testNode{disk: faultfs.NewCrashFS(seed + uint64(index))})
@@ -264,13 +266,6 @@ func pollCondition(timeout time.Duration, condition func() bool) bool {
 	return wait.Poll(timeout, wait.NewCheck("the condition", condition)) == nil
 }
 
-func (c *cluster) waitUntil(description string, condition func() bool) {
-	c.t.Helper()
-	if !pollCondition(time.Minute, condition) {
-		c.t.Fatalf("timeout: expected %s%s", description, c.describe())
-	}
-}
-
 // requireNever fails if condition holds within five seconds of fake time.
 func (c *cluster) requireNever(description string, condition func() bool) {
 	c.t.Helper()
@@ -291,14 +286,14 @@ func (c *cluster) findLeader(among ...int) int {
 
 func (c *cluster) waitLeader(among ...int) (leader int) {
 	c.t.Helper()
-	c.waitUntil("a leader", func() bool { leader = c.findLeader(among...); return leader >= 0 })
+	c.WaitUntil("a leader", func() bool { leader = c.findLeader(among...); return leader >= 0 })
 	return leader
 }
 
 // waitHealthy waits until every desired member has its role and follows one leader.
 func (c *cluster) waitHealthy() (leader int) {
 	c.t.Helper()
-	c.waitUntil("all members caught up", func() bool {
+	c.WaitUntil("all members caught up", func() bool {
 		leader = c.findLeader(c.listDesired()...)
 		return leader >= 0 && !slices.ContainsFunc(c.desired, func(member Member) bool {
 			status := c.getStatus(int(member.Identity[0]))
@@ -378,8 +373,8 @@ func (c *cluster) countMissing(list []string) (missingCount int) {
 func (c *cluster) checkConverged() (list []string) {
 	c.t.Helper()
 	c.waitHealthy()
-	c.waitUntil("a proposal to succeed", func() bool { _, _, err := c.tryPropose(c.listDesired()[0]); return err == nil })
-	c.waitUntil("equal applied indexes", func() bool {
+	c.WaitUntil("a proposal to succeed", func() bool { _, _, err := c.tryPropose(c.listDesired()[0]); return err == nil })
+	c.WaitUntil("equal applied indexes", func() bool {
 		indexes, hashes := map[uint64]bool{}, map[network.Hash]bool{}
 		for _, node := range c.listDesired() {
 			var err error

@@ -18,12 +18,12 @@ func TestCommitPathShowsDistanceAndLag(t *testing.T) {
 		slow, fast := c.listOthers(leader)[0], c.listOthers(leader)[1]
 		c.delayLogSyncs(slow, 3*maxLag)
 		c.propose(leader, 1)
-		c.waitUntil("a lag", func() bool { return c.getGroup(slow).GetCommitPath().IsLagging })
+		c.WaitUntil("a lag", func() bool { return c.getGroup(slow).GetCommitPath().IsLagging })
 		expected := CommitPath{LeaderRoundTrip: roundTrip, MajorityRoundTrip: roundTrip, AwaitedPeer: getTestIdentity(leader)}
 		require.Equal(c.t, expected, c.getGroup(fast).GetCommitPath())
 		require.Equal(c.t, CommitPath{MajorityRoundTrip: roundTrip, AwaitedPeer: getTestIdentity(fast)}, c.getGroup(leader).GetCommitPath())
 		c.nodes[slow].disk.SetHook(nil)
-		c.waitUntil("no lag", func() bool { return !c.getGroup(slow).GetCommitPath().IsLagging })
+		c.WaitUntil("no lag", func() bool { return !c.getGroup(slow).GetCommitPath().IsLagging })
 	})
 }
 

@@ -146,7 +146,7 @@ func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 			c.t.Errorf("failover took %v", elapsed)
 		}
 		c.nodes[leader].disk.SetHook(nil)
-		c.waitUntil("an answer", isAnswered.Load)
+		c.WaitUntil("an answer", isAnswered.Load)
 		c.checkConverged()
 	})
 }

@@ -31,7 +31,7 @@ func (c *cluster) readDirectoryFormat(index int) uint32 {
 
 func (c *cluster) waitActivated(format uint32, indexes ...int) {
 	for _, index := range indexes {
-		c.waitUntil("the format", func() bool { return c.getStatus(index).ActiveFormat == format && c.getStatus(index).CaughtUp })
+		c.WaitUntil("the format", func() bool { return c.getStatus(index).ActiveFormat == format && c.getStatus(index).CaughtUp })
 		require.EqualValues(c.t, format, c.readDirectoryFormat(index))
 		require.NoError(c.t, c.getGroup(index).View(func(state pebble.Reader) error {
 			_, closer, err := state.Get([]byte(formatKey))
@@ -106,7 +106,7 @@ func TestSettingsOfAnAbsentMemberOutlastRestarts(t *testing.T) {
 
 		c.kill(0, 1, 2, 3, 4)
 		c.start(0, 1, 2, 3)
-		c.waitUntil("the absent member's settings", func() bool {
+		c.WaitUntil("the absent member's settings", func() bool {
 			return slices.ContainsFunc(c.getGroup(0).GetMemberReports(), func(report MemberReport) bool {
 				return report.Identity == getTestIdentity(4) && string(report.Settings) == "b" && report.MaxFormat == 0
 			})

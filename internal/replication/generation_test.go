@@ -37,7 +37,7 @@ func TestNewerGenerationStopsAWorkingGroup(t *testing.T) {
 		claimed := Checkpoint{Generation: NewGeneration(0)}
 		for index := range 3 {
 			c.getGroup(index).SetWitnessed(claimed)
-			c.waitUntil("the fence", func() bool { return c.getStatus(index).IsFenced && !c.getStatus(index).CaughtUp })
+			c.WaitUntil("the fence", func() bool { return c.getStatus(index).IsFenced && !c.getStatus(index).CaughtUp })
 		}
 		c.requireNoLeader()
 		require.True(c.t, c.surveyReplicas(0).IsRolledBack(), "an abandoned claim allows another rebuild")
@@ -58,7 +58,7 @@ func TestRolledBackMajorityElectsNoLaggingSurvivor(t *testing.T) {
 		c.restore(2, second)
 		c.network.heal()
 		c.start(1, 2)
-		c.waitUntil("the end of an isolated leadership", func() bool { return !c.getStatus(0).IsLeader })
+		c.WaitUntil("the end of an isolated leadership", func() bool { return !c.getStatus(0).IsLeader })
 		c.requireNoLeader()
 		survey := c.surveyReplicas(1)
 		require.True(c.t, survey.IsRolledBack())

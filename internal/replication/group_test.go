@@ -95,7 +95,7 @@ func TestLogIsBoundedAndLaggingFollowerGetsSnapshot(t *testing.T) {
 		follower := c.listOthers(leader)[0]
 		c.kill(follower)
 		c.propose(leader, 600)
-		c.waitUntil("a compacted log", func() bool {
+		c.WaitUntil("a compacted log", func() bool {
 			c.propose(leader, 1)
 			return c.getGroup(leader).getReplica().raftLog.GetSize() < 2*testLimits.retainedBytes
 		})
@@ -135,7 +135,7 @@ func TestMembershipFollowsSetMembers(t *testing.T) {
 		requireMembers := func(members []Member) {
 			c.t.Helper()
 			c.setMembers(members)
-			c.waitUntil("exactly the desired members", func() bool {
+			c.WaitUntil("exactly the desired members", func() bool {
 				var applied *peerpb.ReplicationAppliedState
 				err := c.getGroup(kept[0]).View(func(state pebble.Reader) (err error) {
 					applied, err = readAppliedState(state)

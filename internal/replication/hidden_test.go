@@ -98,7 +98,7 @@ func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {
 				}
 				c.start(0, 1, 2)
 				for index := range 3 {
-					c.waitUntil(fmt.Sprint("the repair of node ", index), func() bool {
+					c.WaitUntil(fmt.Sprint("the repair of node ", index), func() bool {
 						_, hash, err := c.getGroup(index).ComputeStateHash()
 						return err == nil && hash == expectedHash
 					})

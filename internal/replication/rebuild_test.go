@@ -85,7 +85,7 @@ func TestRebuiltGroupAcknowledgesNothingWithOneCopy(t *testing.T) {
 		require.Error(c.t, err)
 
 		c.network.isolate(dropMessage, 2)
-		c.waitUntil("an acknowledgement", func() bool { _, _, err := c.tryPropose(0); return err == nil })
+		c.WaitUntil("an acknowledgement", func() bool { _, _, err := c.tryPropose(0); return err == nil })
 		c.network.heal()
 		c.checkConverged()
 	})
@@ -102,7 +102,7 @@ func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
 		require.NoError(c.t, err)
 		clear(c.acknowledged)
 		c.rebuildFrom(3) // A non-voting member.
-		c.waitUntil("the rebuilt group's leader", func() bool { return c.getStatus(0).Leader == getTestIdentity(3) })
+		c.WaitUntil("the rebuilt group's leader", func() bool { return c.getStatus(0).Leader == getTestIdentity(3) })
 
 		c.network.heal()
 		<-time.After(peerTimeout)

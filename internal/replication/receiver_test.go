@@ -59,7 +59,7 @@ func TestPartialSnapshotIsNeverUsed(t *testing.T) {
 			return deliverMessage
 		})
 		c.start(c.receiver)
-		c.waitUntil("half of the transfer", func() bool { return c.receivedBytes.Load() > c.stateBytes/2 })
+		c.WaitUntil("half of the transfer", func() bool { return c.receivedBytes.Load() > c.stateBytes/2 })
 		c.requireNever("a vote or an answer from a partial state", func() bool {
 			status := c.getStatus(c.receiver)
 			return status.Voting || status.CaughtUp || status.AppliedIndex > 0
@@ -135,7 +135,7 @@ func TestTransferStartsOverFromAnUnexpectedCursor(t *testing.T) {
 		c.wipe(c.receiver)
 		c.network.update(func() { c.network.delay = 20 * time.Millisecond })
 		c.start(c.receiver)
-		c.waitUntil("progress", func() bool { return c.receivedBytes.Load() > c.stateBytes/4 })
+		c.WaitUntil("progress", func() bool { return c.receivedBytes.Load() > c.stateBytes/4 })
 		receiver := c.getGroup(c.receiver).getReplica().receiver
 		receiver.lock <- struct{}{}
 		err := receiver.deleteStaging()

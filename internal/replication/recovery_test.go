@@ -124,7 +124,7 @@ func TestRolledBackReplicaSurvivesCommitBeyondItsLog(t *testing.T) {
 		route(dropMessage, holdMessage)
 		c.restore(faulty, backup)
 		c.start(faulty)
-		c.waitUntil("the faulty node's admission", func() bool { return c.getStatus(faulty).Leader == getTestIdentity(leader) })
+		c.WaitUntil("the faulty node's admission", func() bool { return c.getStatus(faulty).Leader == getTestIdentity(leader) })
 		route(dropMessage, deliverMessage)
 		<-time.After(2 * statusInterval)
 		c.network.heal()
@@ -190,7 +190,7 @@ func TestForgottenAcknowledgementCannotCompleteCommit(t *testing.T) {
 		connectLeader(late, -1)
 		<-time.After(50 * time.Millisecond)
 		c.network.isolate(dropMessage, leader, late)
-		c.waitUntil("an answer", isAnswered.Load)
+		c.WaitUntil("an answer", isAnswered.Load)
 		return c.isLossVisible(faulty, followers[2], followers[3])
 	})
 }
@@ -220,7 +220,7 @@ func TestForgottenVoteCannotCompleteElection(t *testing.T) {
 			}
 			return deliverMessage
 		})
-		c.waitUntil("the faulty node's vote", hasVoted.Load)
+		c.WaitUntil("the faulty node's vote", hasVoted.Load)
 		c.restore(faulty, backup)
 		// The candidate hears only statuses, which keep it from starting over.
 		connectLate := func(isFollowing bool) {
@@ -240,9 +240,9 @@ func TestForgottenVoteCannotCompleteElection(t *testing.T) {
 		term := c.getStatus(candidate).Term
 		<-time.After(2 * tickInterval)
 		c.start(faulty)
-		c.waitUntil("an acknowledgement", func() bool { _, _, err := c.tryPropose(leader); return err == nil })
+		c.WaitUntil("an acknowledgement", func() bool { _, _, err := c.tryPropose(leader); return err == nil })
 		connectLate(false)
-		c.waitUntil("the late voter to forget its leader", func() bool { return c.getStatus(late).Leader == Status{}.Leader })
+		c.WaitUntil("the late voter to forget its leader", func() bool { return c.getStatus(late).Leader == Status{}.Leader })
 		c.network.isolate(dropMessage, candidate, late)
 		return pollCondition(time.Second, func() bool {
 			status := c.getStatus(candidate)
@@ -328,7 +328,7 @@ func TestDeclareLost(t *testing.T) {
 			}
 		}
 		leader := c.waitLeader(0, 1, 2)
-		c.waitUntil("three voters", func() bool { return getCount(c.getGroup(leader).metrics.voters) == 3 })
+		c.WaitUntil("three voters", func() bool { return getCount(c.getGroup(leader).metrics.voters) == 3 })
 		c.propose(leader, 5)
 		c.wipe(4)
 		c.start(3, 4)
@@ -349,7 +349,7 @@ func TestDiskLossAtEveryStepOfElection(t *testing.T) {
 			backup := c.backUp(faulty)
 			c.propose(leader, 5)
 			c.kill(leader)
-			c.waitUntil("a suspected leader", func() bool { return c.getStatus(faulty).Leader != getTestIdentity(leader) })
+			c.WaitUntil("a suspected leader", func() bool { return c.getStatus(faulty).Leader != getTestIdentity(leader) })
 			<-time.After(time.Duration(step/4) * c.network.delay)
 			if step%4 < 2 {
 				c.wipe(faulty)

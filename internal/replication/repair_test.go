@@ -88,7 +88,7 @@ func TestDamageInTheStateOfEveryReplicaIsRepaired(t *testing.T) {
 				require.Error(c.t, err)
 			}
 			c.network.update(func() { c.network.delay = 5 * time.Millisecond })
-			c.waitUntil("the repairs", func() bool {
+			c.WaitUntil("the repairs", func() bool {
 				_, _, _ = c.tryPropose(0) // A replica restarts when it switches to the fetched state.
 				return !slices.ContainsFunc(c.listDesired(), func(index int) bool { return c.getGroup(index).store.isStateDamaged() })
 			})
@@ -204,7 +204,7 @@ func TestFilesAreQuarantinedOnlyWhileAMajorityRuns(t *testing.T) {
 		c.start(1)
 		c.checkConverged()
 		require.Equal(c.t, 1, c.countRejoins(0))
-		c.waitUntil("the removal of damaged files", func() bool { return !c.hasDamagedFiles(0) })
+		c.WaitUntil("the removal of damaged files", func() bool { return !c.hasDamagedFiles(0) })
 	})
 }
 
@@ -238,7 +238,7 @@ func TestOnlyCopyOfAnEntryIsDamaged(t *testing.T) {
 		c.wipe(2)
 		c.overwriteText(1, ".segment", c.acknowledged[6])
 		c.start(0, 1, 2)
-		c.waitUntil("a new Raft ID", func() bool { return c.countRejoins(1) == 1 })
+		c.WaitUntil("a new Raft ID", func() bool { return c.countRejoins(1) == 1 })
 		c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
 		maps.DeleteFunc(c.acknowledged, func(position uint64, _ string) bool { return position >= 6 })
 		require.NoError(c.t, c.getGroup(1).Rebuild(c.t.Context(), NewGeneration(0), []byte("rebuilt"), func(Survey) error { return nil }))
@@ -253,7 +253,7 @@ func TestActivationWaitsUntilEveryStateIsIntact(t *testing.T) {
 		// This machine reads nothing when it loads.
 		c.configure = func(_ int, config *Config) { config.Machine, config.MaxFormat = roundMachine{}, 2 }
 		c.start(0, 1, 2)
-		c.waitUntil("the activation", func() bool { return c.getStatus(0).ActiveFormat == 2 })
+		c.WaitUntil("the activation", func() bool { return c.getStatus(0).ActiveFormat == 2 })
 		for index := range 3 {
 			require.Equal(c.t, 1, c.countRepairs(repairStateFromPeers, index))
 		}

@@ -13,7 +13,7 @@ import (
 func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 	runCluster(t, 4, func(c *cluster) {
 		c.setMembers(listMembers(0, 1, 2))
-		c.waitUntil("the removal of node 3", func() bool { return !c.getStatus(3).Voting || c.getStatus(3).Leader[1] == 0 })
+		c.WaitUntil("the removal of node 3", func() bool { return !c.getStatus(3).Voting || c.getStatus(3).Leader[1] == 0 })
 		c.kill(3)
 		leader := c.waitHealthy()
 		c.propose(leader, 1)

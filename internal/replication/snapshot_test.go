@@ -50,7 +50,7 @@ func TestLogOutlastsASnapshot(t *testing.T) {
 			}
 			return holdMessage
 		})
-		c.waitUntil("a transfer in progress", func() bool { return chunkCount.Load() >= 10 })
+		c.WaitUntil("a transfer in progress", func() bool { return chunkCount.Load() >= 10 })
 		c.propose(leader, 32*testLimits.retainedEntries)
 		<-time.After(2 * maintenanceInterval)
 		c.network.heal()

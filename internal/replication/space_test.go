@@ -40,9 +40,9 @@ func TestGroupIsLowOnSpaceWhenItDependsOnNearlyFullDisk(t *testing.T) {
 		isLow[1].Store(true)
 		c.requireNever("a shortage with three voters that have space", func() bool { return slices.ContainsFunc(c.listDesired(), isReported) })
 		c.kill(2)
-		c.waitUntil("a shortage at every node", func() bool { return isReported(0) && isReported(1) && isReported(3) && isReported(4) })
+		c.WaitUntil("a shortage at every node", func() bool { return isReported(0) && isReported(1) && isReported(3) && isReported(4) })
 		isLow[0].Store(false)
-		c.waitUntil("the end of the shortage", func() bool { return !slices.ContainsFunc(c.listDesired(), isReported) })
+		c.WaitUntil("the end of the shortage", func() bool { return !slices.ContainsFunc(c.listDesired(), isReported) })
 	})
 }
 
@@ -67,7 +67,7 @@ func TestLeaderWithoutSpaceKeepsNoLongerLogForSlowFollower(t *testing.T) {
 		}
 		c.requireNever("a compaction of the follower's entries while there is space", isCompacted)
 		isLow.Store(true)
-		c.waitUntil("a log of the usual length", isCompacted)
+		c.WaitUntil("a log of the usual length", isCompacted)
 		c.network.heal()
 		c.checkConverged()
 	})
@@ -89,7 +89,7 @@ func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 		isRemoved := func() bool { return !c.hasDamagedFiles(faulty) }
 		c.network.isolate(dropMessage, faulty)
 		c.start(faulty)
-		c.waitUntil("damaged files", func() bool { return c.hasDamagedFiles(faulty) })
+		c.WaitUntil("damaged files", func() bool { return c.hasDamagedFiles(faulty) })
 		c.requireNever("a removal before the group has shown that it works", isRemoved)
 		c.network.setFilter(func(_, _ int, kind transport.Kind, _ []byte) verdict {
 			if kind == transport.KindSnapshotChunk {
@@ -97,7 +97,7 @@ func TestDamagedFilesYieldSpaceToTheirReplacement(t *testing.T) {
 			}
 			return deliverMessage
 		})
-		c.waitUntil("the removal of damaged files during the transfer", isRemoved)
+		c.WaitUntil("the removal of damaged files during the transfer", isRemoved)
 		c.network.heal()
 		c.checkConverged()
 	})

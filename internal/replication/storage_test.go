@@ -257,7 +257,7 @@ func TestDamageInEveryFileIsRepaired(t *testing.T) {
 				c.restore(faulty, disk)
 				c.start(faulty)
 				c.checkConverged()
-				c.waitUntil("the removal of damaged files", func() bool { return !c.hasDamagedFiles(faulty) })
+				c.WaitUntil("the removal of damaged files", func() bool { return !c.hasDamagedFiles(faulty) })
 			}
 		}
 	})

@@ -127,7 +127,7 @@ func (c *transferTest) isReceiverVoting() bool {
 func (c *transferTest) checkEqualStates() {
 	c.t.Helper()
 	c.waitHealthy()
-	c.waitUntil("equal applied indexes", func() bool {
+	c.WaitUntil("equal applied indexes", func() bool {
 		indexes, hashes := map[uint64]bool{}, map[string]bool{}
 		for _, node := range c.listDesired() {
 			index, hash, err := c.getGroup(node).ComputeStateHash()
@@ -151,7 +151,7 @@ func TestTransferSurvivesFaults(t *testing.T) {
 			c.kill(leader)
 			c.waitLeader(c.listOthers(leader)...)
 			c.start(leader)
-			c.waitUntil("the former leader to vote", func() bool { return c.getStatus(leader).Voting })
+			c.WaitUntil("the former leader to vote", func() bool { return c.getStatus(leader).Voting })
 		},
 		"receiver power loss": func(c *transferTest) {
 			c.kill(c.receiver)
@@ -170,7 +170,7 @@ func TestTransferSurvivesFaults(t *testing.T) {
 					random, faultCount := rand.New(rand.NewPCG(seed, 3)), 0
 					for ; ; faultCount++ {
 						faultBytes := c.receivedBytes.Load() + c.stateBytes*(10+random.Int64N(15))/100
-						c.waitUntil("progress", func() bool { return c.receivedBytes.Load() >= faultBytes || c.isReceiverVoting() })
+						c.WaitUntil("progress", func() bool { return c.receivedBytes.Load() >= faultBytes || c.isReceiverVoting() })
 						require.LessOrEqual(c.t, c.receivedBytes.Load(), 5*c.stateBytes/2)
 						if c.isReceiverVoting() {
 							break

@@ -4,8 +4,6 @@ package damagetest_test
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,7 +16,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -82,18 +79,7 @@ func (a *auction) startNodes(nodes ...*devnet.Node) {
 		require.NoError(a, node.Start())
 	}
 	for _, node := range nodes {
-		wait.Until(a, func() error {
-			require.True(a, node.IsRunning(), node.Name)
-			response, err := http.Get(node.AdminURL + "/readyz")
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			if response.StatusCode != http.StatusOK {
-				return fmt.Errorf("%s is not ready", node.Name)
-			}
-			return nil
-		})
+		devnettest.WaitForReadiness(a, node, "ok")
 	}
 }
 

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	nodeconfig "github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -33,26 +30,9 @@ var (
 	previousBinary = flag.String("previous-binary", "", "path of the previous version's tuvalo, for a rolling upgrade")
 )
 
-// readMetric returns 0 if the node or the metric is absent.
-func readMetric(node *devnet.Node, name string) float64 {
-	response, err := http.Get(node.AdminURL + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	page, _ := io.ReadAll(response.Body)
-	match := regexp.MustCompile(`(?m)^tuvalo_` + name + `(?:\{.*\})? (\S+)$`).FindSubmatch(page)
-	if match == nil {
-		return 0
-	}
-	value, _ := strconv.ParseFloat(string(match[1]), 64)
-	return value
-}
-
 func (a *auction) waitForMetric(name string, nodes ...*devnet.Node) {
 	for _, node := range nodes {
-		wait.Until(a, wait.NewCheck(fmt.Sprintf("%s at %s", name, node.Name),
-			func() bool { return readMetric(node, name) > 0 }))
+		wait.Until(a, func() error { return devnettest.CheckMetricAtLeast(a.Context(), node, name, 1) })
 	}
 }
 
@@ -62,7 +42,7 @@ func (a *auction) wipeNodes(nodes ...*devnet.Node) {
 		require.NoError(a, os.RemoveAll(node.Config.DataDirectory))
 	}
 	a.startNodes(nodes...)
-	a.waitForMetric("replication_voting", nodes...)
+	a.waitForMetric("tuvalo_replication_voting", nodes...)
 }
 
 func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
@@ -83,13 +63,13 @@ func TestHistorySurvivesDamageAndTheLossOfEveryDisk(t *testing.T) {
 	}
 	a.startNodes(gateways...)
 	a.requireSameBids()
-	a.waitForMetric("gateway_history_fetched_bytes_total", gateways...)
+	a.waitForMetric("tuvalo_gateway_history_fetched_bytes_total", gateways...)
 	for _, node := range gateways {
-		require.LessOrEqual(t, readMetric(node, "gateway_history_fetched_bytes_total"), float64(64<<10), node.Name)
-		require.Zero(t, readMetric(node, "replication_rejoins_total"), node.Name)
+		require.LessOrEqual(t, devnettest.RequireMetric(t, node, "tuvalo_gateway_history_fetched_bytes_total"), float64(64<<10), node.Name)
+		require.NotRegexp(t, `(?m)^tuvalo_replication_rejoins_total\S* [1-9]`, devnettest.RequireMetricsPage(t, node), node.Name)
 	}
 	for pair := range slices.Chunk(gateways, 2) {
-		a.waitForMetric("gateway_history_complete", gateways...)
+		a.waitForMetric("tuvalo_gateway_history_complete", gateways...)
 		a.wipeNodes(pair...)
 		a.settleBids(1)
 	}
@@ -191,7 +171,7 @@ func upgradeWithDamage(t *testing.T, damageGateway func(a *auction, index int, n
 	a.requireSameBids()
 }
 
-// A wiped node needs a snapshot, from a leader of either release to a receiver of the other.
+// A wiped node needs a snapshot, from a leader of either version to a receiver of the other.
 func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
 	a, current := startOldVersion(t, *previousBinary)
 	// This much needs several chunks, which the previous version sends concurrently.
@@ -216,7 +196,7 @@ func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
 	a.requireSameBids()
 	for _, node := range a.cluster.GetNodes(network.RoleGateway) {
 		a.wipeNodes(node)
-		a.waitForMetric("gateway_history_complete", node)
+		a.waitForMetric("tuvalo_gateway_history_complete", node)
 	}
 	a.requireSameBids()
 }

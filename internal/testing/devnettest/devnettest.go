@@ -1,5 +1,5 @@
 // Package devnettest starts small devnets in tests, with the test binary as the node program.
-// A test that needs a node's internals runs that node as a Server instead.
+// A test that needs a node's internals uses an InProcessCluster, or runs that one node as a Server.
 package devnettest
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -63,15 +64,20 @@ func Open(t testing.TB, options devnet.Options) *devnet.Cluster {
 func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
 	t.Helper()
 	cluster := Open(t, options)
+	LogNodesOnFailure(t, cluster)
+	require.NoError(t, cluster.StartNodes(NewContext(t)))
+	return cluster
+}
+
+// LogNodesOnFailure makes a failed test print the last log lines of the nodes that have one of roles, or of all nodes.
+func LogNodesOnFailure(t testing.TB, cluster *devnet.Cluster, roles ...network.Role) {
 	t.Cleanup(func() {
 		if t.Failed() {
-			for _, node := range cluster.GetNodes() {
+			for _, node := range cluster.GetNodes(roles...) {
 				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(8))
 			}
 		}
 	})
-	require.NoError(t, cluster.StartNodes(NewContext(t)))
-	return cluster
 }
 
 // Connect returns a client, which is closed when the test ends, and the exchange's view of it.

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -44,11 +43,8 @@ func submitThroughSDK(ctx context.Context, b *testing.B, cluster *devnet.Cluster
 
 func submitThroughStream(ctx context.Context, b *testing.B, cluster *devnet.Cluster) error {
 	line := `{"round": "+1000", "payload": "` + strings.Repeat("00", streamedPayloadSize) + "\"}\n"
-	command := cli.NewCommand()
-	command.SetArgs([]string{"bid", "stream", "--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.TraderKeyFileName)})
-	command.SetIn(strings.NewReader(strings.Repeat(line, b.N)))
-	command.SetOut(io.Discard)
-	return command.ExecuteContext(ctx)
+	return devnettest.RunCommandInProcess(ctx, strings.Repeat(line, b.N), io.Discard, "bid", "stream",
+		"--network", cluster.Join(devnet.NetworkFileName), "--key", cluster.Join(devnet.TraderKeyFileName))
 }
 
 func getProcessCPUTime(b *testing.B) time.Duration {

@@ -24,7 +24,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -147,12 +146,7 @@ func extractFixture(t *testing.T, archive []byte) *fixture {
 func runCommand(t *testing.T, input string, arguments ...string) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	command := cli.NewCommand()
-	command.SetArgs(arguments)
-	command.SetIn(strings.NewReader(input))
-	command.SetOut(&output)
-	command.SilenceErrors, command.SilenceUsage = true, true
-	if err := command.ExecuteContext(devnettest.NewContext(t)); err != nil {
+	if err := devnettest.RunCommandInProcess(devnettest.NewContext(t), input, &output, arguments...); err != nil {
 		t.Fatalf("tuvalo %s: %v\n%s", strings.Join(arguments, " "), err, &output)
 	}
 	return output.Bytes()

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/keyper"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -80,7 +81,9 @@ func TestAbsentKeyperRecoversItsShareFromAStoredCoverageProof(t *testing.T) {
 		env := newEnvironment(recorded.StoppedAt)
 		f.startServer(t, env, registryName)
 		keyper := f.startServer(t, env, absentKeyperName)
-		wait.Until(t, wait.NewCheck("a recovered share", func() bool { return keyper.getMetric(t, "tuvalo_dkg_shares_recovered_total") > 0 }))
+		wait.Until(t, wait.NewCheck("a recovered share", func() bool {
+			return devnettest.RequireRuntimeMetric(t, keyper.runtime, "tuvalo_dkg_shares_recovered_total") > 0
+		}))
 	})
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/sharelog"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -115,7 +116,7 @@ func TestKeypersReleaseFromTheirStoredShares(t *testing.T) {
 			dueRound.Store(uint64(expected.Round))
 			for _, keyper := range keypers {
 				keyper.checkRelease(t, expected)
-				computedCount := keyper.getMetric(t, "tuvalo_key_shares_computed_total")
+				computedCount := devnettest.RequireRuntimeMetric(t, keyper.runtime, "tuvalo_key_shares_computed_total")
 				if isStored := expected == f.NearRelease; isStored != (computedCount == 0) {
 					t.Fatalf("%s computed %v key shares up to round %d; they were stored: %t", keyper.name, computedCount, expected.Round, isStored)
 				}

@@ -17,7 +17,7 @@ func TestRegistryNodeServesItsWholeScheduleOnceCaughtUp(t *testing.T) {
 		require.NoError(t, os.RemoveAll(f.join("nodes", registryName, "data", registrysync.Subdirectory)))
 		s, ctx := f.startServer(t, newEnvironment(f.StoppedAt), registryName), devnettest.NewContext(t)
 		// A sleep here would give an asynchronous publication the time to finish.
-		for s.getMetric(t, "tuvalo_replication_caught_up") != 1 {
+		for devnettest.RequireRuntimeMetric(t, s.runtime, "tuvalo_replication_caught_up") != 1 {
 			require.NoError(t, ctx.Err())
 			runtime.Gosched()
 		}

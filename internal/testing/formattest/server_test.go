@@ -18,7 +18,6 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/golang-jwt/jwt/v5"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -121,7 +120,7 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 			return err
 		}
 		s.runtime = runtime
-		s.initialAppliedIndex, _ = s.findMetric("tuvalo_replication_applied_index")
+		s.initialAppliedIndex, _ = devnettest.FindRuntimeMetric(s.runtime, "tuvalo_replication_applied_index")
 		s.public = httptest.NewServer(runtime.Public)
 		runtime.OnClose(func() error { s.public.Close(); return nil })
 		return nil
@@ -129,34 +128,11 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 	return s
 }
 
-// findMetric returns the sum of a counter or gauge over its labels.
-func (s *server) findMetric(name string) (sum float64, found bool) {
-	families, _ := s.runtime.Metrics.(prometheus.Gatherer).Gather() // A failed collector's metric is not found.
-	for _, family := range families {
-		if family.GetName() == name {
-			for _, metric := range family.GetMetric() {
-				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
-			}
-			return sum, true
-		}
-	}
-	return 0, false
-}
-
-func (s *server) getMetric(t *testing.T, name string) float64 {
-	t.Helper()
-	value, found := s.findMetric(name)
-	if !found {
-		t.Fatalf("%s has no metric %s", s.name, name)
-	}
-	return value
-}
-
 // checkCalls repeats the recorded calls of the server's role.
 func (s *server) checkCalls(t *testing.T, calls []recordedCall) {
 	if s.runtime.Role != network.RoleKeyper {
 		wait.Until(t, func() error {
-			if s.getMetric(t, "tuvalo_replication_caught_up") != 1 {
+			if devnettest.RequireRuntimeMetric(t, s.runtime, "tuvalo_replication_caught_up") != 1 {
 				return fmt.Errorf("%s has not replayed its log: %v", s.name, s.runtime.GetStatus().GetProblems())
 			}
 			return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -68,13 +69,13 @@ func TestVotersResumeWithoutRejoining(t *testing.T) {
 		}
 		for _, s := range servers {
 			wait.Until(t, func() error {
-				if s.getMetric(t, "tuvalo_replication_voting") != 1 {
+				if devnettest.RequireRuntimeMetric(t, s.runtime, "tuvalo_replication_voting") != 1 {
 					return fmt.Errorf("%s does not vote: %v", s.name, s.runtime.GetStatus().GetProblems())
 				}
 				return nil
 			})
 			s.checkCalls(t, recorded.Calls)
-			if rejoinCount, _ := s.findMetric("tuvalo_replication_rejoins_total"); rejoinCount != 0 || s.initialAppliedIndex == 0 {
+			if rejoinCount, _ := devnettest.FindRuntimeMetric(s.runtime, "tuvalo_replication_rejoins_total"); rejoinCount != 0 || s.initialAppliedIndex == 0 {
 				t.Errorf("%s started at index %v and rejoined %v times", s.name, s.initialAppliedIndex, rejoinCount)
 			}
 		}
@@ -95,7 +96,7 @@ func TestPartlyReceivedSnapshotIsReplaced(t *testing.T) {
 		receiver := f.startServer(t, env, receiverName)
 		receiver.checkCalls(t, recorded.Calls)
 		receiver.checkPlaintexts(t, *recorded.BehindCursor)
-		require.NotZero(t, receiver.getMetric(t, "tuvalo_replication_snapshots_installed_total"))
+		require.NotZero(t, devnettest.RequireRuntimeMetric(t, receiver.runtime, "tuvalo_replication_snapshots_installed_total"))
 	})
 }
 

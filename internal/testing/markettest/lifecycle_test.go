@@ -114,7 +114,7 @@ func TestMarketIsCreatedUsedAndRetiredUnderLoad(t *testing.T) {
 	addGateways(t, cluster, "d")
 	requireSuccess(t, cluster, "committee propose --market closing --remove a --add nodes/d/descriptor.json --key exchange.key")
 	wait.Until(t, func() error {
-		if page := fetchMetrics(ctx, t, cluster.GetGateways("closing")[0]); isVoting(page) {
+		if page := devnettest.RequireMetricsPage(t, cluster.GetGateways("closing")[0]); isVoting(page) {
 			return errors.New(`"a" still votes`)
 		}
 		return nil

@@ -2,11 +2,9 @@
 package markettest
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -22,19 +20,13 @@ func TestMain(m *testing.M) { devnettest.Main(m) }
 
 // runCommand runs the tuvalo command in the devnet's directory. Its error includes the standard error.
 func runCommand(t *testing.T, cluster *devnet.Cluster, input, format string, values ...any) (string, error) {
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	arguments := strings.Fields(fmt.Sprintf(format, values...))
 	if arguments[0] != "admin" {
 		arguments = append(arguments, "--network", devnet.NetworkFileName)
 	}
-	command := exec.CommandContext(devnettest.NewContext(t), executable, arguments...)
-	var errorOutput bytes.Buffer
-	command.Dir, command.Stdin, command.Stderr = cluster.Directory, strings.NewReader(input), &errorOutput
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%w: %s", err, &errorOutput)
-	}
+	command := devnettest.NewCommand(devnettest.NewContext(t), arguments...)
+	command.Dir = cluster.Directory
+	output, err := devnettest.RunCommand(command, input)
 	return string(output), err
 }
 

@@ -1,9 +1,6 @@
 package markettest
 
 import (
-	"context"
-	"io"
-	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -85,7 +82,7 @@ func TestMarketsAreSeparate(t *testing.T) {
 		manifest, err := os.ReadFile(cluster.Join(devnet.ManifestFileName))
 		require.NoError(t, err)
 		require.Contains(t, string(manifest), `"market": "bonds"`)
-		require.Contains(t, fetchMetrics(ctx, t, cluster.GetGateways("bonds")[0]), `tuvalo_gateway_closed_round{market="bonds"}`)
+		require.Contains(t, devnettest.RequireMetricsPage(t, cluster.GetGateways("bonds")[0]), `tuvalo_gateway_closed_round{market="bonds"}`)
 	})
 
 	t.Run("a named market opens while the default one is down", func(t *testing.T) {
@@ -97,15 +94,4 @@ func TestMarketsAreSeparate(t *testing.T) {
 		}
 		runAuction(t, cluster, "bonds")
 	})
-}
-
-func fetchMetrics(ctx context.Context, t *testing.T, node *devnet.Node) string {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.AdminURL+"/metrics", nil)
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	page, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	return string(page)
 }

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -205,7 +204,7 @@ func (load workload) measureRounds(b *testing.B) {
 	for b.Loop() {
 		gateways, flags := load.startNetwork(b)
 		arguments := []string{"round", "stream", "--early", "--json", "--from", "1", "--count", strconv.Itoa(load.roundCount)}
-		command := exec.CommandContext(devnettest.NewContext(b), os.Args[0], append(arguments, flags...)...)
+		command := devnettest.NewCommand(devnettest.NewContext(b), append(arguments, flags...)...)
 		command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=8"), os.Stderr
 		pipe, err := command.StdoutPipe()
 		require.NoError(b, errors.Join(err, command.Start()))

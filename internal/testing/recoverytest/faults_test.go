@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -99,7 +100,7 @@ func (r *run) backUpDisks() {
 
 func (r *run) checkReady(nodes []*devnet.Node) (err error) {
 	for _, node := range nodes {
-		_, nodeErr := r.fetchAdminPage(node, "/readyz")
+		_, nodeErr := devnettest.FetchAdminPage(r.ctx, node, "/readyz")
 		err = errors.Join(err, nodeErr)
 	}
 	return err

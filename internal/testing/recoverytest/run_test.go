@@ -5,15 +5,10 @@ package recoverytest
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os/exec"
-	"regexp"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -137,7 +132,7 @@ func TestTradingGoesOnOutsideTheReservedRounds(t *testing.T) {
 	r.recoverGroup(r.gateways, false)
 	require.NoError(t, r.exchange.EnrollTraders(r.ctx, client.Trader{Identity: getIdentity(r.TraderKey)}))
 	submitWithCLI := func(round network.Round) string {
-		command := exec.CommandContext(r.ctx, r.gateways[0].Command[0], "bid", "submit", "--round", fmt.Sprint(round),
+		command := devnettest.NewCommand(r.ctx, "bid", "submit", "--round", fmt.Sprint(round),
 			"--network", r.Join(devnet.NetworkFileName), "--key", r.Join(devnet.TraderKeyFileName))
 		command.Stdin = strings.NewReader(payload)
 		output, err := command.CombinedOutput()
@@ -183,33 +178,13 @@ func TestMutationsAreFound(t *testing.T) {
 	})
 }
 
-func (r *run) fetchAdminPage(node *devnet.Node, path string) (string, error) {
-	request, err := http.NewRequestWithContext(r.ctx, http.MethodGet, node.AdminURL+path, nil)
-	if err != nil {
-		return "", err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return "", err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s%s: %s", node.Name, path, body)
-	}
-	return string(body), err
-}
-
 // checkMetric fails unless node has a sample of name that is at least minimum.
 func (r *run) checkMetric(node *devnet.Node, name string, minimum int) error {
-	metrics, err := r.fetchAdminPage(node, "/metrics")
-	if match := regexp.MustCompile(`(?m)^` + name + `\S* (\d+)$`).FindStringSubmatch(metrics); match != nil {
-		if value, _ := strconv.Atoi(match[1]); value >= minimum { // The pattern admits only digits.
-			return nil
-		}
+	err := devnettest.CheckMetricAtLeast(r.ctx, node, name, float64(minimum))
+	if err != nil {
+		time.Sleep(devnettest.ScrapeInterval)
 	}
-	time.Sleep(50 * time.Millisecond) // Scrapes at wait's interval would slow the node.
-	return errors.Join(err, fmt.Errorf("%s has no %s of at least %d", node.Name, name, minimum))
+	return err
 }
 
 // waitForReport returns once the registry has a report that is younger than every backup.

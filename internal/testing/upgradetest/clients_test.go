@@ -1,19 +1,18 @@
 package upgradetest
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -25,14 +24,8 @@ type acknowledgedBid struct {
 
 // runClient returns the standard output of the program at path, which it gives the network file.
 func (n *testNetwork) runClient(path, input string, arguments ...string) ([]byte, error) {
-	var messages bytes.Buffer
-	command := exec.CommandContext(n.ctx, path, append(arguments, "--network", n.Join(devnet.NetworkFileName))...)
-	command.Stdin, command.Stderr = strings.NewReader(input), &messages
-	output, err := command.Output()
-	if err != nil {
-		err = fmt.Errorf("%s: %w: %s", command, err, &messages)
-	}
-	return output, err
+	arguments = append(arguments, "--network", n.Join(devnet.NetworkFileName))
+	return devnettest.RunCommand(exec.CommandContext(n.ctx, path, arguments...), input)
 }
 
 func (n *testNetwork) runCLI(binaryDirectory string, arguments ...string) string {

@@ -6,14 +6,11 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,14 +67,8 @@ func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) 
 	}
 	cluster, err := devnet.Open(options)
 	require.NoError(t, err)
-	t.Cleanup(func() {
-		if t.Failed() {
-			for _, node := range cluster.GetNodes(network.RoleRegistry, network.RoleGateway) {
-				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail(8))
-			}
-		}
-		require.NoError(t, cluster.Stop())
-	})
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	devnettest.LogNodesOnFailure(t, cluster, network.RoleRegistry, network.RoleGateway)
 	for _, node := range cluster.GetNodes() {
 		require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true}))
 	}
@@ -95,20 +86,8 @@ func (n *testNetwork) logStep(format string, arguments ...any) {
 func (n *testNetwork) waitForAdminText(path, text string, nodes ...*devnet.Node) {
 	n.t.Helper()
 	for _, node := range nodes {
-		wait.Until(n.t, func() error {
-			request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, node.AdminURL+path, nil)
-			require.NoError(n.t, err)
-			response, err := http.DefaultClient.Do(request)
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			body, err := io.ReadAll(response.Body)
-			if err == nil && (response.StatusCode != http.StatusOK || !strings.Contains(string(body), text)) {
-				time.Sleep(50 * time.Millisecond) // Scrapes at wait's interval would slow the node.
-				return fmt.Errorf("%s%s has status %d, expected 200 and %q: %.300s", node.Name, path, response.StatusCode, text, body)
-			}
-			return err
+		wait.UntilEvery(n.t, devnettest.ScrapeInterval, func() error {
+			return devnettest.CheckAdminText(n.ctx, node, path, text)
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -23,10 +24,8 @@ func (n *testNetwork) recoverGateways(binaryDirectory string) {
 		attemptCount++
 		url := gateways[attemptCount%len(gateways)].AdminURL
 		command := exec.CommandContext(n.ctx, filepath.Join(binaryDirectory, "tuvalo"), "admin", "recover", "--admin", url)
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
-		}
-		return nil
+		_, err := devnettest.RunCommand(command, "")
+		return err
 	})
 	n.waitForAdminText("/readyz", "", gateways...)
 }

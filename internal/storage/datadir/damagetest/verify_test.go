@@ -25,11 +25,7 @@ import (
 )
 
 func runVerify(ctx context.Context, configPath string) error {
-	command := cli.NewCommand()
-	command.SetArgs([]string{"store", "verify", "--config", configPath})
-	command.SetOut(io.Discard)
-	command.SetErr(io.Discard)
-	return command.ExecuteContext(ctx)
+	return devnettest.RunCommandInProcess(ctx, "", io.Discard, "store", "verify", "--config", configPath)
 }
 
 // copyNode returns the configuration file of a node that has a copy of member's data.
