@@ -48,7 +48,7 @@ two multiplications, 0.16 ms, costs the dealer twice that, and takes about 64 by
 If only the five registry nodes verify, which is enough because the proofs protect availability and not secrecy, the middle row
 makes a DKG with 21 absent keypers about 53 CPU-seconds.
 
-The first release kept the limit and documented it. That underrated it: no 21 liars are needed. With 21 keypers away, one dealer
+The first version kept the limit and documented it. That underrated it: no 21 liars are needed. With 21 keypers away, one dealer
 cheats them all, endorses and disappears, and 63 honest keypers then hold 42 shares for good.
 
 ## The scheme
@@ -72,13 +72,13 @@ The measured row is `go test ./internal/crypto/dkg -bench Coverage -cpu 1` on a 
 
 The plan was a fourth phase, after the reviews, for those that had not reviewed. Writing down the upgrade showed three faults in it.
 
-- Dealers without a proof would have to be excluded, which changes the key. A keyper of the first release cannot follow that, so an
+- Dealers without a proof would have to be excluded, which changes the key. A keyper of the first version cannot follow that, so an
   old keyper that was away would come back without a share, exactly when it is needed.
 - A dealer would have to keep its polynomial for the proof. With exactly 43 dealers, any restart aborts the DKG.
 - Every keyper would download 4.4 MB that only a cheated one needs.
 
 So the leader names the absent keypers when the DKG starts, and the registry takes a dealing only with its proof, which it stores
-beside the board. The entries are byte for byte those of the first release. The price is a retry if a keyper fails between the start and its
+beside the board. The entries are byte for byte those of the first version. The price is a retry if a keyper fails between the start and its
 review: in `bad-dealers`, the kill of 21 keypers hit such a DKG, and the retry started 0.6 s after the abort. Liars can fall silent one at a time,
 which gives 21 retries of up to 17 s, within the 12 minutes by which an hourly DKG starts early. Covering everyone after the second
 abort would end that, but makes a board of 268 MB at 256 keypers.
@@ -106,5 +106,5 @@ On separate virtual machines with one core per keyper and two per registry node,
 | The same, while the 21 were starting | 5.2 s | They were covered and dealt too, so there were 60 proofs |
 | One site, three registry nodes | 3.4, 3.2, 2.2 and 2.8 s | 6.5 s for the one that yielded to a backlog |
 
-An upgrade from the first release's binaries, node by node with one of seven keypers away, had a key change at every step and no failure at any sample. Boards
+An upgrade from the first version's binaries, node by node with one of seven keypers away, had a key change at every step and no failure at any sample. Boards
 became version 2 with the fifth keyper. The absent keyper then returned with the old binary, and its shares were needed and worked.

@@ -50,7 +50,7 @@ found that a reader and the background task each fetched the range; they now sha
 
 The change log, incremental and resumable transfers, the reordering of chunks, three extra connections with their own congestion control,
 and the longer log for absent followers all served a state of gigabytes. The wire format of a chunk is unchanged, and the extra connections are
-still accepted, so either release can send to the other (`damagetest.TestSnapshotsDuringARollingUpgrade`).
+still accepted, so either version can send to the other (`damagetest.TestSnapshotsDuringARollingUpgrade`).
 
 The cost is during an upgrade, while old bids are still in the state: a gateway that falls behind the leader's log copies all of them,
 and starts again if either side restarts.

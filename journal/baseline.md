@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit **a6d015105690**, the first on which the main job ran end to end and the cryptography had its vectors. Later versions are measured
+`baseline` stands for commit **a6d015105690**, the first on which the main job ran end to end and the cryptography had its vectors. Later versions are measured
 against it. It has Connect streams on the mesh, all-to-all shares, gnark-crypto's pairing and plaintext delivery. It was never a deliberately slow version: its DKG, sealing
 and share combination were already tuned.
 

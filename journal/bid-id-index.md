@@ -2,7 +2,7 @@
 
 ## Problem
 
-A (trader, bid ID) is stored once among all retained bids, which are 3 billion at the customer's peak. With 153 million IDs in Pebble,
+A (trader, bid ID) is stored once among all retained bids, which are 3 billion after a week at 5,000 bids/s. With 153 million IDs in Pebble,
 one lookup read 347 KB of Bloom filters in 177 µs. Apply must also give equal verdicts on a replica that has no history yet.
 
 ## Who checks

@@ -4,7 +4,7 @@ The current figures are in [performance.md](../docs/performance.md). This page h
 
 ## Regions found what one site hid
 
-The first run in four regions had an open p99 of 256 ms, worse than the first release's 227 ms, although one site had improved.
+The first run in four regions had an open p99 of 256 ms, worse than the first version's 227 ms, although one site had improved.
 [opening-distance-and-backlog.md](opening-distance-and-backlog.md) has the change for distant gateways, after which it was 189 ms.
 The full-size run in four regions should have come before any tuning in one site.
 
@@ -35,7 +35,7 @@ Faster links would show whether that is the only limit.
 | Release p99 | 292, 388, 222 | 113, 99, 70 |
 | Acknowledgement p99 | 501, 2,073, 383 | 102, 59, 46 |
 
-## Against the first release on one machine
+## Against the first version on one machine
 
 The open p99 was 293, 284 and 497 ms, against 385, 299 and 311. The acknowledgement p50 rose from 5.6 to 8.3 ms, and the cause is not known.
 

@@ -1,4 +1,4 @@
-# Figures of the first release
+# Figures of the first version
 
 The performance page as it stood at a70d850. Commands and names are those of that commit; `baseline` is a6d0151.
 
@@ -12,7 +12,7 @@ make build && bin/tuvalo-bench run scenarios/peak.toml
 ```
 
 `peak` sends 5,000 bids/s for 60 s to 43 of 64 keypers, with a fresh encapsulation for every bid and two key changes. Ordinary rounds have 4,000 bids and
-every tenth has 14,000. With 64 rounds, p99 is the slowest round. These are three runs each, alternating with the tag `baseline`; none broke a promise.
+every tenth has 14,000. With 64 rounds, p99 is the slowest round. These are three runs each, alternating with `baseline`; none broke a promise.
 
 | ms | This version | `baseline` |
 |---|---|---|

@@ -12,7 +12,7 @@ schedule reached round 198 where the others would have stopped before round 66.
 
 ## Wire level
 
-The level is part of the TLS protocol name, so it is known as soon as a peer is connected and costs no message. A released binary
+The level is part of the TLS protocol name, so it is known as soon as a peer is connected and costs no message. A binary of a70d850
 offers only level 1, which new nodes still accept. Every kind that a70d850 lacks has level 2 without being listed, so a new kind cannot
 be forgotten. Carrying the level in the unused call ID of the first pong would have worked too, but the handshake already negotiates.
 

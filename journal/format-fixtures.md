@@ -37,7 +37,7 @@ retention), `k` (the attestation puller's checkpoint) and `q` (reserved bids bey
 `voters.tar.gz` was written by the code of 18f1e5e, with only the generator added. It covers those three prefixes,
 `registry-joined` and groups of three voters, one of them after a membership change. The test reads the three keys through
 `bidlog.Log` with no task running, since a running gateway would write new ones. A real round of 400,000 bids would not fit in the
-repository, so the generator sets that round's count in the stopped replicas; the released code then wrote the `q` key itself.
+repository, so the generator sets that round's count in the stopped replicas; that version's code then wrote the `q` key itself.
 Changing each of the three prefixes, or the file's name, now fails a test.
 
 ## The second set

@@ -45,7 +45,7 @@ cancellation is one more sealed bid, which no gateway can tell from an order.
 |---|---|
 | Report `ROUND_FULL` | Clients take that as final for every copy of the bid. The share is per gateway, so a hedged copy could still be stored |
 | A fixed number of further bids | The flood that used up the share takes those too |
-| A flag with which a trader spends its reserve | Needs a new option in the API, both SDKs and the CLI, and helps no released client |
+| A flag with which a trader spends its reserve | Needs a new option in the API, both SDKs and the CLI, and helps no existing client |
 | **A reason of its own, and a reserve of small bids that refills** | Chosen. A cancellation passes at most a second after the flood has stopped |
 
 The reserve ends after 12,000 bids, or a trader could fill a day-ahead round at one bid a second. On a devnet with one gateway, a trader

@@ -26,7 +26,7 @@ data frame saves one write per request; it was not measured alone.
 
 The tree covers one request, not a gateway's whole batch. A path across clients would tell a trader how many others were
 bidding at that moment. So a lone bid keeps the released form of receipt, and its full cost. A client must ask for paths,
-which keeps released SDKs working.
+which keeps existing SDKs working.
 
 ## Tried and dropped
 

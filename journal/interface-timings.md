@@ -46,7 +46,7 @@ The CLI before and after, alternately against one devnet with a period of 10 ms,
 which is the price of repeating at most one round after a crash. `round open --json` is 7 times slower than the SDK on 16 KiB payloads, where it
 prints 32 MB of hexadecimal; that was not profiled.
 
-## Evidence, credentials and openers, against the first release
+## Evidence, credentials and openers, against the first version
 
 **Method.** Two devnets, of aa32400 and of a70d850 ("old"), each with 4 keypers, 3 registry nodes and 3 gateways and a period of 1 s. The new
 one has an opener. Nodes and clients shared 8 cores of a machine at a load of 100 to 380, so CPU time is the steadier figure. Rounds were

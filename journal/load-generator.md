@@ -28,5 +28,5 @@ the others only seal and send. Each computes the same plan from the seed and kee
 with a connection per trader, because the busiest trader alone sends 15%. Records are sent after the last round, so their transfer delays none.
 
 10,000 SDK clients in one process would each poll rosters and connect to every gateway, so `own_connections` uses the API directly.
-On the released code and five 8-core gateways that shape cost 2,300 µs of gateway CPU per bid without the pairing, with an
+On the first version and five 8-core gateways that shape cost 2,300 µs of gateway CPU per bid without the pairing, with an
 acknowledgement p99 of 43 ms (one run of 40 s).

@@ -37,8 +37,8 @@ majority has joined.
 
 ## Incomplete rounds
 
-A field alone would be ignored by released clients and by `curl` scripts. So the root is signed under another domain, and a gateway refuses
-the round unless a header asks for it. The code is `invalid_argument`: the released SDK reports `failed_precondition` as expiry, and retries
+A field alone would be ignored by existing clients and by `curl` scripts. So the root is signed under another domain, and a gateway refuses
+the round unless a header asks for it. The code is `invalid_argument`: the first version's SDK reports `failed_precondition` as expiry, and retries
 `data_loss` in silence.
 
 The marked range ends with the schedule, up to 132 minutes ahead. Nothing shorter is true: the survivor cannot know what a majority
@@ -55,8 +55,8 @@ acknowledged without it. It starts after the last close known to be committed, n
   explicit flag. A segment counts as lost only after a failed repair, because an inventory may omit what its disk holds.
 - Such a round still had its anchor, so the SDK rejected every gateway's answer. An incomplete round that differs from its anchor is now unanchored.
 
-## A check with the released binaries
+## A check with the first version's binaries
 
 A devnet of a70d850 (4 keypers, 3 registry nodes, 3 gateways) lost two gateways and all registry nodes, and restarted with the new binary.
-In that one run, each recovery took 0.3 s. Both bids opened, the pending one as incomplete. The released CLI opened the settled round, and
+In that one run, each recovery took 0.3 s. Both bids opened, the pending one as incomplete. The first version's CLI opened the settled round, and
 `round open`, `round stream` and `bid inclusion` of the marked one failed within 0.6 s with the reason.

@@ -11,7 +11,7 @@ Bids wait, unchecked, in one flow per (trader, client address), and flows take t
 signature is not checked yet; identities that are not enrolled share one flow. Once the queue has not been empty for a second,
 a bid that has waited 200 ms is refused. A fixed timeout alone would also refuse a burst that the gateway can finish.
 
-The refusal is a kind of `RATE_LIMITED`. A new reason would have reached released SDKs as "unspecified", which no program retries.
+The refusal is a kind of `RATE_LIMITED`. A new reason would have reached existing SDKs as "unspecified", which no program retries.
 
 ## What tells a gateway that it is at capacity
 

@@ -22,7 +22,7 @@ rest is 48 packets that arrive at once on the same core. A gateway in the same r
 | **Gateways relay, and a keyper without a near one subscribes to all shares** | Chosen |
 
 Only the receiver knows whether it has a near gateway, so the choice moved from the sender to it. A subscription is the existing request, sent
-a round early, which a keyper of the first release answers too. When a region's gateway fails, its keypers are one trip late for one round,
+a round early, which a keyper of the first version answers too. When a region's gateway fails, its keypers are one trip late for one round,
 which the other 48 cover.
 
 ## Result

@@ -40,7 +40,7 @@ from the first intact one after them; Raft's log matching property makes any pee
 - "Wait until a copy appears" is not always right. With log damage added to the seeded history test, 2 of 120 seeds had the only remaining
   copy of an entry damaged, beside wiped peers. The group must stop then, but the waiting replica could not take part in a rebuild either. It
   now gives up its Raft ID after 30 s with all voters up, and keeps its state and the entries before the gap. The test since counts such damage as one of the tolerated minority.
-- The upgrade had the same deadlock as above. The first release wrote no parity, and the migration reads every old bid inside `Apply`.
+- The upgrade had the same deadlock as above. The first version wrote no parity, and the migration reads every old bid inside `Apply`.
   A format is now activated only after every member has read its whole state cleanly, which lets the merge run while all still apply entries.
 
 ## Pebble

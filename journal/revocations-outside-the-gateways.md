@@ -12,7 +12,7 @@ No rule on times can work: that credential equals one that a correct clock issue
 | Option | Verdict |
 |---|---|
 | Refuse a credential until its issue time | It revives two hours later |
-| The credential names the recovery that it follows | Needs no clock, but issuing needs the network, and the released CLI and SDK could issue nothing after a recovery |
+| The credential names the recovery that it follows | Needs no clock, but issuing needs the network, and the second version's CLI and SDK could issue nothing after a recovery |
 | Revocations in the registry's log | Needs a new format and the registry's leader |
 | Each registry node keeps a growing set in a file | Chosen. A majority stores a revocation before it is acknowledged, and a recovered gateway asks a majority before it accepts a credential |
 

@@ -1,7 +1,7 @@
-# Upgrading a running network from the first release
+# Upgrading a running network from the first version
 
 A model that wrote none of the product made this check. Until then, each migration had its own test, but nobody had run
-mixed releases under load, or a node that lags across the upgrade.
+mixed versions under load, or a node that lags across the upgrade.
 
 ## Method
 
@@ -11,7 +11,7 @@ rounds up to 12 s ahead, comes from a70d850's `tuvalo-bench`, so the old Go SDK 
 the record. The old CLI adds bids at every step, for rounds up to 18 s ahead.
 
 After 50 s of history, eight keypers and the non-voting gateway stop. The gateway returns upgraded, about 30 s behind. The keypers return
-with the old release after the first version 2 board, and are then upgraded. In the end only 43 keypers run, so all eight are needed.
+with the old version after the first version 2 board, and are then upgraded. In the end only 43 keypers run, so all eight are needed.
 One power loss strikes while three of five gateways are upgraded, and one during the migration. Both undo unsynced writes.
 
     make test-upgrade-rolling UPGRADE_FLAGS="-v -run Rolling -full-size -total-power-loss=false"
@@ -29,7 +29,7 @@ The second run's host was contended: its cores waited 1,211 s in all, against 16
 
 | Phase | Release, median / max | Opening, median / max | Acknowledgement, median / p99 |
 |---|---|---|---|
-| Old release, 40 s | 41 / 129 | 187 / 479 | 10 / 173 |
+| Old version, 40 s | 41 / 129 | 187 / 479 | 10 / 173 |
 | Mixed gateways with a power loss, 15 s | 38 / 52 | 177 / 331 | 12 / 109 |
 | Migration, worst two windows of 5 s | 45 / 75; 46 / 76 | 219 / 284; 208 / 244 | 20 / 151; 23 / 148 |
 | Upgraded, 20 s | 31 / 47 | 137 / 202 | 9 / 64 |
