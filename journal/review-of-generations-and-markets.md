@@ -15,6 +15,7 @@ with a test that fails without the fix. It is no audit.
 | One gateway could inflate its record beyond the messages that all markets share | Records have a size limit | `TestOneMarketCannotInflateTheTable` |
 | A shedding gateway that lagged refused a committed bid as overloaded. Only the message's text said that it could not tell | It fails the call | `TestSheddingGatewayThatCannotCatchUpRefusesNoStoredBid` |
 | Raising the cutoff margin to a minute and lowering it again expired bids up to a minute early | The retention allows for the actual lead | `TestBriefLongMarginDoesNotShortenTheRetention` |
+| A market could be removed while a bid from just before its retirement still waited for its commit. Found by reading, and fixed after the review | The log itself stops storing bids before any gateway reports the market empty | `TestBidThatCommitsAfterTheRetirementIsRefused` |
 | An opener admitted a credential that the same root key had issued for another network. The change's author reported this | A named market's grant names its network | `TestOnlyCredentialsOfTheOpenersNetworkAreAdmitted` |
 
 The fencing of offers was right but untested; `TestOffersOfAnOlderGenerationAreNotCountersigned` fails without it.
@@ -91,7 +92,6 @@ Three new tests were changed after they were written. None lost a check:
   confirm each other's bytes. A remedy is to compare state hashes at one index before a corrected replica serves a repair.
 - After a restart of the whole network, a recovery marks every scheduled round: 7,560 in the first row of the CLI runs.
 - A registry node now writes every second, so a full disk stops it at once and not at its next log entry.
-- A market can be removed while a bid that was admitted just before its retirement has been waiting over a second for its commit.
 - If a recovery's source loses its disk before the others have caught up, their logs are only in their `superseded-*` directories.
 - If something else keeps every gateway's disk full, the log uses up the reserve, and nothing expires until an operator frees space.
 

@@ -223,6 +223,8 @@ func (o *Outcome) explainVerdict(verdict bidlog.Verdict) (explanation string) {
 	switch sealed := o.Sealed; verdict {
 	case bidlog.VerdictIDConflict:
 		explanation = fmt.Sprintf("trader %s has used bid ID %s for other content", sealed.Trader, sealed.ID)
+	case bidlog.VerdictMarketRetiring:
+		explanation = "the market admits no new bids"
 	case bidlog.VerdictExpired:
 		explanation = fmt.Sprintf("round %d is closed and its bids are past their retention", sealed.Round)
 	case bidlog.VerdictTooLate:

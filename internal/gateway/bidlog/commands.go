@@ -35,6 +35,7 @@ type commandHandler func(m *Machine, batch *pebble.Batch, body []byte) (result [
 var commandHandlers = map[byte]commandHandler{
 	commandSubmit:           (*Machine).applyLegacySubmit,
 	commandMarkIncomplete:   (*Machine).applyMarkIncomplete,
+	commandSetRetirement:    handleItems((*Machine).applySetRetirement),
 	commandStartGeneration:  (*Machine).applyStartGeneration,
 	commandDiscard:          (*Machine).applyDiscard,
 	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),

@@ -14,9 +14,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// LegacyFormat keeps everything in the state database. A group writes these keys until it activates
-// SegmentFormat, so that releases with either format can replicate to each other. After that only
-// a round that already has such a key gains more, and migration.go moves them all to segments.
+// LegacyFormat keeps everything in the state database. Replaying a log of that format still writes these keys.
+// From SegmentFormat on, only a round that already has such a key gains more, and
+// migration.go moves them all to segments.
 //
 //	'i' trader id    round, epoch, bid hash
 //	'h' round index  trader, id, bid hash, U, decoded U, size of the sealed bid (4)

@@ -23,6 +23,7 @@ type Machine struct {
 	// changedRounds lists the open rounds that the current command has changed.
 	changedRounds []network.Round
 	window        idWindow
+	retirement    Retirement
 
 	traders     traderTable
 	incomplete  incompleteRounds
@@ -48,6 +49,9 @@ func NewMachine(store *bidstore.Store) *Machine {
 // Load rebuilds the memory from state, and tells the store what history that state has.
 func (m *Machine) Load(state pebble.Reader) (err error) {
 	if m.progress, err = readProgress(state); err != nil {
+		return err
+	}
+	if m.retirement, err = readRetirement(state); err != nil {
 		return err
 	}
 	view, err := ReadView(state)

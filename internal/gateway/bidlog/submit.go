@@ -204,6 +204,9 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status Admis
 	if status.Verdict != VerdictAdmissible {
 		return status.Verdict, nil, nil
 	}
+	if m.retirement.IsRetiring {
+		return VerdictMarketRetiring, nil, nil
+	}
 	open := m.openRounds[sealed.Round]
 	if open == nil {
 		legacyCount, err := readLegacyCount(batch, &m.progress, sealed.Round)
