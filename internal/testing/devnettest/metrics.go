@@ -3,6 +3,9 @@ package devnettest
 import (
 	"context"
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -65,18 +68,30 @@ func CheckMetricAtLeast(ctx context.Context, member *devnet.Node, name string, m
 
 // FindRuntimeMetric is FetchMetric for a node in this process. It sums only the series that have all of labelValues.
 func FindRuntimeMetric(runtime *node.Runtime, name string, labelValues ...string) (sum float64, found bool) {
-	families, _ := runtime.Metrics.(prometheus.Gatherer).Gather() // A failed collector's metric is not found.
+	families, _ := gatherMetrics(runtime) // A failed collector's metric is not found.
 	return findMetric(families, name, labelValues)
 }
 
 // RequireRuntimeMetric is FindRuntimeMetric for a metric that must exist. No collector may fail.
 func RequireRuntimeMetric(t testing.TB, runtime *node.Runtime, name string, labelValues ...string) float64 {
 	t.Helper()
-	families, err := runtime.Metrics.(prometheus.Gatherer).Gather()
+	families, err := gatherMetrics(runtime)
 	require.NoError(t, err)
 	sum, found := findMetric(families, name, labelValues)
 	require.True(t, found, "the %s has no metric %s", runtime.Role, name)
 	return sum
+}
+
+// gatherMetrics reads a named market's metrics from its admin handler, because their label hides the registry.
+func gatherMetrics(runtime *node.Runtime) ([]*dto.MetricFamily, error) {
+	if gatherer, isGatherer := runtime.Metrics.(prometheus.Gatherer); isGatherer {
+		return gatherer.Gather()
+	}
+	response := httptest.NewRecorder()
+	runtime.Admin.ServeHTTP(response, httptest.NewRequestWithContext(context.Background(), http.MethodGet, "/metrics", nil))
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(response.Body)
+	return slices.Collect(maps.Values(families)), err
 }
 
 func findMetric(families []*dto.MetricFamily, name string, labelValues []string) (sum float64, found bool) {

@@ -209,7 +209,8 @@ func (g *generator) recordProposal() {
 		&tuvalov1.ListRosterProposalsResponse{RosterVersion: 1, Proposals: []*tuvalov1.RosterProposal{{Change: convert.EncodeRosterChange(proposal.RosterChange)}}})
 }
 
-func (g *generator) recordTraders() {
+// recordTraders enrolls two traders, and returns the one that it then revokes.
+func (g *generator) recordTraders() network.Identity {
 	var identities [2]network.Identity
 	for index := range identities {
 		identities[index] = network.GetIdentity(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize)))
@@ -222,6 +223,7 @@ func (g *generator) recordTraders() {
 		&tuvalov1.ListTradersResponse{Traders: convert.Map(traders, func(trader client.Trader) *tuvalov1.Trader {
 			return &tuvalov1.Trader{Identity: trader.Identity[:], BidsPerSecond: trader.BidsPerSecond}
 		})})
+	return identities[1]
 }
 
 // submitBids stores the payloads in round, in order, and records their receipts.
@@ -232,7 +234,7 @@ func (g *generator) submitBids(round network.Round, payloads ...string) recorded
 		require.NoError(g.t, err)
 		receipt, err := g.client.Submit(g.ctx, sealed)
 		require.NoError(g.t, err)
-		signature := network.Sign(g.cluster.TraderKey, bid.ComputeLookupDigest(g.client.GetChain().ID, receipt.Trader, receipt.BidID))
+		signature := network.Sign(g.cluster.TraderKey, bid.ComputeLookupDigest(g.client.GetChain().MarketID, receipt.Trader, receipt.BidID))
 		expected := convert.EncodeReceipt(*receipt)
 		if len(g.cluster.Genesis.Roster.Gateways) > 1 {
 			expected.Gateway, expected.Signature = nil, nil // Each gateway signs its own receipts.

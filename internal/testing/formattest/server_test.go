@@ -110,11 +110,6 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 	exchangeKey, err := keyfile.Load(f.join(devnet.ExchangeKeyFileName))
 	require.NoError(t, err)
 	s := &server{name: name}
-	// The token has to be valid by the fixture's clock, whatever the date is.
-	claims := jwt.MapClaims{"aud": "tuvalo/exchange/v1/" + f.chain.ID.String(), "exp": env.Now().Add(time.Hour).Unix()}
-	s.token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(exchangeKey)
-	require.NoError(t, err)
-
 	devnettest.RequireServer(t, role, config, env, func(runtime *node.Runtime) error {
 		if err := setup(runtime); err != nil {
 			return err
@@ -125,6 +120,10 @@ func (f *fixture) startNode(t *testing.T, env node.Environment, name string, rol
 		runtime.OnClose(func() error { s.public.Close(); return nil })
 		return nil
 	})
+	// The token has to be valid by the fixture's clock, whatever the date is.
+	claims := jwt.MapClaims{"aud": "tuvalo/exchange/v1/" + s.runtime.MarketID.String(), "exp": env.Now().Add(time.Hour).Unix()}
+	s.token, err = jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(exchangeKey)
+	require.NoError(t, err)
 	return s
 }
 

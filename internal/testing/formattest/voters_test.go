@@ -130,7 +130,7 @@ func (f *fixture) startBidLog(t *testing.T, env node.Environment, name string, w
 		members := replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, role)
 		group, err := replication.Open(replication.Config{
 			Name: "gateway", Directory: runtime.Data, Mesh: wrapMesh(runtime.Mesh), Self: runtime.Self, Machine: machine, Log: runtime.Log, Metrics: runtime.Metrics,
-			InitialMembers: members, MaxFormat: bidlog.SegmentFormat,
+			InitialMembers: members, MaxFormat: replication.CurrentFormat,
 		})
 		if err == nil {
 			// The fixture's roster 1 has the same gateways. A leader that knows only an older one activates no format.
