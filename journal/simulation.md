@@ -116,7 +116,7 @@ hedge is not in the list, because only its directed test has shown it.
 | `deadline` | lost shares are not requested | 999 |
 | `deadline` | ranges are not fetched | 226 |
 | `deadline` | late epoch is not extended | 743 |
-| `deadline` | slow review is not awaited | 625 |
+| `deadline` | slow review is not awaited | 19, with a slow reviewer |
 | `deadline` | erased rounds are awaited | 193 |
 | `in-order` | later round is signed first | 1 |
 | `progress` | stalled DKG is not aborted | 1 |
@@ -131,3 +131,16 @@ hedge is not in the list, because only its directed test has shown it.
 | `attestation` | attested time precedes the trigger | 884 |
 | `attestation` | old rounds are not backfilled | 1 |
 | `no-error` | minority signs an assignment | 1 |
+
+## A variant for the slow reviewer
+
+Seeds 1 to 999 stopped finding "slow review is not awaited"; at c75aba3 only seed 931 found it. The violation needs a
+board of version 1, a connected keyper that reviews late and has a bad share, and liars that withhold their repairs and
+shares while exactly a threshold of honest keypers runs. Each condition was sampled independently.
+
+Dropping the mutation was rejected. A board of version 2 only aborts and is retried with coverage: the variant below,
+run with such boards, passed 100 of 100 seeds with the bug. But the registry still finishes a stored board of version 1.
+
+The seeds whose boards all have version 1 (3 modulo 8) now run a second time with all those conditions set. The bug
+fails 8 of the 13 such runs in seeds 1 to 100. The unchanged code passes all 400 in seeds 1 to 3,200, at 0.4 CPU-seconds
+each. The other 132 runs of seeds 1 to 99 have the same trace hashes as before.

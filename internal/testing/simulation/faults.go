@@ -50,6 +50,9 @@ func (s *simulation) selectFaultyNodes() {
 	for _, n := range s.keypers {
 		n.dkgStepDelay = sampleElement(s.random, 0, 0, 0, 0, 30*time.Millisecond, 300*time.Millisecond)
 	}
+	if s.plan.HasSlowReviewer {
+		keypers[s.plan.LiarCount].makeSlowReviewer(strategy)
+	}
 	for len(s.faults) < 2 {
 		s.faults = slices.DeleteFunc(listFaults(), func(fault) bool { return s.sampleBernoulli(0.4) })
 	}

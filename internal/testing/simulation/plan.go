@@ -40,6 +40,8 @@ type Plan struct {
 	AbsentCount int
 	// HasMarket adds a named market with gateways of its own.
 	HasMarket bool
+	// HasSlowReviewer makes one honest keyper slow in every DKG. The liars deal it bad shares from the healing on.
+	HasSlowReviewer bool
 }
 
 // NewPlan returns the plan of seed. Its remainders select the committee size, so

@@ -24,7 +24,7 @@ var requiredEvents = []string{
 	"power loss", "wipe", "stale restore", "partition", "clock step", "unsynced release lost", "flood", "range request", "probe answered", "attestation delayed", "round anchored",
 	"keypers replaced", "registry node replaced", "DKG abort", "DKG complaint", "DKG late_complaint", "false complaint",
 	"secret share repaired", "secret share derived again", "epoch extended", "erasure", "market created", "round anchored in two markets",
-	"DKG coverage proof", "false coverage proof", "share recovered from a coverage proof",
+	"DKG coverage proof", "false coverage proof", "share recovered from a coverage proof", "bad share for the slow reviewer",
 }
 
 func TestSeeds(t *testing.T) {
@@ -49,6 +49,9 @@ func TestSeeds(t *testing.T) {
 			plan = simulation.NewSizedPlan(seed, *keyperCount, simulation.Cryptography(*cryptography))
 		}
 		plans = append(plans, plan)
+		if variant, exists := plan.AddSlowReviewer(); exists {
+			plans = append(plans, variant)
+		}
 		if plan.HasMarket = true; seed%3 == 0 {
 			plans = append(plans, plan)
 		}
@@ -57,6 +60,9 @@ func TestSeeds(t *testing.T) {
 		name := fmt.Sprint(plan.Seed)
 		if plan.HasMarket {
 			name += "-market"
+		}
+		if plan.HasSlowReviewer {
+			name += "-slow-reviewer"
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
