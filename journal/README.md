@@ -188,6 +188,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [independent-fault-check](independent-fault-check.md) | The promises under faults on separate machines | |
 | [fault-check-with-liars](fault-check-with-liars.md) | The same with lying keypers and roster changes | |
 | [upgrade-check](upgrade-check.md) | A rolling upgrade from the first version to the second | |
+| [second-upgrade-check](second-upgrade-check.md) | The same from the second version, and one run of every fault scenario | |
 
 ## Measurements
 
