@@ -200,4 +200,6 @@ Each page describes the commits that it names. [performance.md](../docs/performa
 | [first-release-figures](first-release-figures.md) | All figures of the first version | |
 | [scale-on-separate-machines](scale-on-separate-machines.md) | Regions, rates and committee sizes on separate machines | In part: CUBIC on every connection, by [slow-links](slow-links.md) |
 | [interface-timings](interface-timings.md) | Each feature through each interface | |
+| [second-version-figures](second-version-figures.md) | All figures of the second version | In part, by [final-runs-with-markets](final-runs-with-markets.md) |
+| [final-runs-with-markets](final-runs-with-markets.md) | Regions with packet loss, capacity and sixteen markets | |
 | [final-runs-of-the-bid-path](final-runs-of-the-bid-path.md) | The second version's final runs | In part: the remaining halt, by [repairing-damage](repairing-damage.md) |
