@@ -187,6 +187,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [library-assumptions](library-assumptions.md) | What the code assumes of Raft, Pebble and fsync | |
 | [independent-fault-check](independent-fault-check.md) | The promises under faults on separate machines | |
 | [fault-check-with-liars](fault-check-with-liars.md) | The same with lying keypers and roster changes | |
+| [fault-check-with-markets](fault-check-with-markets.md) | The same with several markets, packet loss and recoveries | |
 | [upgrade-check](upgrade-check.md) | A rolling upgrade from the first version to the second | |
 | [second-upgrade-check](second-upgrade-check.md) | The same from the second version, and one run of every fault scenario | |
 
