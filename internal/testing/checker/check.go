@@ -14,6 +14,9 @@ const ReleaseDeadline = 3 * time.Second
 // MaxOpenedAtDelay bounds how late a proof may date its round, also with one wrong registry clock.
 const MaxOpenedAtDelay = time.Second
 
+// maxFreeSpaceDelay bounds how long after space was freed a refusal for disk space may still arrive.
+const maxFreeSpaceDelay = 3 * time.Second
+
 // Violation is one broken promise.
 type Violation struct {
 	// Check names the rule, such as "early_release".

@@ -56,6 +56,7 @@ func (c *checker) checkFollowUps() {
 		case followUp.Kind == FollowUpResubmission && !isStored && followUp.Refusal == RefusalTooLate:
 		case followUp.Kind == FollowUpResubmission && bid.Outcome == OutcomeAcknowledged:
 			report("not_idempotent", fmt.Errorf("an acknowledged bid was refused: %s", followUp.Refusal))
+		case followUp.Kind == FollowUpResubmission && followUp.Refusal == RefusalDiskSpace && c.HasFullDisks(followUp.AnsweredAt):
 		default:
 			report("wrong_refusal", fmt.Errorf("%s (stored: %t)", followUp.Refusal, isStored))
 		}

@@ -75,6 +75,37 @@ func TestCorrectFollowUpsPass(t *testing.T) {
 	}
 }
 
+func TestDiskSpaceRefusalNeedsFullDisksAndAnUnacknowledgedBid(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{})
+	for name, test := range map[string]struct {
+		index   int
+		refusal string
+		// The disks are full for two seconds from startOffset after the answer.
+		startOffset time.Duration
+		expected    []string
+	}{
+		"full disks":       {absentResubmission, RefusalDiskSpace, -time.Second, nil},
+		"not yet full":     {absentResubmission, RefusalDiskSpace, time.Second, []string{"wrong_refusal"}},
+		"no longer full":   {absentResubmission, RefusalDiskSpace, -2*time.Second - maxFreeSpaceDelay, []string{"wrong_refusal"}},
+		"another limit":    {absentResubmission, "REFUSAL_REASON_RATE_LIMITED", -time.Second, []string{"wrong_refusal"}},
+		"acknowledged bid": {storedResubmission, RefusalDiskSpace, -time.Second, []string{"not_idempotent"}},
+		"conflict":         {storedConflict, RefusalDiskSpace, -time.Second, []string{"conflict_not_refused"}},
+	} {
+		history := createFollowUpHistory(fixture)
+		followUp := &history.FollowUps[test.index]
+		followUp.Receipt, followUp.Refusal = nil, test.refusal
+		start := followUp.AnsweredAt.Add(test.startOffset)
+		history.FullDisks = []Outage{{Start: start, End: start.Add(2 * time.Second)}}
+		var checks []string
+		for _, violation := range Check(history) {
+			checks = append(checks, violation.Check)
+		}
+		if !slices.Equal(checks, test.expected) {
+			t.Errorf("%s: violations are %v, expected %v", name, checks, test.expected)
+		}
+	}
+}
+
 func TestEachFollowUpCheckFindsItsMutation(t *testing.T) {
 	fixture := networktest.New(t, networktest.Options{})
 	for index, test := range []struct {

@@ -7,6 +7,7 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -40,6 +41,8 @@ type History struct {
 	Outages []Outage
 	// GatewayOutages lists when no majority of the gateways was up and connected, which suspends only promise 8.
 	GatewayOutages []Outage
+	// FullDisks lists when full disks left no majority of the gateways that could store a bid.
+	FullDisks []Outage
 	// BidRetention is how long after its trigger time a round must keep its bids. 0 means for the whole run.
 	BidRetention time.Duration
 	// CutoffMargin is the margin that the gateways published.
@@ -122,6 +125,8 @@ const (
 const (
 	RefusalConflict = "REFUSAL_REASON_ID_CONFLICT"
 	RefusalTooLate  = "REFUSAL_REASON_TOO_LATE"
+	// RefusalDiskSpace is the reason RATE_LIMITED with this limit.
+	RefusalDiskSpace = "LIMIT_DISK_SPACE"
 )
 
 // FollowUp is one gateway's final answer to a question that was sent after Bid had its outcome.
@@ -214,6 +219,13 @@ func (h *History) GetTriggerTime(round network.Round) Instant {
 // IsExpirable reports whether a gateway may have deleted the bids of round at instant.
 func (h *History) IsExpirable(round network.Round, instant Instant) bool {
 	return h.BidRetention > 0 && instant.Add(h.ClockTolerance) >= h.GetTriggerTime(round).Add(h.BidRetention)
+}
+
+// HasFullDisks reports whether a refusal for disk space that arrives at instant has a true cause.
+func (h *History) HasFullDisks(instant Instant) bool {
+	return slices.ContainsFunc(h.FullDisks, func(interval Outage) bool {
+		return interval.Start < instant.Add(h.ClockTolerance) && instant < interval.End.Add(maxFreeSpaceDelay)
+	})
 }
 
 // GetEarliestRelease returns the first instant from which round was due and the

@@ -114,6 +114,8 @@ func resubmitBid(ctx context.Context, service tuvalov1connect.BidServiceClient, 
 		} else if verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD && !isStored {
 			// The gateway has only checked that these bytes are not stored, so this is no answer.
 			return connect.NewError(connect.CodeResourceExhausted, nil)
+		} else if verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_DISK_SPACE {
+			followUp.Refusal = checker.RefusalDiskSpace
 		} else {
 			reason := verdict.GetRefusal().GetReason()
 			followUp.Refusal, followUp.Expired = reason.String(), reason == tuvalov1.RefusalReason_REFUSAL_REASON_EXPIRED

@@ -14,8 +14,12 @@ import (
 // outageLog holds a run's outages in order of time.
 type outageLog struct {
 	network []checker.Outage
-	// gateways is keyed by the market's display name.
-	gateways map[string][]checker.Outage
+	// gateways and fullDisks are keyed by the market's display name.
+	gateways, fullDisks map[string][]checker.Outage
+}
+
+func newOutageLog() outageLog {
+	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
 }
 
 // updateOutages ends the last outage at current.Start unless it goes on unchanged, and appends current if it is a new one.
@@ -41,6 +45,8 @@ type outageEntry struct {
 	// GatewaysOnly marks a time in which rounds were released, but the gateways of Market had no majority.
 	GatewaysOnly bool   `toml:"gateways_only"`
 	Market       string `toml:"market"`
+	// FullDisks marks a time of GatewaysOnly in which the gateways ran, but no majority had space for a bid.
+	FullDisks bool `toml:"full_disks"`
 }
 
 // loadOutages reads the outages that were inflicted on a running network, in order of time.
@@ -61,18 +67,23 @@ func loadOutages(path string, size *Network) (outageLog, error) {
 		if entry.Market != "" && !entry.GatewaysOnly {
 			return outageLog{}, fmt.Errorf("outage file %s: outage %d has a market, which needs gateways_only", path, index+1)
 		}
+		if entry.FullDisks && !entry.GatewaysOnly {
+			return outageLog{}, fmt.Errorf("outage file %s: outage %d has full_disks, which needs gateways_only", path, index+1)
+		}
 		file.Entries[index].Market = cmp.Or(entry.Market, network.DefaultMarketName)
 		if err := size.checkMarket(file.Entries[index].Market); err != nil {
 			return outageLog{}, fmt.Errorf("outage file %s: outage %d: %w", path, index+1, err)
 		}
 	}
-	outages := outageLog{gateways: map[string][]checker.Outage{}}
+	outages := newOutageLog()
 	slices.SortFunc(file.Entries, func(first, second outageEntry) int { return first.Start.Compare(second.Start) })
 	for _, entry := range file.Entries {
 		outage := checker.Outage{
 			Start: checker.Instant(entry.Start.UnixNano()), End: checker.Instant(entry.End.UnixNano()), BelowThreshold: entry.BelowThreshold,
 		}
-		if entry.GatewaysOnly {
+		if entry.FullDisks {
+			outages.fullDisks[entry.Market] = append(outages.fullDisks[entry.Market], outage)
+		} else if entry.GatewaysOnly {
 			outages.gateways[entry.Market] = append(outages.gateways[entry.Market], outage)
 		} else {
 			outages.network = append(outages.network, outage)

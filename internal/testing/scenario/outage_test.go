@@ -19,6 +19,7 @@ func TestOutagesAreSortedAndValidated(t *testing.T) {
 		return loadOutages(path, &Network{Markets: []string{"close"}})
 	}
 	outages, err := load("[[outage]]\r\nstart = 1970-01-01T00:00:03Z\r\nend = 1970-01-01T00:00:04Z\r\ngateways_only = true\r\nmarket = 'close'\r\n" +
+		"[[outage]]\r\nstart = 1970-01-01T00:00:07Z\r\nend = 1970-01-01T00:00:08Z\r\ngateways_only = true\r\nfull_disks = true\r\n" +
 		"[[outage]]\r\nstart = 1970-01-01T00:00:05Z\r\nend = 1970-01-01T00:00:06.5Z\r\nbelow_threshold = true\r\n" +
 		"[[outage]]\r\nstart = 1970-01-01T01:00:01+01:00\r\nend = 1970-01-01T00:00:02Z\r\n")
 	expected := []checker.Outage{{Start: 1e9, End: 2e9}, {Start: 5e9, End: 6.5e9, BelowThreshold: true}}
@@ -27,6 +28,9 @@ func TestOutagesAreSortedAndValidated(t *testing.T) {
 	}
 	if expected := []checker.Outage{{Start: 3e9, End: 4e9}}; !slices.Equal(outages.gateways["close"], expected) {
 		t.Errorf("gateway outages are %v, expected %v", outages.gateways, expected)
+	}
+	if expected := []checker.Outage{{Start: 7e9, End: 8e9}}; !slices.Equal(outages.fullDisks["default"], expected) || outages.gateways["default"] != nil {
+		t.Errorf("outages are %v, expected the default market to have only the full disks %v", outages, expected)
 	}
 	for _, text := range []string{"start = 1970-01-01T00:00:05Z", "end = 1970-01-01T00:00:05Z"} {
 		if _, err := load("[[outage]]\n" + text); err == nil || !strings.Contains(err.Error(), "outage 1 needs a start and a later end") {

@@ -80,7 +80,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	r := &runner{scenario: scenario, options: options}
 	r.timeline = &timeline{
 		scenario: scenario, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{},
-		outages: outageLog{gateways: map[string][]checker.Outage{}},
+		outages: newOutageLog(),
 	}
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()

@@ -89,6 +89,7 @@ func (r *runner) completeHistories(ctx context.Context, outages outageLog) (hist
 		history := &recorder.history
 		history.Bids = append(records[index], history.Bids...)
 		history.Outages, history.GatewayOutages = outages.network, outages.gateways[recorder.market]
+		history.FullDisks = outages.fullDisks[recorder.market]
 		histories = append(histories, history)
 	}
 	for _, metrics := range scrapeNodes(ctx, r.endpoints) {

@@ -179,7 +179,11 @@ func (t *timeline) updateOutage() {
 	})
 	for _, market := range roster.ListMarkets() {
 		name := market.GetDisplayName()
-		voterCount, _, usableCount := countNodes(t.cluster.GetGateways(market.Name))
-		t.outages.gateways[name] = updateOutages(t.outages.gateways[name], usableCount <= voterCount/2, checker.Outage{Start: now})
+		gateways := t.cluster.GetGateways(market.Name)
+		voterCount, _, usableCount := countNodes(gateways)
+		lacksMajority := usableCount <= voterCount/2
+		hasFullDisk := slices.ContainsFunc(gateways, func(gateway *devnet.Node) bool { return t.isAffected(gateway, actionFullDisk) })
+		t.outages.gateways[name] = updateOutages(t.outages.gateways[name], lacksMajority, checker.Outage{Start: now})
+		t.outages.fullDisks[name] = updateOutages(t.outages.fullDisks[name], lacksMajority && hasFullDisk, checker.Outage{Start: now})
 	}
 }
