@@ -52,9 +52,9 @@ func newExchangeRequest[T any](message *T, token string) *connect.Request[T] {
 	return request
 }
 
-type receiveFunc func(n *testNetwork, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int)
+type receiveFunc func(n *fixture, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int)
 
-func receivePlaintexts(n *testNetwork, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int) {
+func receivePlaintexts(n *fixture, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int) {
 	stream := requireValue(exchange.OpenRound(n.ctx, newExchangeRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)}, token)))(n.t)
 	defer stream.Close()
 	for stream.Receive() {
@@ -63,7 +63,7 @@ func receivePlaintexts(n *testNetwork, exchange tuvalov1connect.ExchangeServiceC
 	return payloadCount
 }
 
-func receiveKeys(n *testNetwork, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int) {
+func receiveKeys(n *fixture, exchange tuvalov1connect.ExchangeServiceClient, round network.Round, token string) (payloadCount int) {
 	stream := requireValue(exchange.StreamBidKeys(n.ctx, newExchangeRequest(&tuvalov1.StreamBidKeysRequest{Round: uint64(round)}, token)))(n.t)
 	defer stream.Close()
 	var bids []*bid.Sealed

@@ -26,8 +26,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// testNetwork runs 4 keypers, 1 registry node, 3 gateways and 1 non-voting gateway in this process.
-type testNetwork struct {
+// fixture runs 4 keypers, 1 registry node, 3 gateways and 1 non-voting gateway in this process.
+type fixture struct {
 	*devnettest.InProcessCluster
 	t        testing.TB
 	ctx      context.Context
@@ -46,7 +46,7 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 	}
 }
 
-func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
+func startNetwork(t testing.TB, retention time.Duration) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
@@ -54,7 +54,7 @@ func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 		Configure: func(_ string, _ network.Role, config *node.Config) { config.Gateway.BidRetention.Duration = retention },
 	})
 	cluster.StartNodes()
-	n := &testNetwork{InProcessCluster: cluster, t: t, ctx: ctx, gateways: cluster.GetNodes(network.RoleGateway)}
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: ctx, gateways: cluster.GetNodes(network.RoleGateway)}
 	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
 	if err := n.exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(n.TraderKey)}); err != nil {
 		t.Fatal(err)
@@ -64,7 +64,7 @@ func startNetwork(t testing.TB, retention time.Duration) *testNetwork {
 }
 
 // callUntilAvailable repeats call while it fails with the retryable code UNAVAILABLE.
-func callUntilAvailable[Request, Response any](n *testNetwork, call func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
+func callUntilAvailable[Request, Response any](n *fixture, call func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request) (*Response, error) {
 	for {
 		response, err := call(n.ctx, connect.NewRequest(request))
 		if err == nil {
@@ -81,7 +81,7 @@ func newBidClient(member *devnettest.InProcessNode) tuvalov1connect.BidServiceCl
 }
 
 // storeBid submits payload to ever later rounds until one is still open.
-func (n *testNetwork) storeBid(payload []byte) *bid.Sealed {
+func (n *fixture) storeBid(payload []byte) *bid.Sealed {
 	for offset := uint64(3); ; offset *= 2 {
 		round := requireValue(n.client.FindRoundAfter(n.ctx, offset))(n.t)
 		sealed := requireValue(n.client.Seal(n.ctx, n.TraderKey, round, payload))(n.t)
@@ -93,7 +93,7 @@ func (n *testNetwork) storeBid(payload []byte) *bid.Sealed {
 }
 
 // openRound returns the payloads of a whole round from one gateway.
-func (n *testNetwork) openRound(member *devnettest.InProcessNode, round network.Round, token string) (payloads [][]byte, err error) {
+func (n *fixture) openRound(member *devnettest.InProcessNode, round network.Round, token string) (payloads [][]byte, err error) {
 	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)})
 	request.Header().Set("Authorization", "Bearer "+token)
 	stream, err := tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, member.URL).OpenRound(n.ctx, request)

@@ -57,7 +57,7 @@ func TestGatewayWithAFullDiskServesReadsAndRecovers(t *testing.T) {
 }
 
 // waitForProblem waits until the status of member names a problem that contains text, or until it no longer does.
-func (n *testNetwork) waitForProblem(member *devnettest.InProcessNode, text string, isExpected bool) {
+func (n *fixture) waitForProblem(member *devnettest.InProcessNode, text string, isExpected bool) {
 	nodeClient := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
 	wait.Until(n.t, func() error {
 		response := requireValue(nodeClient.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})))(n.t)

@@ -15,7 +15,7 @@ import (
 
 func TestSyncReturnsNothingOfAFutureRound(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	target, peer := c.keypers[0], c.keypers[1]
 	// Without the registry no further round falls due, but the target keeps its saved key shares.
 	c.WaitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })

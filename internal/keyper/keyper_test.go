@@ -24,7 +24,7 @@ import (
 
 // requireHistory checks that target streams every round up to last, in order,
 // verified and equal to the observer's, and returns the first round.
-func (c *testCluster) requireHistory(target *testNode, last network.Round) network.Round {
+func (c *fixture) requireHistory(target *testNode, last network.Round) network.Round {
 	c.t.Helper()
 	first, _ := c.follower.GetScheduledRange()
 	ctx, cancel := context.WithCancel(c.ctx)
@@ -52,7 +52,7 @@ func (c *testCluster) requireHistory(target *testNode, last network.Round) netwo
 
 func TestOutageAndPowerLossAcrossKeyChanges(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2*time.Second)
+	c := startFixture(t, 2*time.Second)
 	attested := c.waitForRounds(3)
 	var sent network.Attestation
 	c.WaitUntil("attestation", func() (found bool) { sent, found = c.getAttestation(c.keypers[0], attested); return found })
@@ -84,7 +84,7 @@ func TestOutageAndPowerLossAcrossKeyChanges(t *testing.T) {
 
 func TestWipedKeyperBackfillsAndAttestsWithoutKeyShares(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 2*time.Second)
+	c := startFixture(t, 2*time.Second)
 	target := c.keypers[2]
 	target.Stop()
 	target.Environment.FS = faultfs.NewCrashFS(2)
@@ -110,7 +110,7 @@ func TestWipedKeyperBackfillsAndAttestsWithoutKeyShares(t *testing.T) {
 
 func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	target := c.keypers[0]
 	c.keypers[3].Stop()
 	c.WaitUntil("key shares", func() bool { return c.readMetric(target, "tuvalo_key_shares_computed_total", "ahead") >= 48 })
@@ -152,7 +152,7 @@ func TestNothingUnsavedIsSentAndRoundsDoNotWaitForTheDisk(t *testing.T) {
 func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
 	t.Parallel()
 	const outageRounds = 60
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	target := c.keypers[0]
 	c.keypers[3].Stop()
 	firstRound, _ := c.follower.GetScheduledRange()
@@ -170,7 +170,7 @@ func TestReturningKeyperHasTheKeySharesOfTheOutage(t *testing.T) {
 
 func TestScrubberRepairsDamagedRecords(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	target, last := c.keypers[1], c.waitForRounds(20)
 	c.WaitUntil("attestation", func() (found bool) { _, found = c.getAttestation(target, last); return found })
 	target.Stop()
@@ -191,7 +191,7 @@ func TestScrubberRepairsDamagedRecords(t *testing.T) {
 
 func TestRoundServiceErrorsAndReports(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	client := c.newRoundClient(c.keypers[0])
 	getRound := func(ctx context.Context, round network.Round) (*connect.Response[tuvalov1.GetRoundResponse], error) {
 		return client.GetRound(ctx, connect.NewRequest(&tuvalov1.GetRoundRequest{Selector: &tuvalov1.GetRoundRequest_Round{Round: uint64(round)}}))
@@ -231,7 +231,7 @@ func TestRoundServiceErrorsAndReports(t *testing.T) {
 
 // countGoroutines omits the mesh's goroutines and the release jobs. Their number does not depend on
 // clients, and rises whenever a node first uses a lane to a peer.
-func (c *testCluster) countGoroutines() (count int) {
+func (c *fixture) countGoroutines() (count int) {
 	var stacks strings.Builder
 	require.NoError(c.t, pprof.Lookup("goroutine").WriteTo(&stacks, 2))
 	for stack := range strings.SplitSeq(stacks.String(), "\n\n") {
@@ -245,7 +245,7 @@ func (c *testCluster) countGoroutines() (count int) {
 // This test counts goroutines, so it does not run in parallel.
 func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	const streamCount = 1000
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	target := c.keypers[0]
 	c.requireHistory(target, c.waitForRounds(3))
 	goroutineCount := c.countGoroutines()

@@ -8,7 +8,7 @@ import (
 
 func TestSpareKeyperMetricFallsBelowZero(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, time.Hour)
+	c := startFixture(t, time.Hour)
 	for index, expected := range []float64{1, 0, -1} {
 		c.WaitUntil(fmt.Sprint(expected, " spare keypers"), func() bool { return c.readMetric(c.keypers[3], "tuvalo_spare_keypers") == expected })
 		c.keypers[index].Stop()

@@ -90,7 +90,7 @@ func (r route) send(t *testing.T, client *http.Client, baseURL string, header ht
 	return response.StatusCode
 }
 
-func (n *testNetwork) listCredentials(t *testing.T) map[string]http.Header {
+func (n *fixture) listCredentials(t *testing.T) map[string]http.Header {
 	credentials := map[string]http.Header{"none": {}}
 	add := func(name string) func(string, error) {
 		return func(token string, err error) {
@@ -106,7 +106,7 @@ func (n *testNetwork) listCredentials(t *testing.T) map[string]http.Header {
 	return credentials
 }
 
-func checkPublicListener(t *testing.T, n *testNetwork, server *devnet.Node) {
+func checkPublicListener(t *testing.T, n *fixture, server *devnet.Node) {
 	for name, header := range n.listCredentials(t) {
 		for _, route := range listRoutes(t) {
 			expected := http.StatusUnsupportedMediaType
@@ -122,7 +122,7 @@ func checkPublicListener(t *testing.T, n *testNetwork, server *devnet.Node) {
 	}
 }
 
-func checkAdminListener(t *testing.T, n *testNetwork, server *devnet.Node) {
+func checkAdminListener(t *testing.T, n *fixture, server *devnet.Node) {
 	for _, route := range listRoutes(t) {
 		isServed := route.access == operatorOnly && slices.Contains(route.roles, server.Role)
 		// A profile cannot run twice at once in a process, and lasts at least a second.
@@ -148,7 +148,7 @@ func checkAdminListener(t *testing.T, n *testNetwork, server *devnet.Node) {
 	}
 }
 
-func checkPeerListener(t *testing.T, n *testNetwork, server *devnet.Node) {
+func checkPeerListener(t *testing.T, n *fixture, server *devnet.Node) {
 	for name, key := range map[string]ed25519.PrivateKey{"keyper": n.peer.Keys.Identity, "exchange": n.ExchangeKey, "trader": n.TraderKey} {
 		certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
 		require.NoError(t, err)
@@ -169,7 +169,7 @@ func checkPeerListener(t *testing.T, n *testNetwork, server *devnet.Node) {
 }
 
 // checkSecrets looks for a node's keys in everything that it shows or stores outside its key directory.
-func checkSecrets(t *testing.T, _ *testNetwork, server *devnet.Node) {
+func checkSecrets(t *testing.T, _ *fixture, server *devnet.Node) {
 	keys, err := keystore.Load(server.Config.KeyDirectory)
 	require.NoError(t, err)
 	requireAbsent := func(source string, data []byte) {
@@ -202,7 +202,7 @@ func checkSecrets(t *testing.T, _ *testNetwork, server *devnet.Node) {
 }
 
 // checkRequestLimits sends every anonymous call a megabyte of empty list elements.
-func checkRequestLimits(t *testing.T, _ *testNetwork, server *devnet.Node) {
+func checkRequestLimits(t *testing.T, _ *fixture, server *devnet.Node) {
 	elements := strings.Repeat(`"",`, 1<<18)
 	body := `{"bids":[` + elements + `""],"roster":{"keypers":[` + strings.ReplaceAll(elements, `""`, "{}") + `{}]}}`
 	for _, route := range listRoutes(t) {
@@ -222,7 +222,7 @@ func checkRequestLimits(t *testing.T, _ *testNetwork, server *devnet.Node) {
 
 func TestEveryRouteOnEveryListener(t *testing.T) {
 	n := startNetwork(t)
-	for name, check := range map[string]func(*testing.T, *testNetwork, *devnet.Node){
+	for name, check := range map[string]func(*testing.T, *fixture, *devnet.Node){
 		"public": checkPublicListener, "admin": checkAdminListener, "peer": checkPeerListener, "secrets": checkSecrets, "limits": checkRequestLimits,
 	} {
 		for _, server := range n.servers {

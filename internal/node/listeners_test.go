@@ -17,8 +17,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// testNetwork runs real nodes with their real listeners in this process.
-type testNetwork struct {
+// fixture runs real nodes with their real listeners in this process.
+type fixture struct {
 	*devnet.Cluster
 	client *client.Client
 	// servers holds one node of each role.
@@ -27,11 +27,11 @@ type testNetwork struct {
 	peer *node.Runtime
 }
 
-func startNetwork(t testing.TB) *testNetwork {
+func startNetwork(t testing.TB) *fixture {
 	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
 		KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: time.Second, EpochDuration: time.Minute,
 	})
-	n := &testNetwork{Cluster: cluster.Cluster}
+	n := &fixture{Cluster: cluster.Cluster}
 	cluster.GetNodes(network.RoleKeyper)[3].Setup = func(runtime *node.Runtime) error { n.peer = runtime; return nil }
 	cluster.StartNodes()
 	for _, role := range network.Roles {

@@ -10,7 +10,7 @@ import (
 // Only four honest keypers hold shares from the bad dealer, which is below the threshold of five that a repair needs.
 func TestCheatedAbsentKeypersGetTheirSharesAfterTheBadDealerDisappears(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 7, hourRounds)
+	c := newFixture(t, 1, 7, hourRounds)
 	victims, present := c.keypers[:2], c.keypers[2:]
 	present[0].isBadDealer = true
 	startNodes(slices.Concat(c.registries, c.gateways, present)...)

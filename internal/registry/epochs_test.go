@@ -30,15 +30,15 @@ const hourRounds = 72_000
 
 func (n *testNode) listStoredShares() []network.Epoch {
 	store, err := keystore.OpenSecretStore(n.runtime.Data, n.keys)
-	require.NoError(n.cluster.t, err)
+	require.NoError(n.fixture.t, err)
 	epochs, err := store.List()
-	require.NoError(n.cluster.t, err)
+	require.NoError(n.fixture.t, err)
 	return epochs
 }
 
 func TestSharesAreErasedOnlyAfterAThresholdHoldsTheReleases(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	c.holdErasure()
 	c.startAll()
 	first := c.waitForEpochAfter(0)
@@ -49,7 +49,7 @@ func TestSharesAreErasedOnlyAfterAThresholdHoldsTheReleases(t *testing.T) {
 	c.waitForShares(c.waitForEpochAfter(first.Assignment.Epoch+3), c.keypers...)
 	for _, n := range c.keypers {
 		if !n.hasShare(first) {
-			t.Fatalf("%s erased epoch %d after 2 votes, threshold 3", n.member.Name, first.Assignment.Epoch)
+			t.Fatalf("%s erased epoch %d after 2 votes, threshold 3", n.Name, first.Assignment.Epoch)
 		}
 	}
 	c.keypers[2].durableLimit.Store(math.MaxUint64)
@@ -62,7 +62,7 @@ func TestSharesAreErasedOnlyAfterAThresholdHoldsTheReleases(t *testing.T) {
 
 func TestAbsentAndWipedKeypersDeriveTheirShares(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, hourRounds)
+	c := newFixture(t, 3, 4, hourRounds)
 	startNodes(slices.Concat(c.registries, c.keypers[:3], c.gateways)...)
 	entry := c.waitForSecondEpoch()
 	wipeNodes(c.keypers[:3]...)
@@ -78,7 +78,7 @@ func TestAbsentAndWipedKeypersDeriveTheirShares(t *testing.T) {
 
 func TestScheduleSurvivesAWipedAndThenARestartedRegistry(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	c.startAll()
 	before := c.waitForEpochAfter(2)
 	wipeNodes(c.registries[0])
@@ -97,7 +97,7 @@ func TestScheduleSurvivesAWipedAndThenARestartedRegistry(t *testing.T) {
 
 func TestEpochIsExtendedBelowTheThresholdAndTheDKGResumes(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, 10)
+	c := newFixture(t, 1, 4, 10)
 	c.startAll()
 	c.waitForEpochAfter(0)
 	stopNodes(c.keypers[2:]...)
@@ -111,7 +111,7 @@ func TestEpochIsExtendedBelowTheThresholdAndTheDKGResumes(t *testing.T) {
 
 func TestRequestedDKGStartsAfterTheLastScheduledRound(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, hourRounds)
+	c := newFixture(t, 1, 4, hourRounds)
 	c.startAll()
 	before := c.waitForSecondEpoch()
 	server := httptest.NewServer(c.registries[0].runtime.Admin)
@@ -133,10 +133,10 @@ func TestRequestedDKGStartsAfterTheLastScheduledRound(t *testing.T) {
 
 func TestKeyperCannotPostTheLeadersCommands(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, hourRounds)
+	c := newFixture(t, 1, 4, hourRounds)
 	c.startAll()
 	entry := c.waitForSecondEpoch()
-	keyper, target, epoch := c.keypers[0].runtime, c.registries[0].member.Identity, entry.Assignment.Epoch
+	keyper, target, epoch := c.keypers[0].runtime, c.registries[0].Identity, entry.Assignment.Epoch
 	c.WaitUntil("the keyper is connected", func() bool { return keyper.Mesh.IsConnected(target) })
 	for _, command := range []*peerpb.RegistryCommand{
 		{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: dkg.NewSession(keyper.Chain.ID, epoch, entry.Epoch.Roster).NewLeaderEntry(dkg.KindAbort).Bytes()}},
@@ -157,9 +157,9 @@ func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 	t.Parallel()
 	for failingIndex, isReached := int64(1), true; isReached && !t.Failed(); failingIndex++ {
 		t.Run(fmt.Sprint(failingIndex), func(t *testing.T) {
-			c := newCluster(t, 1, 2, hourRounds)
+			c := newFixture(t, 1, 2, hourRounds)
 			faulty, disk := c.keypers[0], faultfs.NewCrashFS(uint64(failingIndex))
-			faulty.fs = disk
+			faulty.Environment.FS = disk
 			startNodes(faulty)
 			var operationCount atomic.Int64
 			disk.SetHook(func(errorfs.Op) error {
@@ -169,17 +169,17 @@ func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 				return nil
 			})
 			startNodes(c.registries[0], c.keypers[1], c.gateways[0])
-			c.WaitUntil("the keyper has failed or finished", func() bool { return faulty.server.HasExited() || faulty.follower.GetEntryCount() > 0 })
-			_ = faulty.server.Stop() // The injected failure may have stopped it.
+			c.WaitUntil("the keyper has failed or finished", func() bool { return faulty.Server.HasExited() || faulty.follower.GetEntryCount() > 0 })
+			_ = faulty.Server.Stop() // The injected failure may have stopped it.
 			isReached = operationCount.Load() >= failingIndex
 
-			faulty.fs = disk.LosePowerKeeping(0)
-			c.block(func(from, _ *testNode) bool { return from == faulty })
+			faulty.Environment.FS = disk.LosePowerKeeping(0)
+			c.blockLinks(faulty, c.nodes...)
 			startNodes(faulty)
 			if entry := c.gateways[0].getLastEntry(); entry != nil && !slices.Contains(faulty.listStoredShares(), entry.Assignment.Epoch) {
 				t.Fatalf("the keyper endorsed epoch %d without a durable share", entry.Assignment.Epoch)
 			}
-			c.block(func(_, _ *testNode) bool { return false })
+			c.restoreLinks()
 			c.waitForShares(c.waitForEpochAfter(0), c.keypers...)
 		})
 	}
@@ -187,7 +187,7 @@ func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 
 func TestRegistryStopsCheckingAFloodOfPosts(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, hourRounds)
+	c := newFixture(t, 1, 4, hourRounds)
 	c.startAll()
 	// A late complaint of epoch 1 that is as long as 100 complaints.
 	entry := append([]byte{1, byte(dkg.KindLateComplaint), 9: 1}, make([]byte, 100*258)...)
@@ -195,7 +195,7 @@ func TestRegistryStopsCheckingAFloodOfPosts(t *testing.T) {
 	require.NoError(t, err)
 	c.waitForEpochAfter(0)
 	c.WaitUntil("a post is refused for its rate", func() bool {
-		_, err := c.keypers[0].runtime.Mesh.Call(t.Context(), c.registries[0].member.Identity, transport.KindBoardPost, encoded)
+		_, err := c.keypers[0].runtime.Mesh.Call(t.Context(), c.registries[0].Identity, transport.KindBoardPost, encoded)
 		return err != nil && strings.Contains(err.Error(), "rate limit")
 	})
 }

@@ -35,9 +35,9 @@ func signVotes(nodes []*testNode, message network.Hash) (votes []network.Vote) {
 }
 
 // signEntry returns an entry for the ten rounds from first, with placeholder keys in its record.
-func (c *cluster) signEntry(index uint64, first network.Round) *peerpb.ScheduleEntry {
-	networkID := c.genesis.ComputeID()
-	record := network.EpochRecord{Epoch: network.Epoch(index + 1), RosterHash: c.genesis.Roster.ComputeHash(), VerificationKeys: make([]network.G1, len(c.keypers))}
+func (c *fixture) signEntry(index uint64, first network.Round) *peerpb.ScheduleEntry {
+	networkID := c.Genesis.ComputeID()
+	record := network.EpochRecord{Epoch: network.Epoch(index + 1), RosterHash: c.Genesis.Roster.ComputeHash(), VerificationKeys: make([]network.G1, len(c.keypers))}
 	assignment := network.Assignment{Index: index, FirstRound: first, LastRound: first + 9, Epoch: record.Epoch, EpochHash: record.ComputeHash(networkID)}
 	return &peerpb.ScheduleEntry{
 		Assignment: convert.EncodeAssignment(network.SignedAssignment{Assignment: assignment, Signatures: signVotes(c.registries, assignment.ComputeDigest(networkID))}),
@@ -51,16 +51,16 @@ func formatEntryFileName(index uint64) string {
 	return fmt.Sprintf("%s/entry-%010d", registrysync.Subdirectory, index)
 }
 
-func (c *cluster) waitForEntryFile(n *testNode, index uint64) {
+func (c *fixture) waitForEntryFile(n *testNode, index uint64) {
 	c.t.Helper()
-	c.WaitUntil(fmt.Sprintf("%s has stored entry %d", n.member.Name, index), func() bool {
+	c.WaitUntil(fmt.Sprintf("%s has stored entry %d", n.Name, index), func() bool {
 		_, err := n.runtime.Data.ReadFile(formatEntryFileName(index))
 		return err == nil
 	})
 }
 
 // importHistory gives n a schedule of count entries without a running registry.
-func (c *cluster) importHistory(n *testNode, count uint64) {
+func (c *fixture) importHistory(n *testNode, count uint64) {
 	for index := range count {
 		require.NoError(c.t, n.follower.Import(&peerpb.ScheduleUpdate{Entries: []*peerpb.ScheduleEntry{c.signEntry(index, getFirstRound(index))}}))
 		if index%registrysync.BatchEntryCount == 0 || index == count-1 {
@@ -69,19 +69,19 @@ func (c *cluster) importHistory(n *testNode, count uint64) {
 	}
 }
 
-func (c *cluster) requireEntry(n *testNode, index uint64) {
+func (c *fixture) requireEntry(n *testNode, index uint64) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
 	if entry, err := n.follower.FetchEntry(ctx, getFirstRound(index)+5); err != nil || entry.Assignment.Index != index {
-		c.t.Fatalf("%s: entry %d: %+v, error %v", n.member.Name, index, entry, err)
+		c.t.Fatalf("%s: entry %d: %+v, error %v", n.Name, index, entry, err)
 	}
 }
 
 func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T) {
 	t.Parallel()
 	const entryCount = 300
-	c := newCluster(t, 1, 1, 10)
+	c := newFixture(t, 1, 1, 10)
 	source, target := c.gateways[0], c.keypers[0]
 	target.isPassive = true
 	startNodes(source)
@@ -93,7 +93,7 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 
 	for _, name := range []string{registrysync.Subdirectory + "/state", formatEntryFileName(0), formatEntryFileName(entryCount / 2), formatEntryFileName(entryCount - 1)} {
 		stopNodes(target)
-		require.NoError(t, faultfs.FlipBit(target.fs, "/data/"+name, 20))
+		require.NoError(t, faultfs.FlipBit(target.Environment.FS, "/data/"+name, 20))
 		startNodes(target)
 		c.WaitUntil("the newest entry is known", func() bool { return target.follower.GetEntryCount() == entryCount })
 		for _, index := range []uint64{0, 1, entryCount / 2, entryCount - 1} {
@@ -104,7 +104,7 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 
 	stopNodes(source, target)
 	var openCount atomic.Int64
-	source.fs = errorfs.Wrap(source.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	source.Environment.FS = errorfs.Wrap(source.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && strings.Contains(operation.Path, registrysync.Subdirectory) {
 			openCount.Add(1)
 		}
@@ -126,14 +126,14 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 
 func TestOwnLookupDoesNotQueueBehindAClientsLookup(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 1, 10)
+	c := newFixture(t, 1, 1, 10)
 	n := c.gateways[0]
 	startNodes(n)
 	c.importHistory(n, 64)
 	stopNodes(n)
 	// The search for entry 5 ends at its file, which the search for entry 50 does not read.
 	isBlocked, resume := make(chan struct{}, 1), make(chan struct{})
-	n.fs = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, formatEntryFileName(5)) {
 			isBlocked <- struct{}{}
 			<-resume
@@ -156,7 +156,7 @@ func TestOwnLookupDoesNotQueueBehindAClientsLookup(t *testing.T) {
 
 func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	n := c.gateways[0]
 	startNodes(n)
 	c.importHistory(n, 2)
@@ -199,8 +199,8 @@ func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
 
 func TestCallFailsOverFromASilentPeer(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 2, 10)
-	caller, peers := c.gateways[0], convert.Map(c.keypers, func(n *testNode) network.Identity { return n.member.Identity })
+	c := newFixture(t, 1, 2, 10)
+	caller, peers := c.gateways[0], convert.Map(c.keypers, func(n *testNode) network.Identity { return n.Identity })
 	startNodes(c.keypers[0], c.keypers[1], caller)
 	c.keypers[0].runtime.Mesh.HandleCall(transport.KindScheduleFetch, func(ctx context.Context, _ network.Identity, _ []byte) ([]byte, error) {
 		<-ctx.Done()
@@ -221,7 +221,7 @@ func TestCallFailsOverFromASilentPeer(t *testing.T) {
 
 func TestSyncScheduleWaitsForTheRegistrysEntries(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, hourRounds)
+	c := newFixture(t, 3, 4, hourRounds)
 	c.startAll()
 	entry := c.waitForSecondEpoch()
 	wipeNodes(c.gateways...)

@@ -15,14 +15,14 @@ import (
 
 func TestClaimFencesTheProbesOfAnOlderGeneration(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1, hourRounds)
+	c := newFixture(t, 3, 1, hourRounds)
 	gateway := c.gateways[0]
 	c.startAll()
 	c.waitForTriggers(gateway)
 	callMajority := func(kind transport.Kind, request proto.Message) {
 		for _, registry := range c.registries[:2] {
 			wait.Until(t, func() error {
-				_, err := transport.NewCall[peerpb.GenerationResponse](gateway.runtime.Mesh, kind, request)(t.Context(), registry.member.Identity)
+				_, err := transport.NewCall[peerpb.GenerationResponse](gateway.runtime.Mesh, kind, request)(t.Context(), registry.Identity)
 				return err
 			})
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 // replaceFirstKeyper commits a roster with a new keyper, whose erasure votes are held.
-func (c *cluster) replaceFirstKeyper() {
+func (c *fixture) replaceFirstKeyper() {
 	c.t.Helper()
 	added := c.addNodes(network.RoleKeyper, 1)
 	c.holdErasure()
@@ -25,7 +25,7 @@ func (c *cluster) replaceFirstKeyper() {
 }
 
 // waitForTakeover returns the last round before the first scheduled epoch of the newest roster.
-func (c *cluster) waitForTakeover() network.Round {
+func (c *fixture) waitForTakeover() network.Round {
 	c.t.Helper()
 	gateway := c.gateways[0]
 	version := gateway.follower.GetChain().GetLatestRoster().Version
@@ -39,7 +39,7 @@ func (c *cluster) waitForTakeover() network.Round {
 	return entry.Assignment.LastRound
 }
 
-func (c *cluster) setUnarchivedRound(round network.Round) {
+func (c *fixture) setUnarchivedRound(round network.Round) {
 	for _, n := range c.nodes {
 		n.unarchivedRound.Store(uint64(round))
 	}
@@ -47,11 +47,11 @@ func (c *cluster) setUnarchivedRound(round network.Round) {
 
 // requireErasureWaits requires that every keyper repeats the refused check. While its durable
 // round is constant, a keyper that has voted makes no further check.
-func (c *cluster) requireErasureWaits(lastRound network.Round) {
+func (c *fixture) requireErasureWaits(lastRound network.Round) {
 	c.t.Helper()
 	for _, n := range c.keypers {
 		expectedCount := n.refusedCheckCount.Load() + 5
-		c.WaitUntil(fmt.Sprintf("%s has repeated the refused check", n.member.Name), func() bool {
+		c.WaitUntil(fmt.Sprintf("%s has repeated the refused check", n.Name), func() bool {
 			if erased := c.gateways[0].follower.GetErasure().LastRound; erased >= lastRound {
 				c.t.Fatalf("the epochs are erased through round %d, although round %d is not archived", erased, n.unarchivedRound.Load())
 			}
@@ -60,14 +60,14 @@ func (c *cluster) requireErasureWaits(lastRound network.Round) {
 	}
 }
 
-func (c *cluster) waitForErasure(lastRound network.Round) {
+func (c *fixture) waitForErasure(lastRound network.Round) {
 	c.t.Helper()
 	c.WaitUntil(fmt.Sprintf("round %d is erased", lastRound), func() bool { return c.gateways[0].follower.GetErasure().LastRound >= lastRound })
 }
 
 func TestRetirementWaitsForTheArchiveFor48Hours(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, hourRounds)
+	c := newFixture(t, 1, 4, hourRounds)
 	c.startAll()
 	c.waitForSecondEpoch()
 	c.replaceFirstKeyper()
@@ -94,7 +94,7 @@ func TestErasureAcrossTwoCommitteeChangesWaitsForEach(t *testing.T) {
 	for unarchivedIndex, name := range []string{"first is not archived", "second is not archived"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, 1, 4, 20)
+			c := newFixture(t, 1, 4, 20)
 			c.holdErasure()
 			c.startAll()
 			c.waitForEpochAfter(0)
@@ -117,7 +117,7 @@ func TestErasureAcrossTwoCommitteeChangesWaitsForEach(t *testing.T) {
 // A later removal is checked against the larger committee only.
 func TestErasureWaitsForTheArchiveAfterKeypersAreAdded(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, 20)
+	c := newFixture(t, 1, 4, 20)
 	c.holdErasure()
 	c.startAll()
 	c.waitForEpochAfter(0)

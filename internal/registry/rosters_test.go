@@ -14,12 +14,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func (c *cluster) signRoster(keys *keystore.Keys, roster *network.Roster) *tuvalov1.RosterApproval {
-	identity, signature := network.GetIdentity(keys.Identity), network.Sign(keys.Identity, network.ComputeApprovalDigest(c.genesis.ComputeID(), roster))
+func (c *fixture) signRoster(keys *keystore.Keys, roster *network.Roster) *tuvalov1.RosterApproval {
+	identity, signature := network.GetIdentity(keys.Identity), network.Sign(keys.Identity, network.ComputeApprovalDigest(c.Genesis.ComputeID(), roster))
 	return &tuvalov1.RosterApproval{Signer: identity[:], Signature: signature[:]}
 }
 
-func (c *cluster) buildRoster(keypers, registries []*testNode) network.Roster {
+func (c *fixture) buildRoster(keypers, registries []*testNode) network.Roster {
 	current := c.gateways[0].follower.GetChain().GetLatestRoster()
 	return network.Roster{
 		Version: current.Version + 1, Previous: current.ComputeHash(), Threshold: current.Threshold,
@@ -28,7 +28,7 @@ func (c *cluster) buildRoster(keypers, registries []*testNode) network.Roster {
 }
 
 // changeRoster commits a roster through the registry node via, with the approvals of the current keypers.
-func (c *cluster) changeRoster(via *testNode, keypers, registries []*testNode) {
+func (c *fixture) changeRoster(via *testNode, keypers, registries []*testNode) {
 	c.t.Helper()
 	client, roster := via.newRosterClient(), c.buildRoster(keypers, registries)
 	for _, n := range c.keypers {
@@ -47,7 +47,7 @@ func (c *cluster) changeRoster(via *testNode, keypers, registries []*testNode) {
 
 func TestRosterServiceRefusesBadRequestsAndThenCommitsAGoodOne(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 4, hourRounds)
+	c := newFixture(t, 1, 4, hourRounds)
 	c.startAll()
 	c.waitForEpochAfter(0)
 	client, stranger := c.registries[0].newRosterClient(), c.addNodes(network.RoleKeyper, 1)[0]
@@ -86,7 +86,7 @@ func TestRosterServiceRefusesBadRequestsAndThenCommitsAGoodOne(t *testing.T) {
 
 func TestMostlyNewCommitteeTakesOverAndTheOldOneIsDropped(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	c.holdErasure()
 	c.startAll()
 	old, added := c.keypers, c.addNodes(network.RoleKeyper, 3)
@@ -98,7 +98,7 @@ func TestMostlyNewCommitteeTakesOverAndTheOldOneIsDropped(t *testing.T) {
 	c.waitForShares(c.gateways[0].getLastEntry(), c.keypers...)
 
 	removed := old[1]
-	c.WaitUntil("the old member is a peer of the new ones", func() bool { return added[0].runtime.Mesh.IsConnected(removed.member.Identity) })
+	c.WaitUntil("the old member is a peer of the new ones", func() bool { return added[0].runtime.Mesh.IsConnected(removed.Identity) })
 	// The old committee's votes may erase its earlier epochs, but not its last one.
 	for _, n := range old {
 		n.durableLimit.Store(math.MaxUint64)
@@ -111,13 +111,13 @@ func TestMostlyNewCommitteeTakesOverAndTheOldOneIsDropped(t *testing.T) {
 	c.setDurableLimit(math.MaxUint64)
 	c.WaitUntil("the old member has erased its shares", func() bool { return len(removed.listStoredShares()) == 0 })
 	for _, n := range slices.Concat(c.registries, c.keypers, c.gateways) {
-		c.WaitUntil("the old member is dropped", func() bool { return !removed.runtime.Mesh.IsConnected(n.member.Identity) })
+		c.WaitUntil("the old member is dropped", func() bool { return !removed.runtime.Mesh.IsConnected(n.Identity) })
 	}
 }
 
 func TestRegistryMajorityIsReplacedWhileAKeyperIsAway(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	c.startAll()
 	c.waitForEpochAfter(0)
 	away, registries := c.keypers[0], slices.Clone(c.registries)

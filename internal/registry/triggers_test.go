@@ -9,11 +9,10 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // checkTriggersAndProbes holds triggers and concurrent probes against the true clock for 10 rounds.
-func (c *cluster) checkTriggersAndProbes(n *testNode) {
+func (c *fixture) checkTriggersAndProbes(n *testNode) {
 	c.t.Helper()
 	c.waitForTriggers(n)
 	end := n.getTriggeredRound() + 10
@@ -26,8 +25,8 @@ func (c *cluster) checkTriggersAndProbes(n *testNode) {
 				before := n.getTriggeredRound()
 				result, err := n.follower.Probe(ctx)
 				triggered, now := n.getTriggeredRound(), time.Now()
-				if err != nil || result < before || result > c.genesis.GetDueRound(now.Add(trigger.ClockTolerance)) || triggered > c.genesis.GetDueRound(now) {
-					c.t.Errorf("due round %d: probe gave %d and error %v between triggers %d and %d", c.genesis.GetDueRound(now), result, err, before, triggered)
+				if err != nil || result < before || result > c.Genesis.GetDueRound(now.Add(trigger.ClockTolerance)) || triggered > c.Genesis.GetDueRound(now) {
+					c.t.Errorf("due round %d: probe gave %d and error %v between triggers %d and %d", c.Genesis.GetDueRound(now), result, err, before, triggered)
 					return
 				}
 			}
@@ -38,7 +37,7 @@ func (c *cluster) checkTriggersAndProbes(n *testNode) {
 
 func TestOneWrongClockAndOneStoppedNodeDisturbNoTrigger(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 5, 1, hourRounds)
+	c := newFixture(t, 5, 1, hourRounds)
 	c.registries[1].clockOffset.Store(int64(30 * time.Second))
 	c.gateways[0].clockOffset.Store(int64(-time.Hour))
 	startNodes(slices.Concat(c.registries[:4], c.gateways)...)
@@ -54,9 +53,9 @@ func TestOneWrongClockAndOneStoppedNodeDisturbNoTrigger(t *testing.T) {
 
 func TestProbeNeedsAMajority(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1, hourRounds)
+	c := newFixture(t, 3, 1, hourRounds)
 	gateway := c.gateways[0]
-	c.block(func(from, to *testNode) bool { return from == gateway && slices.Contains(c.registries[1:], to) })
+	c.blockLinks(gateway, c.registries[1:]...)
 	c.startAll()
 	c.waitForTriggers(gateway)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
@@ -64,15 +63,15 @@ func TestProbeNeedsAMajority(t *testing.T) {
 	if round, err := gateway.follower.Probe(ctx); err == nil {
 		t.Fatalf("the probe gave round %d with 1 of 3 registry nodes reachable", round)
 	}
-	c.block(func(_, _ *testNode) bool { return false })
+	c.restoreLinks()
 	c.checkTriggersAndProbes(gateway)
 }
 
 func TestKeyperCutOffFromTheRegistryFollowsThroughItsPeers(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 4, 10)
+	c := newFixture(t, 3, 4, 10)
 	isolated := c.keypers[0]
-	c.block(func(from, to *testNode) bool { return from == isolated && to.role != network.RoleKeyper })
+	c.blockLinks(isolated, slices.Concat(c.registries, c.gateways)...)
 	c.startAll()
 	entry := c.waitForEpochAfter(2)
 	c.WaitUntil("the schedule is relayed", func() bool { return isolated.follower.GetEntryCount() > entry.Assignment.Index })
@@ -81,19 +80,19 @@ func TestKeyperCutOffFromTheRegistryFollowsThroughItsPeers(t *testing.T) {
 
 func TestReplayedTriggersCostNoSignatureCheck(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1, hourRounds)
+	c := newFixture(t, 3, 1, hourRounds)
 	c.startAll()
 	sender, receiver := c.keypers[0], c.gateways[0]
 	c.waitForTriggers(sender)
 	old, _ := sender.follower.GetTrigger()
 	c.waitForTriggers(receiver)
 	stopNodes(c.registries...)
-	c.WaitUntil("the sender is connected", func() bool { return sender.runtime.Mesh.IsConnected(receiver.member.Identity) })
+	c.WaitUntil("the sender is connected", func() bool { return sender.runtime.Mesh.IsConnected(receiver.Identity) })
 
 	const replayCount = 1000
 	verified, dropped := receiver.readMetric("tuvalo_ticks_verified_total"), receiver.readMetric("tuvalo_ticks_dropped_total")
 	for range replayCount {
-		sender.runtime.Mesh.Send(receiver.member.Identity, transport.KindTicks, old.Encode())
+		sender.runtime.Mesh.Send(receiver.Identity, transport.KindTicks, old.Encode())
 	}
 	c.WaitUntil("the replays are dropped", func() bool { return receiver.readMetric("tuvalo_ticks_dropped_total") >= dropped+2*replayCount })
 	// The registry's last ticks may still have been in flight.

@@ -2,21 +2,29 @@ package devnettest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnet"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // InProcessCluster is a devnet whose nodes run inside the test's process, on their real listeners.
 type InProcessCluster struct {
 	*devnet.Cluster
+	// Links has the peer connections of all nodes.
+	Links faultnet.Links
+
+	t     testing.TB
+	ctx   context.Context
 	nodes []*InProcessNode
 }
 
@@ -37,16 +45,30 @@ type InProcessNode struct {
 // Once started, a node runs until ctx or the test ends.
 func OpenInProcess(ctx context.Context, t testing.TB, options devnet.Options) *InProcessCluster {
 	t.Helper()
-	cluster := &InProcessCluster{Cluster: Open(t, options)}
+	cluster := &InProcessCluster{Cluster: Open(t, options), t: t, ctx: ctx}
 	for _, member := range cluster.Cluster.GetNodes() {
-		member.Config.LogLevel, member.Config.Bootstrap = slog.LevelError, member.Role != network.RoleKeyper
-		added := &InProcessNode{
-			Node: member, Environment: node.NewEnvironment(), Setup: cli.NodeSetups[member.Role], t: t, ctx: ctx,
-		}
-		t.Cleanup(added.Stop)
-		cluster.nodes = append(cluster.nodes, added)
+		cluster.wrapNode(member).Config.Bootstrap = member.Role != network.RoleKeyper
 	}
+	t.Cleanup(func() { StopNodes(cluster.nodes...) })
 	return cluster
+}
+
+// AddNode returns a further node, which is stopped and in no roster.
+func (c *InProcessCluster) AddNode(role network.Role) *InProcessNode {
+	c.t.Helper()
+	member, err := c.Cluster.AddNode(role, fmt.Sprintf("added-%s-%d", role, len(c.nodes)), false)
+	require.NoError(c.t, err)
+	return c.wrapNode(member)
+}
+
+func (c *InProcessCluster) wrapNode(member *devnet.Node) *InProcessNode {
+	member.Config.LogLevel = slog.LevelError
+	wrapped := &InProcessNode{
+		Node: member, Environment: node.NewEnvironment(), Setup: cli.NodeSetups[member.Role], t: c.t, ctx: c.ctx,
+	}
+	wrapped.Environment.Dial = c.Links.WrapDial(member.PeerAddress, wrapped.Environment.Dial)
+	c.nodes = append(c.nodes, wrapped)
+	return wrapped
 }
 
 // GetNodes returns the nodes that have one of roles, or all nodes.
@@ -60,6 +82,18 @@ func (c *InProcessCluster) GetNodes(roles ...network.Role) []*InProcessNode {
 func (c *InProcessCluster) StartNodes() {
 	for _, member := range c.nodes {
 		member.Start()
+	}
+}
+
+// StopNodes is Stop for several nodes at the same time.
+func StopNodes(nodes ...*InProcessNode) {
+	for _, member := range nodes {
+		if member.Server != nil {
+			member.Server.Cancel()
+		}
+	}
+	for _, member := range nodes {
+		member.Stop()
 	}
 }
 

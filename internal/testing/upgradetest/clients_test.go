@@ -23,12 +23,12 @@ type acknowledgedBid struct {
 }
 
 // runClient returns the standard output of the program at path, which it gives the network file.
-func (n *testNetwork) runClient(path, input string, arguments ...string) ([]byte, error) {
+func (n *fixture) runClient(path, input string, arguments ...string) ([]byte, error) {
 	arguments = append(arguments, "--network", n.Join(devnet.NetworkFileName))
 	return devnettest.RunCommand(exec.CommandContext(n.ctx, path, arguments...), input)
 }
 
-func (n *testNetwork) runCLI(binaryDirectory string, arguments ...string) string {
+func (n *fixture) runCLI(binaryDirectory string, arguments ...string) string {
 	n.t.Helper()
 	output, err := n.runClient(filepath.Join(binaryDirectory, "tuvalo"), "", arguments...)
 	require.NoError(n.t, err)
@@ -37,7 +37,7 @@ func (n *testNetwork) runCLI(binaryDirectory string, arguments ...string) string
 
 // submitBid stores a bid offset rounds ahead with the previous version's CLI. On a slow
 // machine the round can close first or be unscheduled, so it tries until it has a receipt.
-func (n *testNetwork) submitBid(offset int) acknowledgedBid {
+func (n *fixture) submitBid(offset int) acknowledgedBid {
 	n.t.Helper()
 	bid := acknowledgedBid{payload: fmt.Sprint("bid ", len(n.bids)), receiptPath: n.Join(fmt.Sprintf("receipt-%d.json", len(n.bids)))}
 	var receipt []byte
@@ -53,7 +53,7 @@ func (n *testNetwork) submitBid(offset int) acknowledgedBid {
 }
 
 // requireBids checks every receipt and opens its bid, with the CLI of each version.
-func (n *testNetwork) requireBids() {
+func (n *fixture) requireBids() {
 	n.t.Helper()
 	for _, bid := range n.bids {
 		for _, directory := range []string{*previousDirectory, *currentDirectory} {
@@ -66,7 +66,7 @@ func (n *testNetwork) requireBids() {
 }
 
 // exportProofs writes the proofs from the first bid's round to the last one's, and returns the file's path.
-func (n *testNetwork) exportProofs(binaryDirectory string) string {
+func (n *fixture) exportProofs(binaryDirectory string) string {
 	n.t.Helper()
 	path := filepath.Join(n.t.TempDir(), "proof.json")
 	first, last := fmt.Sprint(n.bids[0].Round), fmt.Sprint(n.bids[len(n.bids)-1].Round)
@@ -75,7 +75,7 @@ func (n *testNetwork) exportProofs(binaryDirectory string) string {
 }
 
 // requireProofs requires that each version verifies the files at paths, and what either exports.
-func (n *testNetwork) requireProofs(paths ...string) {
+func (n *fixture) requireProofs(paths ...string) {
 	n.t.Helper()
 	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory)) {
 		n.runCLI(*previousDirectory, "proof", "verify", path)
@@ -84,7 +84,7 @@ func (n *testNetwork) requireProofs(paths ...string) {
 }
 
 // runLoad runs testdata/NAME.toml with the previous version's tuvalo-bench, that is, with its Go SDK and its checker.
-func (n *testNetwork) runLoad(name string, flags ...string) error {
+func (n *fixture) runLoad(name string, flags ...string) error {
 	output, err := n.runClient(filepath.Join(*previousDirectory, "tuvalo-bench"), "",
 		append([]string{"run", filepath.Join("testdata", name+".toml"), "--json"}, flags...)...)
 	if writeErr := os.WriteFile(n.Join(name+".jsonl"), output, 0o600); err == nil {

@@ -18,7 +18,7 @@ import (
 )
 
 // createMarket follows "Create a market" in docs/guides/markets.md with this version's CLI.
-func (n *testNetwork) createMarket(market string) {
+func (n *fixture) createMarket(market string) {
 	n.t.Helper()
 	n.logStep("create market %s", market)
 	keyFlag := "--key=" + n.Join(devnet.ExchangeKeyFileName)
@@ -42,7 +42,7 @@ func (n *testNetwork) createMarket(market string) {
 }
 
 // requireAuction submits a bid to market with this version's CLI, exports its round and audits the export offline.
-func (n *testNetwork) requireAuction(market string) {
+func (n *fixture) requireAuction(market string) {
 	n.t.Helper()
 	directory, marketFlag, payload := n.t.TempDir(), "--market="+market, "bid in market "+market
 	receiptPath, exportPath := filepath.Join(directory, "receipt.json"), filepath.Join(directory, "round.jsonl")

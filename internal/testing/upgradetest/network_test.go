@@ -3,6 +3,7 @@
 package upgradetest
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -40,8 +41,8 @@ const (
 	outageFileName = "outages.toml"
 )
 
-// testNetwork is a devnet whose nodes are processes of either version's tuvalo-bench, which journals unsynced writes.
-type testNetwork struct {
+// fixture is a devnet whose nodes are processes of either version's tuvalo-bench, which journals unsynced writes.
+type fixture struct {
 	*devnet.Cluster
 	t          *testing.T
 	ctx        context.Context
@@ -50,14 +51,13 @@ type testNetwork struct {
 	outageText []byte
 }
 
-func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) *testNetwork {
+func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) *fixture {
 	if *previousDirectory == "" || *currentDirectory == "" {
 		t.Skip("needs -previous-directory and -current-directory; run `make test-upgrade`")
 	}
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	options.Directory = t.TempDir()
 	if *outputDirectory != "" {
 		options.Directory = filepath.Join(*outputDirectory, t.Name())
 	}
@@ -65,25 +65,24 @@ func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) 
 	options.OnExit = func(node *devnet.Node, err error) {
 		t.Errorf("%s exited: %v\n%s", node.Name, err, node.ReadLogTail(20))
 	}
-	cluster, err := devnet.Open(options)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
+	options.Period = cmp.Or(options.Period, devnet.DefaultPeriod)
+	cluster := devnettest.Open(t, options)
 	devnettest.LogNodesOnFailure(t, cluster, network.RoleRegistry, network.RoleGateway)
 	for _, node := range cluster.GetNodes() {
 		require.NoError(t, faultnode.WriteFaults(node.Config, faultnode.Faults{WrapDisk: true}))
 	}
 	require.NoError(t, cluster.StartNodes(ctx))
 	connection, _ := devnettest.Connect(t, cluster)
-	return &testNetwork{Cluster: cluster, t: t, ctx: ctx, client: connection}
+	return &fixture{Cluster: cluster, t: t, ctx: ctx, client: connection}
 }
 
-func (n *testNetwork) logStep(format string, arguments ...any) {
+func (n *fixture) logStep(format string, arguments ...any) {
 	n.t.Helper()
 	n.t.Logf("round %d: %s", n.Genesis.GetDueRound(time.Now()), fmt.Sprintf(format, arguments...))
 }
 
 // waitForAdminText waits until each node's admin listener answers path with status 200 and a body that contains text.
-func (n *testNetwork) waitForAdminText(path, text string, nodes ...*devnet.Node) {
+func (n *fixture) waitForAdminText(path, text string, nodes ...*devnet.Node) {
 	n.t.Helper()
 	for _, node := range nodes {
 		wait.UntilEvery(n.t, devnettest.ScrapeInterval, func() error {
@@ -92,7 +91,7 @@ func (n *testNetwork) waitForAdminText(path, text string, nodes ...*devnet.Node)
 	}
 }
 
-func (n *testNetwork) waitForActivation(role network.Role) {
+func (n *fixture) waitForActivation(role network.Role) {
 	n.t.Helper()
 	wait.Until(n.t, wait.NewCheck(fmt.Sprintf("active_format %d at every %s", currentFormat, role), func() bool {
 		return !slices.ContainsFunc(n.client.GetStatus(n.ctx), func(report client.NodeReport) bool {
@@ -101,12 +100,12 @@ func (n *testNetwork) waitForActivation(role network.Role) {
 	}))
 }
 
-func (n *testNetwork) listRunningNodes() []*devnet.Node {
+func (n *fixture) listRunningNodes() []*devnet.Node {
 	return slices.DeleteFunc(n.GetNodes(), func(node *devnet.Node) bool { return !node.IsRunning() })
 }
 
 // startNodes returns once every running node is ready, which is the runbook's condition for the next restart.
-func (n *testNetwork) startNodes(nodes ...*devnet.Node) {
+func (n *fixture) startNodes(nodes ...*devnet.Node) {
 	n.t.Helper()
 	for _, node := range nodes {
 		require.NoError(n.t, node.Start())
@@ -122,7 +121,7 @@ func runConcurrently(nodes []*devnet.Node, action func(*devnet.Node)) {
 	group.Wait()
 }
 
-func (n *testNetwork) upgradeNodes(nodes ...*devnet.Node) {
+func (n *fixture) upgradeNodes(nodes ...*devnet.Node) {
 	n.t.Helper()
 	n.logStep("upgrade %d from %s", len(nodes), nodes[0].Name)
 	runConcurrently(nodes, (*devnet.Node).Stop)
@@ -133,7 +132,7 @@ func (n *testNetwork) upgradeNodes(nodes ...*devnet.Node) {
 }
 
 // applyPowerLoss kills nodes, undoes their unsynced writes and starts them with the version that they ran.
-func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
+func (n *fixture) applyPowerLoss(nodes ...*devnet.Node) {
 	n.t.Helper()
 	runConcurrently(nodes, (*devnet.Node).Kill)
 	killedAt := time.Now()
@@ -151,7 +150,7 @@ func (n *testNetwork) applyPowerLoss(nodes ...*devnet.Node) {
 }
 
 // requireDowngradeRefusal also requires that the attempt leaves the data usable.
-func (n *testNetwork) requireDowngradeRefusal(node *devnet.Node) {
+func (n *fixture) requireDowngradeRefusal(node *devnet.Node) {
 	n.t.Helper()
 	node.Stop()
 	ctx, cancel := context.WithTimeout(n.ctx, time.Minute)

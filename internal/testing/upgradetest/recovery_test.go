@@ -17,7 +17,7 @@ import (
 )
 
 // recoverGateways runs `admin recover` at each gateway in turn until one accepts it.
-func (n *testNetwork) recoverGateways(binaryDirectory string) {
+func (n *fixture) recoverGateways(binaryDirectory string) {
 	n.t.Helper()
 	gateways, attemptCount := n.GetNodes(network.RoleGateway), 0
 	wait.Until(n.t, func() error {

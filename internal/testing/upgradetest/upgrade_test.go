@@ -30,7 +30,10 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	absentCount, batchSize := 1, 1
 	if *isFullSize {
-		options = devnet.Options{NonVotingGatewayCount: 1, EpochDuration: 20 * time.Second}
+		options = devnet.Options{
+			KeyperCount: devnet.DefaultKeyperCount, RegistryCount: devnet.DefaultRegistryCount,
+			GatewayCount: devnet.DefaultGatewayCount, NonVotingGatewayCount: 1, EpochDuration: 20 * time.Second,
+		}
 		absentCount, batchSize = 8, 6
 	}
 	n := startNetwork(t, *previousDirectory, options)

@@ -4,13 +4,13 @@ package transporttest
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"log/slog"
 	"net"
 	"sync"
 	"testing"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -26,14 +26,7 @@ type Cluster struct {
 	Meshes []*transport.Mesh
 	Peers  []transport.Peer
 
-	mutex    sync.Mutex
-	isolated map[string]bool
-	sockets  []socket
-}
-
-type socket struct {
-	net.Conn
-	from, to string
+	links faultnet.Links
 }
 
 // NewCluster starts one mesh per node and returns once all have reported their
@@ -52,7 +45,7 @@ func NewCluster(t testing.TB, nodes ...Node) *Cluster {
 		address := listener.Addr().String()
 		mesh, err := transport.New(transport.Config{
 			Key: node.Key, Role: node.Role, Listener: listener, Log: slog.New(slog.DiscardHandler),
-			Dial: func(ctx context.Context, to string) (net.Conn, error) { return cluster.dial(ctx, address, to) },
+			Dial: cluster.links.WrapDial(address, dialTCP),
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -89,45 +82,21 @@ func NewCluster(t testing.TB, nodes ...Node) *Cluster {
 	return cluster
 }
 
-func (c *Cluster) dial(ctx context.Context, from, to string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", to)
-	if err != nil {
-		return nil, err
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isolated[from] != c.isolated[to] {
-		conn.Close()
-		return nil, errors.New("partitioned")
-	}
-	c.sockets = append(c.sockets, socket{conn, from, to})
-	return conn, nil
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
 // Partition separates the nodes at indexes from the others. Without arguments
 // it heals the partition.
 func (c *Cluster) Partition(indexes ...int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isolated = map[string]bool{}
+	isIsolated := map[string]bool{}
 	for _, index := range indexes {
-		c.isolated[c.Peers[index].Address] = true
+		isIsolated[c.Peers[index].Address] = true
 	}
-	for _, open := range c.sockets {
-		if c.isolated[open.from] != c.isolated[open.to] {
-			open.Close()
-		}
-	}
+	c.links.Block(func(from, to string) bool { return isIsolated[from] != isIsolated[to] })
 }
 
 // CountConnections returns the number of connections that the node at index from has dialled to the one at index to.
-func (c *Cluster) CountConnections(from, to int) (count int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, dialled := range c.sockets {
-		if dialled.from == c.Peers[from].Address && dialled.to == c.Peers[to].Address {
-			count++
-		}
-	}
-	return count
+func (c *Cluster) CountConnections(from, to int) int {
+	return c.links.CountConnections(c.Peers[from].Address, c.Peers[to].Address)
 }

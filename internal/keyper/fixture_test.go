@@ -23,9 +23,9 @@ type testNode struct{ *devnettest.InProcessNode }
 
 func (n *testNode) getDisk() *faultfs.CrashFS { return n.Environment.FS.(*faultfs.CrashFS) }
 
-// testCluster has 4 keypers with threshold 3, one registry node and, in the
+// fixture has 4 keypers with threshold 3, one registry node and, in the
 // gateway's role, a bare observer.
-type testCluster struct {
+type fixture struct {
 	wait.Waiter
 	t        *testing.T
 	ctx      context.Context
@@ -38,8 +38,8 @@ type testCluster struct {
 	attestations map[network.Identity]map[network.Round]network.Attestation
 }
 
-func startCluster(t *testing.T, epochDuration time.Duration) *testCluster {
-	c := &testCluster{t: t, ctx: devnettest.NewContext(t), attestations: map[network.Identity]map[network.Round]network.Attestation{}}
+func startFixture(t *testing.T, epochDuration time.Duration) *fixture {
+	c := &fixture{t: t, ctx: devnettest.NewContext(t), attestations: map[network.Identity]map[network.Round]network.Attestation{}}
 	c.Waiter = wait.Waiter{Test: t, Timeout: wait.Timeout, Context: c.ctx}
 	cluster := devnettest.OpenInProcess(c.ctx, t, devnet.Options{
 		KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond, EpochDuration: epochDuration,
@@ -60,7 +60,7 @@ func startCluster(t *testing.T, epochDuration time.Duration) *testCluster {
 	return c
 }
 
-func (c *testCluster) setupObserver(runtime *node.Runtime) (err error) {
+func (c *fixture) setupObserver(runtime *node.Runtime) (err error) {
 	if c.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil {
 		return err
 	}
@@ -77,39 +77,39 @@ func (c *testCluster) setupObserver(runtime *node.Runtime) (err error) {
 	return nil
 }
 
-func (c *testCluster) getTrigger() network.Round {
+func (c *fixture) getTrigger() network.Round {
 	due, _ := c.follower.GetTrigger()
 	return due.GetRound()
 }
 
 // waitForTriggers waits until count more rounds are due and returns the last.
-func (c *testCluster) waitForTriggers(count network.Round) network.Round {
+func (c *fixture) waitForTriggers(count network.Round) network.Round {
 	target := c.getTrigger() + count
 	c.WaitUntil("trigger", func() bool { return c.getTrigger() >= target })
 	return target
 }
 
 // waitForRounds waits until the observer has released count more rounds and returns the last.
-func (c *testCluster) waitForRounds(count network.Round) network.Round {
+func (c *fixture) waitForRounds(count network.Round) network.Round {
 	target := c.observer.GetReleasedThrough() + count
 	c.WaitUntil("release", func() bool { return c.observer.GetReleasedThrough() >= target })
 	return c.observer.GetReleasedThrough()
 }
 
 // getAttestation returns what target has pushed for round.
-func (c *testCluster) getAttestation(target *testNode, round network.Round) (network.Attestation, bool) {
+func (c *fixture) getAttestation(target *testNode, round network.Round) (network.Attestation, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	attestation, found := c.attestations[target.Identity][round]
 	return attestation, found
 }
 
-func (c *testCluster) readMetric(target *testNode, name string, labelValues ...string) float64 {
+func (c *fixture) readMetric(target *testNode, name string, labelValues ...string) float64 {
 	return devnettest.RequireRuntimeMetric(c.t, target.Server.Runtime, name, labelValues...)
 }
 
 // newRoundClient uses HTTP/2, on which one connection carries many streams.
-func (c *testCluster) newRoundClient(target *testNode) tuvalov1connect.RoundServiceClient {
+func (c *fixture) newRoundClient(target *testNode) tuvalov1connect.RoundServiceClient {
 	transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	c.t.Cleanup(transport.CloseIdleConnections)
