@@ -17,6 +17,6 @@
 //
 // A Group outlives its replicas. A replica is one incarnation of the Raft node;
 // a bootstrap, a new Raft ID or damage ends it and starts the next. One goroutine
-// (replica.go) owns the Raft node and does no write; workers append, apply and
-// compact (workers.go). The files belong to the Group's store, which its repairer keeps intact.
+// (replica.go) owns the Raft node and does no write; the appender, the applier and the maintainer
+// do, and cannot reach its fields. The files belong to the Group's store, which its repairer keeps intact.
 package replication

@@ -102,21 +102,21 @@ func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isCha
 }
 
 // proposeReports makes the leader commit an activation or changed settings.
-func (r *replica) proposeReports(desired []Member) bool {
+func (r *replica) proposeReports(desired []Member) {
 	next := proto.CloneOf(r.membership)
 	if !r.recordReports(next) {
-		return false
+		return
 	}
 	isJoiningWithOldVersion := func(member Member) bool {
 		p := r.peers.FindByIdentity(member.Identity)
 		return r.peers.IsLive(p) && max(firstFormat, p.Status.GetMaxFormat()) < getFormat(next)
 	}
 	if slices.ContainsFunc(desired, isJoiningWithOldVersion) {
-		return false
+		return
 	}
 	next.Version++
 	change := &raftpb.ConfChange{Type: raftpb.ConfChangeUpdateNode.Enum(), NodeId: new(r.id), Context: marshalMessage(next)}
-	return r.node.ProposeConfChange(change) == nil
+	_ = r.node.ProposeConfChange(change) // The next tick repeats a dropped proposal.
 }
 
 // rejectIncompatiblePeer reports whether the sender of status cannot read the group's data, and forgets it if so.

@@ -25,9 +25,7 @@ type membershipState struct {
 	peerMembership *peerpb.ReplicationMembership
 	// promotionIndex is a recent commit index. A learner that has it is caught up.
 	promotionIndex uint64
-	// rosterVersion is the version of the desired members that are being reconciled.
-	rosterVersion uint64
-	hasQuarantine bool
+	hasQuarantine  bool
 }
 
 func getIdentity(member *peerpb.ReplicationMember) network.Identity {
@@ -154,13 +152,46 @@ func (r *replica) reconcileMembership() {
 	if r.promotionIndex == 0 || r.tickCount%int(checkQuorumTimeout/tickInterval) == 0 {
 		r.promotionIndex = r.commitIndex
 	}
-	var desired []Member
+	desired, rosterVersion := r.group.getDesiredMembers()
 	// A leader with a stale roster would undo the changes that followed a newer one.
-	if desired, r.rosterVersion = r.group.getDesiredMembers(); r.rosterVersion < r.membership.GetRosterVersion() {
+	if rosterVersion < r.membership.GetRosterVersion() {
 		return
 	}
-	_ = r.removeObsoleteLearner(desired) || r.addLearner(desired) || r.promoteLearner(desired) ||
-		r.removeObsoleteVoter(desired) || r.proposeReports(desired)
+	change, isLeaderObsolete := r.newMembershipPlanner(desired, rosterVersion).planChange()
+	switch {
+	case change != nil && r.node.ProposeConfChange(change) == nil:
+	case isLeaderObsolete && r.transferLeadership():
+	default:
+		r.proposeReports(desired)
+	}
+}
+
+// newMembershipPlanner collects what the leader knows of its current and desired members.
+func (r *replica) newMembershipPlanner(desired []Member, rosterVersion uint64) *membershipPlanner {
+	planner := &membershipPlanner{
+		current: r.membership, desired: desired, rosterVersion: rosterVersion, leaderID: r.id,
+		states: map[uint64]memberState{}, isLost: r.isLost, isHistoryHeld: r.group.store.history.IsHeldByMajority,
+	}
+	for _, member := range desired {
+		p := r.peers.FindByIdentity(member.Identity)
+		if r.peers.IsLive(p) && p.Status.GetIsVerified() && findReplica(r.membership, p.Status.GetRaftId()) == nil {
+			joining := &peerpb.ReplicationMember{RaftId: p.Status.GetRaftId(), Identity: member.Identity[:]}
+			planner.joining = append(planner.joining, joining)
+		}
+	}
+	progress := r.getProgress()
+	for _, member := range slices.Concat(r.membership.GetMembers(), planner.joining) {
+		id := member.GetRaftId()
+		p := r.peers.FindByRaftID(id)
+		hasLog := progress[id].State == tracker.StateReplicate && progress[id].Match >= r.promotionIndex
+		planner.states[id] = memberState{
+			isActive:     id == r.id || r.peers.IsLive(p) && p.Status.GetIsVerified(),
+			isCaughtUp:   hasLog && r.peers.IsLive(p) && p.Status.GetIsCaughtUp(),
+			isSuperseded: r.isSuperseded(member),
+			settings:     r.getMemberReport(member).Settings,
+		}
+	}
+	return planner
 }
 
 // isSuperseded reports whether member's node now has another Raft ID, or a disk of an older generation.
@@ -173,97 +204,6 @@ func (r *replica) isSuperseded(member *peerpb.ReplicationMember) bool {
 	}
 	p := r.peers.FindByIdentity(getIdentity(member))
 	return r.peers.IsLive(p) && p.Status.GetRaftId() != member.GetRaftId()
-}
-
-// isActive reports whether member can acknowledge entries now.
-func (r *replica) isActive(member *peerpb.ReplicationMember) bool {
-	p := r.peers.FindByRaftID(member.GetRaftId())
-	return member.GetRaftId() == r.id || r.peers.IsLive(p) && p.Status.GetIsVerified()
-}
-
-func (r *replica) removeObsoleteLearner(desired []Member) bool {
-	for _, member := range r.membership.GetMembers() {
-		_, isDesired := findMember(desired, getIdentity(member))
-		if !member.GetIsVoter() && (!isDesired || r.isSuperseded(member) || r.isLost(getIdentity(member))) {
-			return r.proposeChange(raftpb.ConfChangeRemoveNode, member)
-		}
-	}
-	return false
-}
-
-func (r *replica) addLearner(desired []Member) bool {
-	for _, member := range desired {
-		if p := r.peers.FindByIdentity(member.Identity); r.peers.IsLive(p) && p.Status.GetIsVerified() && findReplica(r.membership, p.Status.GetRaftId()) == nil {
-			return r.proposeChange(raftpb.ConfChangeAddLearnerNode, &peerpb.ReplicationMember{RaftId: p.Status.GetRaftId(), Identity: member.Identity[:]})
-		}
-	}
-	return false
-}
-
-func (r *replica) promoteLearner(desired []Member) bool {
-	for _, learner := range r.membership.GetMembers() {
-		if member, isDesired := findMember(desired, getIdentity(learner)); learner.GetIsVoter() || !isDesired || member.NonVoting || !r.isActive(learner) {
-			continue
-		}
-		progress := r.getProgress()[learner.GetRaftId()]
-		if progress.State != tracker.StateReplicate || progress.Match < r.promotionIndex || !r.peers.FindByRaftID(learner.GetRaftId()).Status.GetIsCaughtUp() {
-			continue
-		}
-		// The old Raft ID stays until now, so that the quorum does not shrink for
-		// the length of a snapshot transfer.
-		for _, voter := range listVoters(r.membership) {
-			if getIdentity(voter) == getIdentity(learner) {
-				return r.proposeChange(raftpb.ConfChangeRemoveNode, voter)
-			}
-		}
-		return r.proposeChange(raftpb.ConfChangeAddNode, learner)
-	}
-	return false
-}
-
-// removeObsoleteVoter keeps an undesired voter that works until every desired
-// voter has been promoted, and any voter that has its data until the others hold the history.
-func (r *replica) removeObsoleteVoter(desired []Member) bool {
-	voters := &peerpb.ReplicationMembership{Members: listVoters(r.membership)}
-	isComplete := !slices.ContainsFunc(desired, func(member Member) bool {
-		return !member.NonVoting && !hasIdentity(voters, member.Identity) && !r.isLost(member.Identity)
-	})
-	isSelfObsolete := false
-	for _, voter := range voters.GetMembers() {
-		member, isDesired := findMember(desired, getIdentity(voter))
-		change := raftpb.ConfChangeRemoveNode
-		switch {
-		case r.isLost(getIdentity(voter)):
-		case isDesired && !member.NonVoting, !isComplete && r.isActive(voter):
-			continue
-		case !r.isSuperseded(voter) && !r.group.store.history.IsHeldByMajority(listVoterIdentities(r.membership, voter.GetRaftId())):
-			continue
-		case voter.GetRaftId() == r.id:
-			isSelfObsolete = true
-			continue
-		case isDesired && !r.isSuperseded(voter):
-			change = raftpb.ConfChangeAddLearnerNode
-		}
-		if r.proposeChange(change, voter) {
-			return true
-		}
-	}
-	return isSelfObsolete && r.transferLeadership()
-}
-
-// proposeChange proposes a change unless it would leave no active majority.
-func (r *replica) proposeChange(change raftpb.ConfChangeType, member *peerpb.ReplicationMember) bool {
-	next := newSuccessor(r.membership, change, &peerpb.ReplicationMember{
-		RaftId: member.GetRaftId(), Identity: member.GetIdentity(), Settings: r.getMemberReport(member).Settings,
-	})
-	desired, _ := r.group.getDesiredMembers()
-	next.RosterVersion, next.IsRebuilding = r.rosterVersion, next.GetIsRebuilding() && !hasDesiredMajority(next, desired)
-	voters := listVoters(next)
-	voterCount := len(voters)
-	if inactive := slices.DeleteFunc(voters, r.isActive); voterCount-len(inactive) <= voterCount/2 {
-		return false
-	}
-	return r.node.ProposeConfChange(newConfChange(change, member, next)) == nil
 }
 
 // newSuccessor returns the membership that results from one change to current, which may be nil.

@@ -163,7 +163,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		IsVerified:        r.recovery.IsVerified(),
 		CanCampaign:       r.canCampaign(),
 		IsCaughtUp:        r.isCaughtUp,
-		IsLowOnSpace:      r.isLowOnSpace.Load(),
+		IsLowOnSpace:      r.maintainer.isLowOnSpace.Load(),
 		FenceTerm:         r.recovery.GetRequestedFenceTerm(),
 		IsEmpty:           r.isEmpty(),
 		MayBootstrap:      r.group.config.Bootstrap,

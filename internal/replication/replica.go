@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,18 +30,11 @@ type replica struct {
 	raftLog   *raftlog.Log
 	id        uint64
 	startedAt time.Time
-	ctx       context.Context
-	stop      context.CancelCauseFunc
-	tasks     chan func()
 
 	// Shared with the workers.
-	workers sync.WaitGroup
-	// workerFailure takes precedence over any other reason to stop the replica.
-	workerFailure atomic.Pointer[error]
-	appliedIndex  atomic.Uint64
-	retainedIndex atomic.Uint64
-	isLowOnSpace  atomic.Bool
-	receiver      *snapshotReceiver
+	*lifecycle
+	maintainer *maintainer
+	receiver   *snapshotReceiver
 
 	// offeredSnapshot is set while Raft considers a received snapshot.
 	offeredSnapshot *stagedSnapshot
@@ -92,14 +83,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	g.mutex.Lock()
 	g.replica = r
 	g.mutex.Unlock()
-	r.watchState(g.store.state)
-	applied := r.applied
-	r.startWorker(r.runAppendWorker)
-	r.startWorker(func() error { return r.runApplyWorker(applied) })
-	r.startWorker(r.runMaintenance)
-	r.startWorker(r.runSpaceMonitor)
-	r.startWorker(func() error { return g.repairer.runScrubs(r.ctx) })
-	r.startWorker(func() error { return g.repairer.runRepairs(r.ctx, r.stop) })
+	r.startWorkers()
 	r.stop(r.runLoop(ctx.Done()))
 
 	g.mutex.Lock()
@@ -142,7 +126,7 @@ func (g *Group) newReplica() (*replica, error) {
 		probes:      probeFilter{},
 		transfers:   map[network.Identity]*snapshotTransfer{},
 		startedAt:   time.Now(),
-		tasks:       make(chan func()),
+		lifecycle:   newLifecycle(),
 		storage:     newStorageQueue(metadata),
 		term:        metadata.Term,
 		commitIndex: metadata.Commit,
@@ -180,12 +164,12 @@ func (g *Group) newReplica() (*replica, error) {
 		StepDownOnRemoval:         true,
 		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.log.Handler(), slog.LevelDebug)}, r.log},
 	})
-	r.ctx, r.stop = context.WithCancelCause(context.Background())
 	r.receiver = &snapshotReceiver{
 		store: g.store, chunkSize: g.limits.snapshotChunkSize, log: r.log,
 		replicaContext: r.ctx, stopReplica: r.stop, offerToRaft: r.offerSnapshot,
 		lock: make(chan struct{}, 1), generation: metadata.StateGeneration + 1,
 	}
+	r.maintainer = &maintainer{lifecycle: r.lifecycle, group: g, log: r.log, raftLog: r.raftLog, receiver: r.receiver}
 	return r, err
 }
 
@@ -223,18 +207,6 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 }
 
 func (r *replica) isReplaying() bool { return r.applied.GetIndex() < r.replayIndex }
-
-// runInLoop starts task on the loop goroutine, or returns an error.
-func (r *replica) runInLoop(ctx context.Context, task func()) error {
-	select {
-	case r.tasks <- task:
-		return nil
-	case <-r.ctx.Done():
-		return ErrUnavailable
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
 
 func (r *replica) handleTick() {
 	r.election.Tick(time.Now(), r.getFarthestRoundTrip())

@@ -11,13 +11,13 @@ import (
 // space for the commands that free space. It therefore reports a shortage while headroom is left.
 
 // runSpaceMonitor is a worker of its own, because every other one may be waiting for space.
-func (r *replica) runSpaceMonitor() error {
-	directory := r.group.config.Directory
-	for wakeup.Sleep(r.ctx, maintenanceInterval) {
+func (m *maintainer) runSpaceMonitor() error {
+	directory := m.group.config.Directory
+	for wakeup.Sleep(m.ctx, maintenanceInterval) {
 		usages := append(directory.MeasureVolumes(), directory.MeasureUsage(rootName))
 		isLow := directory.IsFull() || slices.ContainsFunc(usages, datadir.Usage.IsNearlyFull)
-		if wasLow := r.isLowOnSpace.Swap(isLow); isLow && !wasLow {
-			r.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
+		if wasLow := m.isLowOnSpace.Swap(isLow); isLow && !wasLow {
+			m.log.Error("the disk is nearly out of bytes or inodes", "path", directory.Path)
 		}
 	}
 	return nil
@@ -28,7 +28,7 @@ func (r *replica) runSpaceMonitor() error {
 func (r *replica) updateGroupSpace() {
 	voters, lowCount, otherCount := listVoters(r.membership), 0, 0
 	for _, voter := range voters {
-		isLow := r.isLowOnSpace.Load()
+		isLow := r.maintainer.isLowOnSpace.Load()
 		if voter.GetRaftId() != r.id {
 			p := r.peers.FindByRaftID(voter.GetRaftId())
 			if !r.peers.IsLive(p) {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
@@ -93,25 +92,4 @@ func (r *replica) acceptSnapshot() {
 	applied := r.offeredSnapshot.applied
 	r.last = raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
 	r.membership, r.pendingMembership = applied.GetMembership(), nil
-}
-
-// installSnapshot runs on the apply worker once the log names the new database.
-func (r *replica) installSnapshot(staged *stagedSnapshot) error {
-	g := r.group
-	previous := g.store.state
-	g.store.state = staged.state
-	g.store.setState(staged.state)
-	close(staged.installed)
-	r.watchState(staged.state)
-	previous.fail(errReplaced)
-	r.workers.Go(func() {
-		// The next start removes whatever an error leaves.
-		if err := errors.Join(previous.close(), g.config.Directory.FS.RemoveAll(g.store.getPath(currentName,
-			getStateName(previous.generation)))); err != nil {
-			r.log.Warn("delete obsolete state database", "generation", previous.generation, "error", err)
-		}
-	})
-	g.metrics.snapshots.Inc()
-	r.log.Info("installed snapshot", "index", staged.applied.GetIndex())
-	return g.store.loadMachine(staged.state)
 }

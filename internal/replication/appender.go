@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+)
+
+// appender is the worker that writes a replica's Raft log, so that no fsync blocks the loop.
+type appender struct {
+	*lifecycle
+	store         *store
+	raftLog       *raftlog.Log
+	appendSeconds prometheus.Observer
+	batches       <-chan *appendBatch
+	// finishBatch runs on the loop once the batch is durable.
+	finishBatch func(*appendBatch)
+}
+
+func (a *appender) run() error {
+	for {
+		var batch *appendBatch
+		select {
+		case batch = <-a.batches:
+		case <-a.ctx.Done():
+			return nil
+		}
+		if err := a.store.markDirectory(batch.format); err != nil {
+			return err
+		}
+		if batch.snapshot != nil {
+			// This one record switches the log and the state database together.
+			metadata, applied := batch.metadata, batch.snapshot.applied
+			metadata.Commit = applied.GetIndex()
+			if err := a.raftLog.Reset(metadata, raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}); err != nil {
+				return err
+			}
+		}
+		if batch.mustWrite {
+			start := time.Now()
+			if err := a.raftLog.Append(batch.metadata, batch.entries); err != nil {
+				return err
+			}
+			a.appendSeconds.Observe(time.Since(start).Seconds())
+		}
+		if err := a.runInLoop(context.Background(), func() { a.finishBatch(batch) }); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// membershipPlanner chooses the leader's next step from the current members towards the desired ones. It does no I/O.
+//
+// Invariants:
+//   - No change leaves fewer than a majority of the voters active.
+//   - A working voter is removed only after every desired voter has been promoted.
+//   - A voter that has its data is removed only once a majority of the others holds the history.
+type membershipPlanner struct {
+	current *peerpb.ReplicationMembership
+	desired []Member
+	// rosterVersion is the version of desired.
+	rosterVersion uint64
+	leaderID      uint64
+	// joining holds the active replicas of desired members whose Raft IDs are not in current.
+	joining []*peerpb.ReplicationMember
+	// states has an element for each Raft ID of current and of joining.
+	states map[uint64]memberState
+	// isLost reports whether an operator has declared the node lost.
+	isLost func(network.Identity) bool
+	// isHistoryHeld reports whether a majority of voters holds the whole history.
+	isHistoryHeld func(voters []network.Identity) bool
+}
+
+// memberState is what the leader knows of one Raft ID.
+type memberState struct {
+	// isActive means that the replica can acknowledge entries now.
+	isActive   bool
+	isCaughtUp bool
+	// isSuperseded means that the node now has another Raft ID, or a disk of an older generation.
+	isSuperseded bool
+	settings     []byte
+}
+
+// planChange returns the next change, or nil. A leader never removes itself: if it is the only voter
+// left to remove, isLeaderObsolete asks it to transfer its leadership.
+func (p *membershipPlanner) planChange() (change *raftpb.ConfChange, isLeaderObsolete bool) {
+	if change := cmp.Or(p.planLearnerRemoval(), p.planLearnerAddition(), p.planPromotion()); change != nil {
+		return change, false
+	}
+	return p.planVoterRemoval()
+}
+
+func (p *membershipPlanner) planLearnerRemoval() *raftpb.ConfChange {
+	for _, member := range p.current.GetMembers() {
+		_, isDesired := findMember(p.desired, getIdentity(member))
+		state := p.states[member.GetRaftId()]
+		if !member.GetIsVoter() && (!isDesired || state.isSuperseded || p.isLost(getIdentity(member))) {
+			return p.newSafeChange(raftpb.ConfChangeRemoveNode, member)
+		}
+	}
+	return nil
+}
+
+func (p *membershipPlanner) planLearnerAddition() *raftpb.ConfChange {
+	if len(p.joining) == 0 {
+		return nil
+	}
+	return p.newSafeChange(raftpb.ConfChangeAddLearnerNode, p.joining[0])
+}
+
+func (p *membershipPlanner) planPromotion() *raftpb.ConfChange {
+	for _, learner := range p.current.GetMembers() {
+		member, isDesired := findMember(p.desired, getIdentity(learner))
+		state := p.states[learner.GetRaftId()]
+		if learner.GetIsVoter() || !isDesired || member.NonVoting || !state.isActive || !state.isCaughtUp {
+			continue
+		}
+		// The old Raft ID stays until now, so that the quorum does not shrink for
+		// the length of a snapshot transfer.
+		for _, voter := range listVoters(p.current) {
+			if getIdentity(voter) == getIdentity(learner) {
+				return p.newSafeChange(raftpb.ConfChangeRemoveNode, voter)
+			}
+		}
+		return p.newSafeChange(raftpb.ConfChangeAddNode, learner)
+	}
+	return nil
+}
+
+// planVoterRemoval also demotes a voter that should become a non-voting member.
+func (p *membershipPlanner) planVoterRemoval() (change *raftpb.ConfChange, isLeaderObsolete bool) {
+	voters := &peerpb.ReplicationMembership{Members: listVoters(p.current)}
+	isPromotionPending := slices.ContainsFunc(p.desired, func(member Member) bool {
+		return !member.NonVoting && !hasIdentity(voters, member.Identity) && !p.isLost(member.Identity)
+	})
+	for _, voter := range voters.GetMembers() {
+		member, isDesired := findMember(p.desired, getIdentity(voter))
+		state, changeType := p.states[voter.GetRaftId()], raftpb.ConfChangeRemoveNode
+		switch {
+		case p.isLost(getIdentity(voter)):
+		case isDesired && !member.NonVoting, isPromotionPending && state.isActive:
+			continue
+		case !state.isSuperseded && !p.isHistoryHeld(listVoterIdentities(p.current, voter.GetRaftId())):
+			continue
+		case voter.GetRaftId() == p.leaderID:
+			isLeaderObsolete = true
+			continue
+		case isDesired && !state.isSuperseded:
+			changeType = raftpb.ConfChangeAddLearnerNode
+		}
+		if change := p.newSafeChange(changeType, voter); change != nil {
+			return change, false
+		}
+	}
+	return nil, isLeaderObsolete
+}
+
+// newSafeChange returns nil if the change would leave no active majority.
+func (p *membershipPlanner) newSafeChange(
+	changeType raftpb.ConfChangeType, member *peerpb.ReplicationMember,
+) *raftpb.ConfChange {
+	next := newSuccessor(p.current, changeType, &peerpb.ReplicationMember{
+		RaftId: member.GetRaftId(), Identity: member.GetIdentity(), Settings: p.states[member.GetRaftId()].settings,
+	})
+	next.RosterVersion = p.rosterVersion
+	next.IsRebuilding = next.GetIsRebuilding() && !hasDesiredMajority(next, p.desired)
+	voters, activeCount := listVoters(next), 0
+	for _, voter := range voters {
+		if p.states[voter.GetRaftId()].isActive {
+			activeCount++
+		}
+	}
+	if activeCount <= len(voters)/2 {
+		return nil
+	}
+	return newConfChange(changeType, member, next)
+}
