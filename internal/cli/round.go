@@ -53,8 +53,6 @@ func (b bidOutput) appendJSON(text []byte) []byte {
 	return append(text, `"}`...)
 }
 
-func (b bidOutput) MarshalJSON() ([]byte, error) { return b.appendJSON(nil), nil }
-
 // printBids writes each bid between prefix and suffix, and separator between two. It holds
 // the text of only one, because that of a whole round is several times the round's size.
 func printBids(command *cobra.Command, output *bufio.Writer, bids []client.OpenedBid, prefix, suffix, separator string) {
