@@ -59,6 +59,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [anchors](anchors.md) | Fitting an anchor into 200 ms, and its clock rule | |
+| [lost-anchors](lost-anchors.md) | Keeping an anchor that a client has seen | |
 | [opening-time](opening-time.md) | Which time a keyper attests | |
 | [evidence-formats](evidence-formats.md) | What a trader or a regulator saves | |
 | [checking-every-field](checking-every-field.md) | Verifying every field of saved evidence | |

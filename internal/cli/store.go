@@ -34,6 +34,9 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, witness.Subdirectory)
 	},
+	func(directory *datadir.Directory) ([]datadir.Damage, error) {
+		return datadir.VerifyFiles(directory, registry.AnchorSubdirectory)
+	},
 }
 
 func newStoreCommand() *cobra.Command {

@@ -86,7 +86,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
 	g.connectPeerLookups()
 	g.trees = bidtree.NewCache(g.log)
-	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group.IsLeader)
+	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group)
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
@@ -151,7 +151,7 @@ func (g *gateway) openLog() (err error) {
 	nodeRuntime.Go("backfill", history.Run)
 	nodeRuntime.Go("bid log", g.group.Run)
 	replicaadmin.Register(nodeRuntime, g.follower, g.group)
-	g.registerRecovery(history)
+	g.registerRecovery(history, bidlog.NewLog(machine, g.group))
 	return nil
 }
 

@@ -25,23 +25,26 @@ import (
 type rebuilder struct {
 	*gateway
 	history *backfill.Service
+	// survivor reads the same state as log, but also while the replica is not caught up.
+	survivor *bidlog.Log
 }
 
-func (g *gateway) registerRecovery(history *backfill.Service) {
+func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.Log) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
 		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
 		ListRevocations:  g.listRevocations,
 	})
-	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history}, g.witness)
+	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history, survivor}, g.witness)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }
 
 // PrepareRebuild marks every scheduled round for which the lost log may have
-// acknowledged a bid, and repeats the revocations of traders that this replica lacks.
+// acknowledged a bid, and repeats the revocations and anchors that this replica lacks.
 func (g rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
-) ([]byte, error) {
+) ([][]byte, error) {
+	g.anchors.ScrubLastAnchors(g.survivor)
 	lost, err := g.history.FindLost(ctx, request.GetIgnoreUnreachable())
 	if err != nil {
 		return nil, err
@@ -66,9 +69,10 @@ func (g rebuilder) PrepareRebuild(
 	if scheduled, err = g.fetchScheduledRange(ctx); err != nil {
 		return nil, err
 	}
+	anchors := g.anchors.FindLostAnchors(ctx, g.survivor)
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: g.newRecoveryMark(),
-		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled), Segments: lost,
+		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds), Segments: lost,
 		RevokedCredentials: slices.DeleteFunc(grant.ListRevokedCredentials(), g.log.IsCredentialRevoked),
 	}
 	err = g.group.View(func(state pebble.Reader) error {
@@ -79,7 +83,9 @@ func (g rebuilder) PrepareRebuild(
 	if err != nil {
 		return nil, err
 	}
-	return loss.Encode()
+	start, startErr := loss.Encode()
+	restoration, err := bidlog.EncodeAnchors(anchors.Anchors)
+	return [][]byte{start, restoration}, errors.Join(startErr, err)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

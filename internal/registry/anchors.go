@@ -3,10 +3,13 @@ package registry
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -14,31 +17,47 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// resentCount countersignatures are repeated on each new connection, so that
-// gateways that all crashed before they stored an anchor can assemble it again.
-const resentCount = 16
+const (
+	// AnchorSubdirectory holds the latest countersignatures, in the format that datadir.VerifyFiles checks.
+	AnchorSubdirectory   = "anchors"
+	countersignatureFile = AnchorSubdirectory + "/countersignatures"
+	// savedRoundCount countersignatures of each market outlast a restart. That covers
+	// the anchors that are not committed yet when the gateways and the registry lose power together.
+	savedRoundCount = 16
+	// saveSpacing lets the countersignatures of many markets share one write.
+	saveSpacing = 10 * time.Millisecond
+)
 
-// anchorService countersigns the gateways' bid sets. Like the ticks, it uses neither Raft nor the disk.
+// anchorService countersigns the gateways' bid sets. Like the ticks, it waits for neither Raft nor the disk.
 type anchorService struct {
 	*clock
 	// countersigner is guarded by the clock's mutex.
 	countersigner *anchor.Countersigner
 	slack         prometheus.Histogram
+	saveDue       chan struct{}
 }
 
 func registerAnchorService(c *clock) {
 	s := &anchorService{clock: c, countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker)}
+	s.saveDue = make(chan struct{}, 1)
 	s.slack = promauto.With(c.runtime.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_countersignature_slack_seconds", Help: "How much later a bid set could have arrived and still been countersigned.",
 		Buckets: []float64{0.005, 0.01, 0.02, 0.03, 0.04, 0.06, 0.08, 0.1, 0.125, 0.15, 0.175, 0.2, 0.3, 0.5},
 	})
+	if err := s.loadLatest(); err != nil && !errors.Is(err, datadir.ErrNotFound) {
+		c.runtime.Log.Warn("ignoring the saved countersignatures", "error", err)
+	}
 	c.runtime.Mesh.Handle(transport.KindBidSet, s.handleOffer)
-	c.runtime.Mesh.HandleConnect(s.resendLatest)
+	c.runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, s.serveFetch)
+	c.runtime.Go("countersignature writer", s.runWriter)
 	c.runtime.Public.Handle(tuvalov1connect.NewAnchorServiceHandler(s, node.HandlerOptions))
 }
 
@@ -74,6 +93,7 @@ func (s *anchorService) countersignOffer(offer proof.SignedBidSet) error {
 	if err != nil {
 		return err
 	}
+	wakeup.Signal(s.saveDue)
 	// Every gateway assembles the anchor itself, so it has the anchor before the round key, without a commit.
 	encoded := anchor.EncodeMessage(signed)
 	for _, gateway := range s.selectMarketOf(offer.Gateway).GetGateways() {
@@ -89,17 +109,62 @@ func (s *anchorService) selectMarketOf(peer network.Identity) *network.Chain {
 	return chain.SelectMarketID(marketID)
 }
 
-func (s *anchorService) resendLatest(peer network.Identity) {
-	chain := s.selectMarketOf(peer)
-	if _, isGateway := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, peer); !isGateway {
-		return
+func (s *anchorService) loadLatest() error {
+	data, err := s.runtime.Data.ReadFile(countersignatureFile)
+	saved := &peerpb.Countersignatures{}
+	if err := errors.Join(err, proto.Unmarshal(data, saved)); err != nil {
+		return err
 	}
-	s.mutex.Lock()
-	latest := s.countersigner.ListLatest(chain, resentCount)
-	s.mutex.Unlock()
-	for _, signed := range latest {
-		s.runtime.Mesh.Send(peer, transport.KindCountersignature, anchor.EncodeMessage(signed))
+	for _, encoded := range saved.GetCountersignatures() {
+		signed, err := anchor.ParseMessage[anchor.Countersignature](encoded)
+		if err != nil {
+			return err
+		}
+		s.countersigner.AddCountersignature(s.follower.GetChain(), signed)
 	}
+	return nil
+}
+
+func (s *anchorService) runWriter(ctx context.Context) error {
+	for ; ; wakeup.Sleep(ctx, saveSpacing) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-s.saveDue:
+		}
+		s.mutex.Lock()
+		latest := s.countersigner.ListLatest(savedRoundCount)
+		s.mutex.Unlock()
+		data, err := proto.Marshal(&peerpb.Countersignatures{Countersignatures: convert.Map(latest, anchor.EncodeMessage)})
+		if err == nil {
+			err = s.runtime.Data.WriteFile(countersignatureFile, data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *anchorService) serveFetch(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	request := &peerpb.CountersignatureRequest{}
+	if err := proto.Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	if count := len(request.GetRounds()); count > anchor.MaxSearchRoundCount {
+		return nil, fmt.Errorf("request has %d rounds, expected at most %d", count, anchor.MaxSearchRoundCount)
+	}
+	market, response := s.selectMarketOf(from), &peerpb.Countersignatures{}
+	var found []anchor.Countersignature
+	s.useTicker(func(chain *network.Chain, now trigger.Reading) {
+		response.FirstKnownRound = uint64(s.countersigner.GetFirstKnownRound(chain.Genesis, now))
+		for _, round := range request.GetRounds() {
+			if signed, isSigned := s.countersigner.FindCountersignature(market, network.Round(round)); isSigned {
+				found = append(found, signed)
+			}
+		}
+	})
+	response.Countersignatures = convert.Map(found, anchor.EncodeMessage)
+	return proto.Marshal(response)
 }
 
 func (s *anchorService) GetCountersignature(_ context.Context, request *connect.Request[tuvalov1.GetCountersignatureRequest],

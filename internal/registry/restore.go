@@ -111,7 +111,7 @@ func (s *server) finishRestore(ctx context.Context, restored *peerpb.ScheduleHea
 // PrepareRebuild implements replicaadmin.Rebuilder.
 func (s *server) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, _ replicaadmin.ClaimFunc,
-) ([]byte, error) {
+) ([][]byte, error) {
 	silentNames, err := s.surveyCopies(ctx)
 	if err != nil {
 		return nil, err
@@ -122,7 +122,8 @@ func (s *server) PrepareRebuild(
 			strings.Join(silentNames, ", "),
 		)
 	}
-	return proto.Marshal(newRestoreCommand(&peerpb.RegistryRestore{}))
+	command, err := proto.Marshal(newRestoreCommand(&peerpb.RegistryRestore{}))
+	return [][]byte{command}, err
 }
 
 // ReportRebuild implements replicaadmin.Rebuilder.

@@ -18,7 +18,7 @@ import (
 // appends changes that leave it as the only voter of a new generation. The others see its status,
 // set their own files aside and join as empty nodes do. Invariants:
 //
-//   - The changes and the caller's command, which tells the state machine of the loss, are one log
+//   - The changes and the caller's commands, which tell the state machine of the loss, are one log
 //     record. No crash can leave a working group that does not know that it was rebuilt.
 //   - A generation has its own group ID, so it exchanges no Raft message with an earlier one. A
 //     replica that returns later cannot bring back a log that contradicts it.
@@ -28,9 +28,9 @@ import (
 
 const supersededPrefix = "superseded-"
 
-// Rebuild makes this replica the only source of generation, whose first command
-// is command. It changes nothing if check, which gets a current survey, returns an error.
-func (g *Group) Rebuild(ctx context.Context, generation Generation, command []byte, check func(Survey) error) error {
+// Rebuild makes this replica the only source of generation, whose first commands
+// are commands. It changes nothing if check, which gets a current survey, returns an error.
+func (g *Group) Rebuild(ctx context.Context, generation Generation, commands [][]byte, check func(Survey) error) error {
 	stored := make(chan error, 1)
 	err := g.callReplica(ctx, func(r *replica) error {
 		if r.isReplaying() || r.ctx.Err() != nil {
@@ -40,7 +40,7 @@ func (g *Group) Rebuild(ctx context.Context, generation Generation, command []by
 			return err
 		}
 		r.stop(&restartError{change: func() error {
-			err := g.storeRebuild(generation, command)
+			err := g.storeRebuild(generation, commands)
 			stored <- err
 			return err
 		}})
@@ -91,7 +91,7 @@ func (s *storeFiles) readLastMembership() (*peerpb.ReplicationMembership, error)
 	return membership, err
 }
 
-func (g *Group) storeRebuild(generation Generation, command []byte) error {
+func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
 	previous, err := g.store.readLastMembership()
 	if err != nil {
 		return fmt.Errorf("rebuild the group: %w", err)
@@ -122,7 +122,9 @@ func (g *Group) storeRebuild(generation Generation, command []byte) error {
 			appendChange(raftpb.ConfChangeRemoveNode, member)
 		}
 	}
-	appendEntry(raftpb.EntryNormal, command)
+	for _, command := range commands {
+		appendEntry(raftpb.EntryNormal, command)
+	}
 	if err := g.store.markDirectory(g.config.MaxFormat); err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func (c *cluster) surveyReplicas(index int) Survey {
 }
 
 func (c *cluster) rebuildFrom(index int) {
-	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), NewGeneration(0), []byte(rebuildCommand), func(Survey) error { return nil }))
+	require.NoError(c.t, c.getGroup(index).Rebuild(c.t.Context(), NewGeneration(0), [][]byte{[]byte(rebuildCommand)}, func(Survey) error { return nil }))
 }
 
 func (c *cluster) wipeAndStart(indexes ...int) {

@@ -4,6 +4,7 @@
 // Invariants:
 //   - Only a committed close is offered.
 //   - An anchor is returned or stored only if it is verified and is for this gateway's own bid set.
+//   - An anchor that the log lacks is assembled again while the registry has its signatures (restore.go).
 //   - The opening of a round never waits for this package.
 package anchoring
 
@@ -23,6 +24,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -43,7 +45,7 @@ type Service struct {
 	follower *registrysync.Follower
 	log      *bidlog.Log
 	trees    *bidtree.Cache
-	isLeader func() bool
+	group    *replication.Group
 
 	anchorCount, conflictCount prometheus.Counter
 	completed                  wakeup.Broadcast
@@ -56,8 +58,8 @@ type Service struct {
 }
 
 // New registers the service's handler, tasks and metrics.
-func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, isLeader func() bool) *Service {
-	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, isLeader: isLeader}
+func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group) *Service {
+	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, group: group}
 	s.collectors = map[network.Round]*anchor.Collector{}
 	factory := promauto.With(runtime.Metrics)
 	s.anchorCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_gateway_anchors_total", Help: "Anchors that this gateway has assembled."})
@@ -69,6 +71,7 @@ func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log
 	runtime.Mesh.Handle(transport.KindCountersignature, s.handleCountersignature)
 	runtime.Go("bid set offers", s.runOffers)
 	runtime.Go("anchor commits", s.runCommitter)
+	registerRestorer(s)
 	registerCoverageMonitor(s)
 	return s
 }

@@ -23,7 +23,7 @@ type completedAnchor struct {
 // runCommitter stores each assembled anchor, unless another gateway has done so.
 func (s *Service) runCommitter(ctx context.Context) error {
 	for {
-		completed, isLeader := s.completed.GetChannel(), s.isLeader()
+		completed, isLeader := s.completed.GetChannel(), s.group.IsLeader()
 		s.mutex.Lock()
 		due := slices.DeleteFunc(slices.Clone(s.unstored), func(item completedAnchor) bool {
 			return !isLeader && time.Since(item.completedAt) < followerDelay

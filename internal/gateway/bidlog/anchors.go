@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -20,16 +21,24 @@ func (l *Log) StoreAnchors(ctx context.Context, anchors []proof.Anchor) error {
 	if format := l.GetProgress().Format; format < SegmentFormat {
 		return fmt.Errorf("store anchors: the bid log has format %d, expected %d", format, SegmentFormat)
 	}
+	command, err := EncodeAnchors(anchors)
+	if err == nil {
+		_, err = l.group.Propose(ctx, command)
+	}
+	return err
+}
+
+// EncodeAnchors returns the command of StoreAnchors.
+func EncodeAnchors(anchors []proof.Anchor) ([]byte, error) {
 	command := []byte{commandAnchor}
 	for i := range anchors {
 		encoded := proof.EncodeAnchor(&anchors[i])
 		if len(encoded) > bidstore.MaxArchiveDataSize {
-			return fmt.Errorf("anchor of round %d has %d bytes, limit %d", anchors[i].Round, len(encoded), bidstore.MaxArchiveDataSize)
+			return nil, fmt.Errorf("anchor of round %d has %d bytes, limit %d", anchors[i].Round, len(encoded), bidstore.MaxArchiveDataSize)
 		}
 		command = append(binary.BigEndian.AppendUint16(command, uint16(len(encoded))), encoded...)
 	}
-	_, err := l.group.Propose(ctx, command)
-	return err
+	return command, nil
 }
 
 func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error) {
@@ -47,6 +56,11 @@ func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error)
 		body = body[2+size:]
 	}
 	return nil, nil
+}
+
+// FindSubstitutedAnchors returns the rounds that may have lost their anchor in a salvage.
+func (l *Log) FindSubstitutedAnchors(ctx context.Context) (roundset.Set, error) {
+	return l.machine.store.FindSubstitutedAnchors(ctx)
 }
 
 // ReadAnchors returns the anchors of count rounds from first on, with nil for a round that has none.

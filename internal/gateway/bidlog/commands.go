@@ -38,6 +38,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandSetRetirement:    handleItems((*Machine).applySetRetirement),
 	commandStartGeneration:  (*Machine).applyStartGeneration,
 	commandDiscard:          (*Machine).applyDiscard,
+	commandMarkRounds:       handleItems((*Machine).applyMarkRounds),
 	commandRevokeCredential: handleItems((*Machine).applyRevokeCredential),
 	commandClose:            handleItems((*Machine).applyClose),
 	commandEnroll:           handleItems((*Machine).applyEnroll),

@@ -11,15 +11,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 )
 
-// A rebuild of the group records for good which rounds may lack acknowledged bids:
+// A rebuild of the group records for good which rounds may lack acknowledged bids or their anchor:
 //
 //	'n' first last   incomplete rounds; no value
 //	'N' first last   settled rounds whose bids no gateway had, which read as empty; no value
 const (
-	commandDiscard   byte = 32 // lossItem
-	prefixIncomplete byte = 'n'
-	prefixDiscarded  byte = 'N'
+	commandDiscard    byte = 32 // lossItem
+	commandMarkRounds byte = 47 // roundset.Range
+	prefixIncomplete  byte = 'n'
+	prefixDiscarded   byte = 'N'
 )
+
+// MarkingFormat is the first format of the group that has commandMarkRounds.
+const MarkingFormat = 3
 
 // lossItem is a range of segments that no gateway holds.
 type lossItem struct {
@@ -70,6 +74,20 @@ func (m *Machine) applyDiscard(batch *pebble.Batch, body []byte) ([]byte, error)
 	return nil, m.recordLoss(batch, nil, collectLossItems(decodeItems[lossItem](body)))
 }
 
+// MarkRounds marks rounds as incomplete, and keeps their bids. It needs MarkingFormat.
+func (l *Log) MarkRounds(ctx context.Context, rounds roundset.Set) error {
+	return proposeItems(ctx, l, commandMarkRounds, rounds...)
+}
+
+func (m *Machine) applyMarkRounds(batch *pebble.Batch, rounds roundset.Range) error {
+	return m.addMarks(batch, roundset.New(rounds.First, rounds.Last))
+}
+
+func (m *Machine) addMarks(batch *pebble.Batch, rounds roundset.Set) error {
+	m.incomplete.Store(new(m.incomplete.Load().Union(rounds)))
+	return addRoundSet(batch, prefixIncomplete, rounds)
+}
+
 func collectLossItems(items []lossItem) (lost bidstore.Rounds) {
 	for _, item := range items {
 		if rounds := roundset.New(item.Rounds.First, item.Rounds.Last); item.IsArchive {
@@ -83,9 +101,7 @@ func collectLossItems(items []lossItem) (lost bidstore.Rounds) {
 
 func (m *Machine) recordLoss(batch *pebble.Batch, uncertain roundset.Set, lost bidstore.Rounds) error {
 	discarded, err := m.discardSegments(batch, lost)
-	incomplete := uncertain.Union(lost.Bids).Union(discarded)
-	m.incomplete.Store(new(m.incomplete.Load().Union(incomplete)))
-	return errors.Join(err, addRoundSet(batch, prefixIncomplete, incomplete))
+	return errors.Join(err, m.addMarks(batch, uncertain.Union(lost.Bids).Union(discarded)))
 }
 
 // discardSegments returns the settled rounds that read as empty from now on.

@@ -96,6 +96,9 @@ const (
 	KindFetchGenerationCopy
 )
 
+// KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
+const KindFetchCountersignatures Kind = 50
+
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
@@ -154,6 +157,9 @@ var kindSpecs = [256]kindSpec{
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
 	KindBidSet:           {"bid set", Live, gateways, 512, 2},
 	KindCountersignature: {"countersignature", Live, registries, 512, 2},
+
+	// The restoration of lost anchors.
+	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 3},
 
 	// The gateways' generations.
 	KindGeneration:          {"generation", Live, gateways, 16 << 10, 3},

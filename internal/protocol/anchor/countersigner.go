@@ -28,7 +28,7 @@ const (
 	// OfferLead by the amount by which the lower bound of the true time may lag.
 	Window = OfferLead + trigger.ClockTolerance
 	// Abstention is how long a node countersigns nothing after its start. Every round that an earlier
-	// process countersigned is due by then, so nothing is written to disk. The excess allows for clock drift.
+	// process countersigned is due by then, so no signature waits for the disk. The excess allows for clock drift.
 	Abstention = Window + Window/10
 	// RecentRoundCount rounds keep their countersignatures: over an hour at one round a second,
 	// and far more than Window at the shortest period.
@@ -45,6 +45,8 @@ type Countersigner struct {
 	recent map[auction]Countersignature
 	// rounds holds each market name's rounds in recent, in the order of signing.
 	rounds map[string][]network.Round
+	// forgottenThrough is the highest round that was deleted from recent.
+	forgottenThrough network.Round
 }
 
 // auction has the market's name, not its ID. A verifier may select a market by name, and must
@@ -84,13 +86,30 @@ func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster
 		return Countersignature{}, err
 	}
 	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, offer.ComputeAnchorDigest(chain.MarketID))}
-	rounds := append(c.rounds[market], offer.Round)
+	c.AddCountersignature(chain, signed)
+	return signed, nil
+}
+
+// AddCountersignature records one of the node's own countersignatures, which an earlier process may have made.
+func (c *Countersigner) AddCountersignature(chain *network.Chain, signed Countersignature) {
+	marketID, found := chain.FindGatewayMarket(signed.Offer.Gateway)
+	if !found {
+		return
+	}
+	market := chain.SelectMarketID(marketID).GetMarketName()
+	rounds := append(c.rounds[market], signed.Offer.Round)
 	if len(rounds) > RecentRoundCount {
 		delete(c.recent, auction{market, rounds[0]})
-		rounds = rounds[1:]
+		c.forgottenThrough, rounds = max(c.forgottenThrough, rounds[0]), rounds[1:]
 	}
-	c.recent[auction{market, offer.Round}], c.rounds[market] = signed, rounds
-	return signed, nil
+	c.recent[auction{market, signed.Offer.Round}], c.rounds[market] = signed, rounds
+}
+
+// GetFirstKnownRound returns the first round from which FindCountersignature finds all that the node has ever signed.
+// The countersignatures of an earlier process do not extend that range, because they may come from an old disk.
+func (c *Countersigner) GetFirstKnownRound(genesis *network.Genesis, now trigger.Reading) network.Round {
+	startedAt := now.Wall.Add(-now.Uptime)
+	return max(genesis.GetDueRound(startedAt.Add(Abstention)), c.forgottenThrough) + 1
 }
 
 func (c *Countersigner) checkTime(roster *network.Roster, triggerTime time.Time, now trigger.Reading) error {
@@ -117,12 +136,11 @@ func (c *Countersigner) FindCountersignature(chain *network.Chain, round network
 	return signed, true
 }
 
-// ListLatest returns up to count of the latest countersignatures of the market that chain selects.
-func (c *Countersigner) ListLatest(chain *network.Chain, count int) (latest []Countersignature) {
-	rounds := c.rounds[chain.GetMarketName()]
-	for _, round := range rounds[max(len(rounds)-count, 0):] {
-		if signed, found := c.FindCountersignature(chain, round); found {
-			latest = append(latest, signed)
+// ListLatest returns up to count of the latest countersignatures of each market, in the order of signing.
+func (c *Countersigner) ListLatest(count int) (latest []Countersignature) {
+	for market, rounds := range c.rounds {
+		for _, round := range rounds[max(len(rounds)-count, 0):] {
+			latest = append(latest, c.recent[auction{market, round}])
 		}
 	}
 	return latest

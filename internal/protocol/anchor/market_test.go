@@ -38,6 +38,8 @@ func TestEachMarketNameGetsOneCountersignaturePerRound(t *testing.T) {
 
 	r.RetireMarket("bonds")
 	require.ErrorContains(t, offerBid(second, r.CreateMarket("bonds", second), 2), "another bid set")
-	require.Empty(t, countersigner.ListLatest(r.Chain.SelectMarket("bonds"), 1))
-	require.Len(t, countersigner.ListLatest(r.Chain.SelectMarketID(firstID), 1), 1)
+	_, isFound := countersigner.FindCountersignature(r.Chain.SelectMarket("bonds"), round)
+	require.False(t, isFound)
+	_, isFound = countersigner.FindCountersignature(r.Chain.SelectMarketID(firstID), round)
+	require.True(t, isFound)
 }

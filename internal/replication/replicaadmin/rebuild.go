@@ -76,7 +76,7 @@ func (s *recoveryService) rebuildGroup(
 		return 0, err
 	}
 	var claim *witness.Claim
-	command, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
+	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
 		prepared, prepareErr := s.witness.PrepareClaim(ctx, firstOpen)
 		survey, err := s.group.SurveyReplicas(ctx)
 		if err := cmp.Or(prepareErr, err, check(survey)); err != nil {
@@ -88,9 +88,9 @@ func (s *recoveryService) rebuildGroup(
 	switch {
 	case err != nil:
 	case claim == nil:
-		err = s.group.Rebuild(ctx, replication.NewGeneration(survey.GenerationNumber), command, check)
+		err = s.group.Rebuild(ctx, replication.NewGeneration(survey.GenerationNumber), commands, check)
 	default:
-		err = s.rebuildClaimed(ctx, *claim, command, request.GetIgnoreUnreachable())
+		err = s.rebuildClaimed(ctx, *claim, commands, request.GetIgnoreUnreachable())
 	}
 	if err != nil && claim != nil && !errors.Is(err, witness.ErrSuperseded) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
@@ -99,13 +99,13 @@ func (s *recoveryService) rebuildGroup(
 }
 
 // rebuildClaimed surveys the members once more, because a generation may have acknowledged bids until the claim.
-func (s *recoveryService) rebuildClaimed(ctx context.Context, claim witness.Claim, command []byte, ignoreUnreachable bool) error {
+func (s *recoveryService) rebuildClaimed(ctx context.Context, claim witness.Claim, commands [][]byte, ignoreUnreachable bool) error {
 	s.group.RestartReplica()
 	for deadline := time.Now().Add(resurveyTimeout); wakeup.Sleep(ctx, pollInterval); {
 		if _, err := s.witness.CommitClaim(ctx, claim); err != nil {
 			return err
 		}
-		err := s.group.Rebuild(ctx, claim.Generation, command, func(survey replication.Survey) error {
+		err := s.group.Rebuild(ctx, claim.Generation, commands, func(survey replication.Survey) error {
 			return s.checkSource(survey, ignoreUnreachable, !survey.LacksCommands)
 		})
 		if err == nil || time.Now().After(deadline) {

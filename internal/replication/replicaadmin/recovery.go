@@ -31,10 +31,10 @@ const (
 
 // Rebuilder is a state machine's part in the rebuild of its group.
 type Rebuilder interface {
-	// PrepareRebuild returns the command that tells the state machine that committed commands may be lost.
+	// PrepareRebuild returns the commands that tell the state machine that committed commands may be lost.
 	// The rebuilder of a group with a witness calls claim once, after every step that is likely to fail.
-	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest, claim ClaimFunc) ([]byte, error)
-	// ReportRebuild describes the outcome once that command is applied. It returns nil while work remains.
+	PrepareRebuild(ctx context.Context, request *tuvalov1.RecoverGroupRequest, claim ClaimFunc) ([][]byte, error)
+	// ReportRebuild describes the outcome once those commands are applied. It returns nil while work remains.
 	ReportRebuild() *tuvalov1.RecoverGroupResponse
 }
 

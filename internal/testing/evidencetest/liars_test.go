@@ -2,6 +2,8 @@ package evidencetest
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -66,9 +69,10 @@ func TestLyingGatewayGetsOneSetAnchoredAndNoneAfterTheKey(t *testing.T) {
 	// The restarted nodes have forgotten the first set, and get offers of a second one until its key is out.
 	second := anchorNextSet()
 	second.BidCount++
-	for _, registry := range cluster.GetNodes(network.RoleRegistry) {
-		registry.Kill()
-		require.NoError(t, registry.Start())
+	for _, member := range cluster.GetNodes(network.RoleRegistry) {
+		member.Kill()
+		require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, registry.AnchorSubdirectory)))
+		require.NoError(t, member.Start())
 	}
 	unoffered := proof.BidSet{Round: second.Round + 10}
 	wait.Until(t, wait.NewCheck("the trigger times", func() bool {

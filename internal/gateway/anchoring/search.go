@@ -1,0 +1,114 @@
+package anchoring
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// searchTimeout is how long a silent registry node can delay a search, and so a recovery.
+const searchTimeout = time.Second
+
+// Findings is what the registry knows of rounds that have no anchor in the log.
+type Findings struct {
+	// Anchors are verified, and are for the log's own bid sets.
+	Anchors []proof.Anchor
+	// UndecidedRounds may have had an anchor: too few registry nodes remember them, or their bids are unreadable.
+	UndecidedRounds roundset.Set
+}
+
+// findMissingAnchors asks the registry about those of the closed rounds that have no anchor in log.
+func (s *Service) findMissingAnchors(
+	ctx context.Context, log *bidlog.Log, trees *bidtree.Cache, closed roundset.Set,
+) (findings Findings, err error) {
+	missing, err := listUnanchoredRounds(log, closed)
+	if err != nil {
+		return findings, err
+	}
+	var undecided []network.Round
+	for rounds := range slices.Chunk(missing, anchor.MaxSearchRoundCount) {
+		searches, err := s.searchRegistry(ctx, rounds)
+		if err != nil {
+			return findings, err
+		}
+		for _, round := range rounds {
+			if searches[round].IsUndecided() {
+				undecided = append(undecided, round)
+			} else if found := searches[round].GetAnchor(); found != nil {
+				if set, err := trees.WaitBidSet(ctx, round); err != nil {
+					undecided = append(undecided, round)
+				} else if set == found.BidSet {
+					findings.Anchors = append(findings.Anchors, *found)
+				}
+			}
+		}
+	}
+	findings.UndecidedRounds = roundset.CollectRounds(undecided)
+	return findings, nil
+}
+
+func listUnanchoredRounds(log *bidlog.Log, rounds roundset.Set) (unanchored []network.Round, err error) {
+	for _, span := range rounds {
+		stored, err := log.ReadAnchors(span.First, int(span.Count()))
+		if err != nil {
+			return nil, err
+		}
+		for offset := range stored {
+			if stored[offset] == nil {
+				unanchored = append(unanchored, span.First+network.Round(offset))
+			}
+		}
+	}
+	return unanchored, nil
+}
+
+// searchRegistry returns as soon as the search of each of rounds is decided.
+func (s *Service) searchRegistry(ctx context.Context, rounds []network.Round) (map[network.Round]*anchor.Search, error) {
+	searches, request := map[network.Round]*anchor.Search{}, &peerpb.CountersignatureRequest{}
+	for _, round := range rounds {
+		entry, err := s.follower.FetchEntry(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		searches[round] = anchor.NewSearch(s.runtime.MarketID, entry.Epoch.Roster)
+		request.Rounds = append(request.Rounds, uint64(round))
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	call := transport.NewCall[peerpb.Countersignatures](s.runtime.Mesh, transport.KindFetchCountersignatures, request)
+	for result := range transport.CallAll(ctx, s.follower.ListPeers(network.RoleRegistry), call) {
+		if result.Err == nil {
+			addResponse(searches, result.Peer, result.Value)
+		}
+		if !slices.ContainsFunc(slices.Collect(maps.Values(searches)), (*anchor.Search).IsUndecided) {
+			break
+		}
+	}
+	return searches, nil
+}
+
+func addResponse(searches map[network.Round]*anchor.Search, from network.Identity, response *peerpb.Countersignatures) {
+	received := map[network.Round]anchor.Countersignature{}
+	for _, encoded := range response.GetCountersignatures() {
+		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil {
+			received[signed.Offer.Round] = signed
+		}
+	}
+	for round, search := range searches {
+		if signed, found := received[round]; found {
+			_ = search.AddCountersignature(from, signed) // An invalid signature counts as no answer.
+		} else if uint64(round) >= response.GetFirstKnownRound() {
+			search.AddNonSigner(from)
+		}
+	}
+}

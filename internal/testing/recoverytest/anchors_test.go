@@ -1,0 +1,149 @@
+package recoverytest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// longMargin closes a round 2 s before the registry countersigns it, so that a test can stop a gateway in between.
+const longMargin = 3 * time.Second
+
+// waitForClose returns a round whose close gateway has just applied.
+func (r *run) waitForClose(gateway *devnet.Node) network.Round {
+	round := r.Genesis.GetDueRound(time.Now().Add(longMargin)) + 1
+	// The later closes also store the commit index of this one.
+	wait.Until(r, func() error { return r.checkMetric(gateway, "tuvalo_gateway_closed_round", int(round)+2) })
+	return round
+}
+
+func (r *run) openAnchor(gateway *devnet.Node, round network.Round) (anchor *proof.Anchor, isMarked bool) {
+	connection := r.connectTo(gateway)
+	defer connection.Close()
+	exchange, err := connection.NewExchange(r.ExchangeKey)
+	require.NoError(r, err)
+	opened, err := exchange.OpenRound(r.ctx, round)
+	require.NoError(r, err)
+	return opened.Anchor, opened.Root.MayBeIncomplete
+}
+
+// anchorRoundWithout kills the first stoppedCount gateways between a round's close and its anchor, and opens that round
+// at the last gateway. It puts a follower last, because a leader appends the anchor to its own log.
+func (r *run) anchorRoundWithout(stoppedCount int) (anchor *proof.Anchor) {
+	require.NoError(r, r.exchange.SetCutoffMargin(r.ctx, longMargin))
+	wait.Until(r, func() error {
+		r.waitUntilCurrent(r.gateways)
+		if r.checkMetric(r.gateways[len(r.gateways)-1], "tuvalo_replication_is_leader", 1) == nil {
+			slices.Reverse(r.gateways)
+		}
+		stopped := r.gateways[:stoppedCount]
+		round := r.waitForClose(stopped[0])
+		for _, gateway := range stopped {
+			gateway.Kill()
+		}
+		if anchor, _ = r.openAnchor(r.gateways[len(r.gateways)-1], round); anchor == nil {
+			r.restartNodes(stopped, keepDisk)
+			return fmt.Errorf("round %d is unanchored", round)
+		}
+		return nil
+	})
+	return anchor
+}
+
+func TestRecoveryKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+	t.Parallel()
+	for name, restartsRegistry := range map[string]bool{"running registry": false, "restarted registry": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, startCluster(t, 3), "", 1)
+			expected := r.anchorRoundWithout(1)
+			// A registry node's disk has only its latest 16 countersignatures.
+			r.openAnchor(r.gateways[2], expected.Round+20)
+			r.restartNodes(r.gateways[1:], r.wipeDisk)
+			if restartsRegistry {
+				r.restartNodes(r.GetNodes(network.RoleRegistry), keepDisk)
+			}
+			require.NoError(t, r.gateways[0].Start())
+			r.recoverGroup(r.gateways, false)
+			for _, gateway := range r.gateways {
+				actual, isMarked := r.openAnchor(gateway, expected.Round)
+				if !isMarked || !restartsRegistry {
+					require.Equal(t, expected, actual, gateway.Name)
+					require.False(t, isMarked)
+				}
+			}
+		})
+	}
+}
+
+func TestUncommittedAnchorOutlastsACrashOfEveryNode(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	expected := r.anchorRoundWithout(2)
+	r.restartNodes(r.GetNodes(), keepDisk)
+	for _, gateway := range r.gateways {
+		wait.Until(t, func() error {
+			actual, isMarked := r.openAnchor(gateway, expected.Round)
+			if require.False(t, isMarked); actual == nil {
+				return errors.New("the round has lost its anchor")
+			}
+			require.Equal(t, expected, actual)
+			return nil
+		})
+	}
+}
+
+func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+	t.Parallel()
+	for name, restartsRegistry := range map[string]bool{"running registry": false, "restarted registry": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, startCluster(t, 1), "", 1)
+			gateway := r.gateways[0]
+			var expected *proof.Anchor
+			wait.Until(t, wait.NewCheck("an anchor that follows another", func() bool {
+				round, err := r.client.FindRoundAfter(r.ctx, 1)
+				require.NoError(t, err)
+				previous, _ := r.openAnchor(gateway, round)
+				expected, _ = r.openAnchor(gateway, round+1)
+				return previous != nil && expected != nil
+			}))
+			r.openAnchor(gateway, expected.Round+20)
+			gateway.Stop()
+			path := filepath.Join(gateway.Config.DataDirectory, bidstore.GetArchiveID(expected.Round).String())
+			data, err := os.ReadFile(path)
+			require.NoError(t, err)
+			signature := expected.Signatures[0].Signature[:]
+			require.True(t, bytes.Contains(data, signature))
+			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(data, signature, make([]byte, len(signature))), 0o600))
+			if restartsRegistry {
+				r.restartNodes(r.GetNodes(network.RoleRegistry), keepDisk)
+			}
+			require.NoError(t, gateway.Start())
+			var actual *proof.Anchor
+			var isMarked bool
+			wait.Until(t, wait.NewCheck("the anchor or a mark", func() bool {
+				actual, isMarked = r.openAnchor(gateway, expected.Round)
+				return actual != nil || isMarked
+			}))
+			if !isMarked || !restartsRegistry {
+				require.Equal(t, expected, actual)
+				require.False(t, isMarked)
+			}
+			require.LessOrEqual(t, r.fetchAnswers(gateway, r.client).IncompleteRounds.Count(), uint64(2))
+		})
+	}
+}
