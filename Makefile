@@ -90,7 +90,7 @@ lint-typescript: $(NODE_MODULES)
 bench-typescript: build $(NODE_MODULES)
 	$(NPM) run bench
 
-# Runs SEEDS seeds of the simulation, or checks that it finds each mutation. See docs/design/simulation.md.
+# Runs SEEDS seeds of the simulation, or checks that it finds each mutation. See docs/design/testing.md.
 SEEDS ?= 10000
 .PHONY: simulate simulate-mutations
 simulate:

@@ -13,11 +13,16 @@ import (
 // checker and the test fixtures, which restate digests on purpose.
 func TestEveryDomainIsDefinedOnceAndDocumented(t *testing.T) {
 	module, pattern, owners := os.DirFS("../../.."), regexp.MustCompile(`"tuvalo/([a-z-]+)/v1"`), map[string]string{}
-	documentation, err := fs.ReadFile(module, "docs/design/cryptography.md")
-	if err != nil {
-		t.Fatal(err)
+	var documentation []byte
+	documentationPaths := []string{"docs/design/cryptography.md", "internal/crypto/dkg/doc.go", "internal/storage/keystore/keys.go"}
+	for _, path := range documentationPaths {
+		text, err := fs.ReadFile(module, path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		documentation = append(documentation, text...)
 	}
-	err = fs.WalkDir(module, ".", func(path string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(module, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (slices.Contains([]string{"checker", "node_modules", ".git"}, entry.Name()) || strings.HasSuffix(entry.Name(), "test")) {
 			return fs.SkipDir
 		}
@@ -31,7 +36,7 @@ func TestEveryDomainIsDefinedOnceAndDocumented(t *testing.T) {
 				t.Errorf("domain %s is defined in %s and in %s", name, owners[name], path)
 			}
 			if owners[name] = path; !regexp.MustCompile("[`(]" + name + "[`;]").Match(documentation) {
-				t.Errorf("docs/design/cryptography.md does not describe domain %s", name)
+				t.Errorf("none of %v describes domain %s", documentationPaths, name)
 			}
 		}
 		return err

@@ -18,7 +18,7 @@ import (
 // It is a cut-and-choose proof. Each repetition encrypts every share under the sum of two pads, which come
 // from two ephemeral keys. The challenge opens one of the two keys. A repetition that would pass with either
 // key opened holds the right shares, so a dealer with no such repetition has to guess the whole challenge.
-// docs/design/cryptography.md has the argument.
+// The package comment has the argument.
 
 // repetitionCount is the security level in bits: a dealer can try challenges offline.
 const repetitionCount = 128

@@ -1,28 +1,3 @@
-// Package dkg implements one epoch's distributed key generation: joint Feldman
-// over a totally ordered board, with verifiable complaints and, for absent
-// members, verifiable encryption.
-//
-// A Session verifies entries without state. A Board applies them in log order,
-// and its outcome is a pure function of the accepted entries. A Participant
-// reads a Board and returns what its keyper posts next.
-//
-//	phase        keypers post                          ended by
-//	dealing      dealing                               close_dealing, abort
-//	complaints   review (zero or more complaints)      close_complaints, abort
-//	endorsing    endorsement, late complaint, repair   activate, abort
-//	active       late complaint, repair
-//
-// A board of version 2 names its covered members when it starts. Each dealing then
-// comes with a coverage proof, from which they can decrypt their shares, and the
-// complaint phase closes only once every other member has reviewed. So every member
-// can derive its secret share. The proofs are kept beside the entries, which are the
-// same in both versions. On a board of version 1, a member that missed the complaint
-// phase depends on a late complaint and on repairs by a threshold of the others.
-//
-// Whoever orders the entries can stall a DKG, but cannot learn a share: a
-// Participant acts only on entries that its own Session has verified. No share
-// of an honest dealer is ever published. The package performs no I/O and starts
-// no goroutine. docs/design/cryptography.md has the byte formats.
 package dkg
 
 import (

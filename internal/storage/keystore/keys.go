@@ -6,6 +6,11 @@
 //   - A key file is never overwritten, and only its owner may read it.
 //   - No secret reaches the data directory unencrypted, or an error message.
 //   - A stored key share is returned only for a round that a trigger covers.
+//
+// Secret shares and key shares are encrypted with AES-256-GCM. Each store's key is the HKDF-SHA-256 of the
+// decryption seed, with the network ID as salt and the domain of `stored-secret-share` or `stored-key-share` as info.
+// A secret share's associated data is the digest D(stored-secret-share; epoch, epoch hash), and a key share's binds
+// its epoch and round.
 package keystore
 
 import (

@@ -3,4 +3,6 @@
 //
 // The client is the real "tuvalo round stream" in a process of its own. The mocks compute no pairing: a bid's
 // key is the start of its point U, and a worker returns it after the time that 8 cores would take.
+//
+//	go test ./internal/testing/openingbench -bench . -benchtime 1x
 package openingbench

@@ -1,6 +1,9 @@
 // Package recoverytest puts a gateway group of real processes through seeded sequences of lost disks, restores
 // and recoveries, and checks the invariants of docs/design/generations.md after each. A seed fixes the
-// faults and their targets, but not the processes' timing.
+// faults and their targets, but not the processes' timing. The second command tests the checks.
+//
+//	go test ./internal/testing/recoverytest -run TestSeeds -seed-count 40 -parallel 4 -timeout 0
+//	go test ./internal/testing/recoverytest -run TestMutationsAreFound -mutations
 package recoverytest
 
 import (

@@ -53,7 +53,7 @@ type Network struct {
 // Clients describes the traders and subscribers.
 type Clients struct {
 	Traders int `toml:"traders"`
-	// Subscribers and StalledSubscribers each have their own connection to a gateway.
+	// Subscribers and StalledSubscribers each have their own connection to a gateway. The latter never read.
 	Subscribers        int `toml:"subscribers"`
 	StalledSubscribers int `toml:"stalled_subscribers"`
 	// SealAhead is how long before its send time a bid is sealed.
@@ -93,6 +93,7 @@ type Payload struct {
 	Weight  float64 `toml:"weight"`
 }
 
+// defaultPayloads gives 90% of the bids at most 256 bytes.
 var defaultPayloads = []Payload{{64, 70}, {256, 20}, {1024, 8}, {4096, 1.5}, {bid.MaxPayloadSize, 0.5}}
 
 // Window names an interval whose figures are reported separately.

@@ -16,7 +16,7 @@ import (
 // This file checks the DKG, the schedule and erasure.
 
 // listNamedDealers returns the dealers whose shares an entry reveals. It reads the
-// byte format of docs/design/cryptography.md, and not through package dkg.
+// byte format in the comment of package dkg, and not through its code.
 func listNamedDealers(kind dkg.Kind, data []byte) (dealers []int) {
 	const countOffset, complaintSize, repairSize = 12, 2 + 2*96 + 2*32, 2 + 32
 	itemSize := map[dkg.Kind]int{dkg.KindReview: complaintSize, dkg.KindLateComplaint: complaintSize, dkg.KindRepair: repairSize}[kind]
