@@ -65,14 +65,8 @@ func SaveCredential(path string, issued Credential) error {
 func LoadCredential(path string) (Credential, error) {
 	key, keyErr := keyfile.Load(path)
 	if errors.Is(keyErr, keyfile.ErrOtherBlockType) {
-		if loaded, err := keyfile.LoadPEM(
-			path,
-			credentialBlockType,
-			credential.Parse,
-		); !errors.Is(
-			err,
-			keyfile.ErrOtherBlockType,
-		) {
+		loaded, err := keyfile.LoadPEM(path, credentialBlockType, credential.Parse)
+		if !errors.Is(err, keyfile.ErrOtherBlockType) {
 			return loaded, err
 		}
 	}

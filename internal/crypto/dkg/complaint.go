@@ -58,12 +58,8 @@ func (s *Session) verifyComplaint(author network.KeyperIndex, c *complaint) erro
 	var responsePoint bls12381.G1Affine
 	responsePoint.ScalarMultiplication(&c.ephemeralKey, curve.ToInteger(&c.response))
 	generatorPoint := recoverNoncePoint(curve.MultiplyGenerator(&c.response), &c.challenge, &encryptionKey)
-	if s.computeComplaintChallenge(
-		author,
-		c,
-		generatorPoint,
-		recoverNoncePoint(responsePoint, &c.challenge, &c.sharedPoint),
-	) != c.challenge {
+	ephemeralPoint := recoverNoncePoint(responsePoint, &c.challenge, &c.sharedPoint)
+	if s.computeComplaintChallenge(author, c, generatorPoint, ephemeralPoint) != c.challenge {
 		return errors.New("invalid proof of the shared point")
 	}
 	return nil

@@ -55,24 +55,14 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 	entry, err := m.config.Schedule.GetEntry(max(first, m.config.Schedule.GetErasure().LastRound+1))
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
-		if entry, err = m.config.Schedule.GetEntry(
-			lastRound + 1,
-		); err != nil ||
-			!changesCommittee(committee, entry.Epoch.Roster) {
+		entry, err = m.config.Schedule.GetEntry(lastRound + 1)
+		if err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
-		if err = m.config.Releases.CheckArchived(
-			ctx,
-			lastRound,
-		); err != nil &&
-			durableThrough > lastRound+network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod()) {
-			m.config.Log.Warn(
-				"voting for an erasure although no gateway has confirmed the old committee's attestations",
-				"last_round",
-				lastRound,
-				"error",
-				err,
-			)
+		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
+		if err = m.config.Releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > deadlineRound {
+			m.config.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations",
+				"last_round", lastRound, "error", err)
 			err = nil
 		}
 	}

@@ -146,11 +146,9 @@ func (f *Follower) runDemands(ctx context.Context) error {
 			return nil
 		case round := <-f.demands:
 			request := &peerpb.ScheduleRequest{Head: f.GetHead(), Selector: &peerpb.ScheduleRequest_Round{Round: uint64(round)}}
-			if _, err := f.lookUpEntry(
-				round,
-			); err != nil &&
-				!f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request,
-					func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }) {
+			hasRound := func(entries []*network.ScheduleEntry) bool { return entrycache.FindEntry(entries, round) != nil }
+			_, err := f.lookUpEntry(round)
+			if err != nil && !f.fetchUpdate(ctx, f.selectCandidates(f.ListPeers(network.Roles...)), request, hasRound) {
 				wakeup.Sleep(ctx, retryDelay)
 			}
 			// The entry may have come from the backfill, which signals nobody.

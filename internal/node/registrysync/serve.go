@@ -62,14 +62,10 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
 	current := f.view.Load()
 	for index := first; index < current.getEntryCount() && len(entries) < BatchEntryCount; index++ {
-		if position := slices.IndexFunc(
-			current.recent,
-			func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index },
-		); position >= 0 {
+		hasIndex := func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }
+		if position := slices.IndexFunc(current.recent, hasIndex); position >= 0 {
 			entries = append(entries, encodeEntry(current.recent[position]))
-		} else if message, err := f.store.readEntry(
-			index,
-		); err == nil {
+		} else if message, err := f.store.readEntry(index); err == nil {
 			entries = append(entries, message)
 		} else {
 			break
