@@ -9,6 +9,10 @@ linters:
     # Imports point down the layers of docs/design/architecture.md. Tests and test fixtures may import anything.
     depguard:
       rules:
+        leaves:
+          files: ["**/internal/{backoff,duration,jsonfields,wakeup}/**", "!$test"]
+          deny:
+            - pkg: github.com/tuvalo-exchange/tuvalo
         crypto:
           files: ["**/internal/crypto/**", "!$test", "!**/*test/*.go"]
           deny:
