@@ -102,6 +102,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [leadership-between-regions](leadership-between-regions.md) | The leader's placement, failover and return | |
 | [replication-pacing](replication-pacing.md) | What a commit costs | |
 | [compact-appends](compact-appends.md) | Compact appends or partitioned groups | |
+| [replica-parts](replica-parts.md) | Dividing the replica into parts that own their state | |
 | [format-activation](format-activation.md) | Wire levels, group formats and group-wide settings | In part: wire level 1 is removed |
 
 ## Links
@@ -171,6 +172,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [power-loss-injection](power-loss-injection.md) | Injecting power loss | |
 | [format-fixtures](format-fixtures.md) | Data directories of earlier versions | |
 | [field-failure-tests](field-failure-tests.md) | Known attacks and failures of similar systems, with their tests | |
+| [test-clusters](test-clusters.md) | One cluster for all tests of whole nodes | |
 | [test-reliability](test-reliability.md) | Tests on two cores and under load | |
 | [clean-clone](clean-clone.md) | The README on a clean clone | |
 
@@ -184,7 +186,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [second-security-review](second-security-review.md) | Coverage proofs, anchors, credentials and recovery | |
 | [bid-path-review](bid-path-review.md) | Segments, backfill, repair and the changed tests | |
 | [review-of-generations-and-markets](review-of-generations-and-markets.md) | Generations, markets and the admission window | |
-| [maintainer-review](maintainer-review.md) | Repeated and dead code | |
+| [maintainer-review](maintainer-review.md) | Repeated and dead code | In part: the test clusters, by [test-clusters](test-clusters.md) |
 | [library-assumptions](library-assumptions.md) | What the code assumes of Raft, Pebble and fsync | |
 | [independent-fault-check](independent-fault-check.md) | The promises under faults on separate machines | |
 | [fault-check-with-liars](fault-check-with-liars.md) | The same with lying keypers and roster changes | |

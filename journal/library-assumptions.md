@@ -2,8 +2,8 @@
 
 ## Problem
 
-The fault tests run on a simulated disk and network, so they share the code's beliefs about Raft, Pebble and fsync. Each
-belief was therefore compared with the library's source: etcd raft 3.7.0, Pebble 2.1.7, gnark-crypto 0.22.0,
+The fault tests run on a simulated disk and network, so they share the code's beliefs about Raft, Pebble and fsync. A model
+therefore compared each belief with the library's source: etcd raft 3.7.0, Pebble 2.1.7, gnark-crypto 0.22.0,
 connect-go 1.21.1 and Go 1.26.8. "Holds" means that the named source was read. Every fix has a test that failed without it.
 
 ## etcd raft
