@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -22,6 +23,9 @@ func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error
 		changed := g.log.WatchProgress()
 		last, wait := g.cutoff.findLastRound()
 		latest, receivedAt := g.follower.GetTrigger()
+		if g.group.IsRebuilding() {
+			last = latest.GetRound()
+		}
 		if triggered, closed := latest.GetRound(), g.log.GetProgress().ClosedThrough; closed < last {
 			wait = closeRetryInterval
 			isOverdue := closed+1 < triggered || (closed < triggered && time.Since(receivedAt) >= followerCloseDelay)
@@ -44,6 +48,13 @@ func (g *gateway) runCloser(ctx context.Context, triggers <-chan struct{}) error
 		case <-time.After(wait):
 		}
 	}
+}
+
+// closesTriggeredRounds lets the survivor of a recovery open the due rounds before a majority has copied its data.
+// No generation admits a bid to a triggered round, and the recovery has marked each open round that may have one.
+func (g *gateway) closesTriggeredRounds(command []byte) bool {
+	latest, _ := g.follower.GetTrigger()
+	return bidlog.ClosesOnlyThrough(command, latest.GetRound())
 }
 
 func (g *gateway) proposeClose(ctx context.Context, last network.Round) {

@@ -139,6 +139,7 @@ func (g *gateway) openLog() (err error) {
 		Name:     "gateway", Directory: nodeRuntime.Data, Mesh: nodeRuntime.Mesh, Self: nodeRuntime.Self,
 		InitialMembers: replicaadmin.ListMembers(nodeRuntime.Chain, nodeRuntime.Chain.GetFoundingRoster(), network.RoleGateway),
 		Bootstrap:      nodeRuntime.Config.Bootstrap,
+		IsReproducible: g.closesTriggeredRounds,
 		Machine:        machine, History: history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {

@@ -82,6 +82,12 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	runtime.OnClose(s.group.Close)
+	// The clock needs no disk, so a node whose writes wait for space still ticks, answers probes and countersigns.
+	runtime.Go("disk space", func(ctx context.Context) error {
+		runtime.Data.RetryWhileFull(ctx)
+		<-ctx.Done()
+		return nil
+	})
 	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
@@ -143,6 +149,9 @@ func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, ve
 func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
 	if readState(s.machine, (*schedule.State).IsRestoring) {
 		status.Problems = append(status.Problems, schedule.ErrRestoring.Error())
+	}
+	if s.runtime.Data.IsFull() {
+		status.Problems = append(status.Problems, "the disk is full; free some bytes or inodes")
 	}
 	if _, ok := s.clock.getAgreedTime(); !ok {
 		status.Problems = append(status.Problems, "the node has not sampled the clocks of a registry majority")

@@ -70,6 +70,9 @@ type Config struct {
 	// Settings holds this node's settings that act on the whole group; see GetMemberReports.
 	Settings []byte
 	Machine  StateMachine
+	// IsReproducible reports whether any later generation would commit command too, so that its loss
+	// is harmless. Only such commands are accepted while IsRebuilding. It may be nil, and must not block.
+	IsReproducible func(command []byte) bool
 	// History is nil if Machine keeps everything in the state database.
 	History History
 	Log     *slog.Logger

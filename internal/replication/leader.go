@@ -18,12 +18,14 @@ func (r *replica) isLeader() bool { return r.leaderID == r.id }
 func (r *replica) isLeaderReady() bool { return r.isLeader() && r.applied.GetTerm() == r.term }
 
 func (r *replica) proposeBatch(batch []*request) {
+	if batch = r.refuseWhileRebuilding(batch); len(batch) == 0 {
+		return
+	}
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id)}
 	for _, proposal := range batch {
 		message.Entries = append(message.Entries, &raftpb.Entry{Data: proposal.command})
 	}
-	if !r.isLeader() || r.membership.GetIsRebuilding() ||
-		r.node.Step(message) != nil {
+	if !r.isLeader() || r.node.Step(message) != nil {
 		r.pending.answerAll(batch, outcomeNotLeader)
 		return
 	}

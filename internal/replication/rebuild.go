@@ -22,8 +22,8 @@ import (
 //     record. No crash can leave a working group that does not know that it was rebuilt.
 //   - A generation has its own group ID, so it exchanges no Raft message with an earlier one. A
 //     replica that returns later cannot bring back a log that contradicts it.
-//   - The new generation accepts no command until a majority of the desired voters have joined, so
-//     an acknowledgement means as many copies as ever.
+//   - The new generation accepts only reproducible commands (Config.IsReproducible) until a majority of
+//     the desired voters have joined, so the acknowledgement of any other means as many copies as ever.
 //   - Files that are set aside are never deleted: they may hold the only copy of lost commands.
 
 const supersededPrefix = "superseded-"
@@ -71,6 +71,23 @@ func (g *Group) IsRebuilding() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.memberships[0].GetIsRebuilding()
+}
+
+// refuseWhileRebuilding returns the proposals of batch that the group may commit now, and answers the others.
+func (r *replica) refuseWhileRebuilding(batch []*request) []*request {
+	if !r.membership.GetIsRebuilding() {
+		return batch
+	}
+	var accepted, refused []*request
+	for _, proposal := range batch {
+		if isReproducible := r.group.config.IsReproducible; isReproducible != nil && isReproducible(proposal.command) {
+			accepted = append(accepted, proposal)
+		} else {
+			refused = append(refused, proposal)
+		}
+	}
+	r.pending.answerAll(refused, outcomeNotLeader)
+	return accepted
 }
 
 // readLastMembership returns the membership that results from applying the whole log.

@@ -33,6 +33,8 @@ type Survey struct {
 	Wiped []network.Identity
 	// Unreachable lists the voters and desired members that do not answer.
 	Unreachable []network.Identity
+	// IsPending is true if one of Unreachable is connected, so its status is probably on its way.
+	IsPending bool
 	// Outdated lists the reachable replicas whose version lacks this one's format.
 	Outdated []network.Identity
 	// HasDesiredMajority is true if a majority of the desired voters runs, with or without data.
@@ -43,7 +45,7 @@ type Survey struct {
 	NewestIndex uint64
 	// IsNewest is true if this replica's log is as new as Newest's.
 	IsNewest bool
-	// LacksCommands is true if a newer replica is more than a concurrent rebuild that has accepted no command.
+	// LacksCommands is true if a newer replica is more than a concurrent rebuild with only reproducible commands.
 	LacksCommands bool
 }
 
@@ -101,7 +103,7 @@ func compareLogs(p, other *peertable.Peer) int {
 	return cmp.Or(getPeerGeneration(p).Compare(getPeerGeneration(other)), p.GetLast().Compare(other.GetLast()))
 }
 
-// isRebuilding reports whether the peer's log ends before its generation began to accept commands.
+// isRebuilding reports whether the peer's log ends before its generation began to accept every command.
 func isRebuilding(p *peertable.Peer) bool {
 	return cmp.Or(p.Status.GetPendingMembership(), p.Status.GetMembership()).GetIsRebuilding()
 }
@@ -159,6 +161,7 @@ func (r *replica) surveyReplicas() Survey {
 			}
 		}
 	}
+	survey.IsPending = slices.ContainsFunc(survey.Unreachable, r.group.config.Mesh.IsConnected)
 	return survey
 }
 

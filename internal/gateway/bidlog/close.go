@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -15,6 +16,16 @@ type closeItem struct{ Triggered, Released network.Round }
 // CloseRounds closes the rounds up to triggered, and starts the retention of those up to released.
 func (l *Log) CloseRounds(ctx context.Context, triggered, released network.Round) error {
 	return proposeItems(ctx, l, commandClose, closeItem{triggered, released})
+}
+
+// ClosesOnlyThrough reports whether command does nothing but close rounds up to last.
+func ClosesOnlyThrough(command []byte, last network.Round) bool {
+	body, isClose := bytes.CutPrefix(command, []byte{commandClose})
+	if !isClose {
+		return false
+	}
+	items := decodeItems[closeItem](body)
+	return len(items) == 1 && items[0].Triggered <= last
 }
 
 // WaitClosed returns once this replica has applied the close of round.

@@ -42,6 +42,12 @@ func (s *symptom) record(detail string) {
 	s.times, s.detail = append(s.times[max(0, len(s.times)-minReplacementCount):], time.Now()), detail
 }
 
+func (s *symptom) reset() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.times = nil
+}
+
 // findRecent reports whether the symptom has occurred count times within symptomWindow.
 func (s *symptom) findRecent(count int) (detail string, found bool) {
 	s.mutex.Lock()
@@ -53,7 +59,7 @@ func (s *symptom) findRecent(count int) (detail string, found bool) {
 type peerSymptoms struct {
 	// replacement is a new live connection from the peer while its last one is open.
 	replacement symptom
-	// oneWay is a failed dial of a peer whose own frames arrive.
+	// oneWay is a failed dial of a peer whose own frames arrive. A successful dial resets it, so restarts do not add up.
 	oneWay symptom
 	// duplicate is a connection from another process with this node's own identity.
 	duplicate symptom

@@ -57,6 +57,7 @@ func (p *peer) maintain() {
 	for failureCount := 0; p.ctx.Err() == nil; failureCount++ {
 		conn, err := p.dial(p.ctx, Live)
 		if err == nil {
+			p.symptoms.oneWay.reset()
 			start := time.Now()
 			p.runSession(conn)
 			if time.Since(start) > redialBackoff.Max {

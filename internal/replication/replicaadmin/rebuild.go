@@ -14,8 +14,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// resurveyTimeout is how long the members have to answer again after a claim.
-const resurveyTimeout = 5 * time.Second
+const (
+	// resurveyTimeout is how long the members have to answer again after a claim, which restarts their replicas.
+	resurveyTimeout  = 5 * time.Second
+	resurveyInterval = 20 * time.Millisecond
+)
 
 // ClaimFunc commits a new generation at the witness, after which no earlier one acknowledges a bid.
 // firstOpen is the first round whose close the replica does not know to be committed.
@@ -27,9 +30,11 @@ func (s *recoveryService) checkRebuild(survey replication.Survey, ignoreUnreacha
 	case survey.HasLeader:
 		return errors.New("the group has a leader, so it needs no recovery")
 	case survey.HasIntactMajority() && !survey.IsRolledBack():
-		return errors.New(
-			`a majority of the voters runs with its data; if it waits for others, start them or run "tuvalo admin declare-lost"`,
-		)
+		if len(survey.Unreachable) == 0 {
+			return errors.New("a majority of the voters runs with its data, so the group needs no recovery")
+		}
+		return fmt.Errorf(`a majority of the voters runs with its data; if it waits for %s, start them or run "tuvalo admin declare-lost"`,
+			s.formatNames(survey.Unreachable...))
 	}
 	return s.checkSource(survey, ignoreUnreachable, survey.IsNewest)
 }
@@ -55,6 +60,16 @@ func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
 		s.formatNames(survey.Unreachable...))
 }
 
+// waitForSurvey waits for the statuses of the connected members, so that no running one is called unreachable.
+func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.Survey, error) {
+	for deadline := time.Now().Add(resurveyTimeout); ; {
+		survey, err := s.group.SurveyReplicas(ctx)
+		if err == nil && !survey.IsPending || time.Now().After(deadline) || !wakeup.Sleep(ctx, resurveyInterval) {
+			return survey, err
+		}
+	}
+}
+
 func (s *recoveryService) rebuildGroup(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest,
 ) (survivingEntryCount uint64, err error) {
@@ -65,7 +80,7 @@ func (s *recoveryService) rebuildGroup(
 		return s.checkRebuild(survey, request.GetIgnoreUnreachable())
 	}
 	// The preparation can take long, so the survey is checked before it and again after it.
-	survey, err := s.group.SurveyReplicas(ctx)
+	survey, err := s.waitForSurvey(ctx)
 	if discarder, isDiscarder := s.rebuilder.(Discarder); isDiscarder && survey.HasLeader && request.GetDiscardLostRounds() {
 		if len(survey.Unreachable) > 0 && !request.GetIgnoreUnreachable() {
 			return 0, s.newUnreachableError(survey)
@@ -78,8 +93,11 @@ func (s *recoveryService) rebuildGroup(
 	var claim *witness.Claim
 	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
 		prepared, prepareErr := s.witness.PrepareClaim(ctx, firstOpen)
-		survey, err := s.group.SurveyReplicas(ctx)
-		if err := cmp.Or(prepareErr, err, check(survey)); err != nil {
+		latest, err := s.waitForSurvey(ctx)
+		if survey.IsWitnessed && latest.GenerationNumber > survey.GenerationNumber {
+			return witness.Grant{}, witness.ErrSuperseded
+		}
+		if err := cmp.Or(prepareErr, err, check(latest)); err != nil {
 			return witness.Grant{}, err
 		}
 		claim = &prepared
@@ -102,7 +120,7 @@ func (s *recoveryService) rebuildGroup(
 func (s *recoveryService) rebuildClaimed(ctx context.Context, claim witness.Claim, commands [][]byte, ignoreUnreachable bool) error {
 	s.group.RestartReplica()
 	for deadline := time.Now().Add(resurveyTimeout); wakeup.Sleep(ctx, pollInterval); {
-		if _, err := s.witness.CommitClaim(ctx, claim); err != nil {
+		if err := s.witness.ConfirmClaim(ctx, claim); err != nil {
 			return err
 		}
 		err := s.group.Rebuild(ctx, claim.Generation, commands, func(survey replication.Survey) error {

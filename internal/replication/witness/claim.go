@@ -3,6 +3,9 @@ package witness
 import (
 	"context"
 	"errors"
+	"iter"
+	"slices"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -12,8 +15,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// reservationsTimeout is how long a recovery waits for a silent registry node that could spare it some marks.
+const reservationsTimeout = 2 * time.Second
+
 // ErrSuperseded means that a concurrent recovery has claimed a higher generation.
-var ErrSuperseded = errors.New("another recovery has superseded this one")
+var ErrSuperseded = errors.New(`another recovery has superseded this one; follow it with "tuvalo status"`)
 
 // Claim is a generation that is to be rebuilt from this gateway's replica.
 type Claim struct {
@@ -53,26 +59,58 @@ type Grant struct {
 }
 
 // CommitClaim returns once a registry majority has synced claim and knows no higher generation. From then on no
-// older generation acknowledges a bid or a revocation. It may be repeated, and may have that effect after an error too.
+// older generation acknowledges a bid or a revocation. It may have that effect after an error too.
 func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
-	grant := Grant{Claim: claim}
-	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, mergeRecords(c.getRecord(), claim.newRecord()), false)
+	grant := Grant{Claim: claim, UncertainRounds: roundset.New(claim.firstUncertainRound, roundset.MaxRound)}
+	responses, err := c.sendClaim(ctx, claim)
 	if err != nil {
 		return grant, err
 	}
-	if c.isSuperseded(claim.Generation) {
-		return grant, ErrSuperseded
-	}
-	open := roundset.New(claim.firstUncertainRound, roundset.MaxRound)
 	for _, response := range responses {
-		reserved := open
-		if response.GetHasAllReservations() {
-			reserved = open.Intersect(decodeRounds(response.GetReservedRounds()))
-		}
-		grant.UncertainRounds = grant.UncertainRounds.Union(reserved)
 		grant.revocations = mergeRevocations(grant.revocations, response.GetRevocations())
 	}
+	roster := c.follower.GetChain().GetLatestRoster()
+	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
+	if !isKnown {
+		// The fastest majority includes a restarted node, but another majority may not.
+		ctx, cancel := context.WithTimeout(ctx, reservationsTimeout)
+		defer cancel()
+		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.getRecord(), false)
+		reserved, isKnown = uniteReservations(all, roster.GetRegistryMajority())
+	}
+	if isKnown {
+		grant.UncertainRounds = grant.UncertainRounds.Intersect(reserved)
+	}
 	return grant, nil
+}
+
+// uniteReservations returns the reserved rounds of the first majorityCount responses that have all reservations.
+func uniteReservations(responses iter.Seq[*response], majorityCount int) (reserved roundset.Set, isKnown bool) {
+	completeCount := 0
+	for response := range responses {
+		if !response.GetHasAllReservations() {
+			continue
+		}
+		reserved = reserved.Union(decodeRounds(response.GetReservedRounds()))
+		if completeCount++; completeCount == majorityCount {
+			return reserved, true
+		}
+	}
+	return nil, false
+}
+
+// ConfirmClaim fails unless a registry majority still knows no higher generation than that of a committed claim.
+func (c *Client) ConfirmClaim(ctx context.Context, claim Claim) error {
+	_, err := c.sendClaim(ctx, claim)
+	return err
+}
+
+func (c *Client) sendClaim(ctx context.Context, claim Claim) ([]*response, error) {
+	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, mergeRecords(c.getRecord(), claim.newRecord()), false)
+	if err == nil && c.isSuperseded(claim.Generation) {
+		return nil, ErrSuperseded
+	}
+	return responses, err
 }
 
 // ListLostRevocations returns the traders whose revocation the replica may lack.

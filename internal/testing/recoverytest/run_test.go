@@ -11,14 +11,19 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os/exec"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -162,6 +167,51 @@ func TestWipedMarketIsNotFoundedAgain(t *testing.T) {
 	})
 	r.recoverGroup(r.gateways, false)
 	r.checkInvariants()
+}
+
+// The restarted registry nodes may answer the claim first, but the other three know every reservation.
+func TestRestartOfARegistryMinorityMarksNoFurtherRounds(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
+	lost, err := r.submitBid(r.ctx, r.TraderKey, 9000)
+	require.NoError(t, err)
+	r.waitForReport()
+	r.gateways[0].Kill()
+	restarted := r.GetNodes(network.RoleRegistry)[:2]
+	r.restartNodes(restarted, keepDisk)
+	wait.Until(t, func() error { return r.checkReady(restarted) })
+	r.restartNodes(r.gateways, r.wipeDisk)
+	r.recoverGroup(r.gateways, false)
+	marked := r.checkInvariants().IncompleteRounds
+	require.True(t, marked.Contains(lost.Round) && !marked.Contains(lost.Round-3000), "the marks are %v", marked)
+}
+
+// A recovery restarts every replica, which then has not heard its running peers yet.
+func TestConcurrentRecoveryAsksToStartNoRunningGateway(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	r.waitForReport()
+	r.restartNodes(r.gateways[1:], r.wipeDisk)
+	for _, gateway := range r.gateways {
+		wait.Until(t, wait.NewCheck("the advice to recover", func() bool {
+			problem, _ := devnettest.FetchAdminPage(r.ctx, gateway, "/readyz")
+			return strings.Contains(problem, `run "tuvalo admin recover" at`)
+		}))
+	}
+	var operators sync.WaitGroup
+	defer operators.Wait()
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	for _, gateway := range r.gateways {
+		service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, gateway.AdminURL)
+		operators.Go(func() {
+			for ctx.Err() == nil && !t.Failed() {
+				_, err := service.RecoverGroup(ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
+				assert.NotRegexp(t, "start (them|gateway)|replica is stopped", fmt.Sprint(err))
+			}
+		})
+	}
+	r.waitUntilCurrent(r.gateways)
 }
 
 func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, "../..") }
