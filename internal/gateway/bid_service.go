@@ -69,6 +69,10 @@ func (s bidService) GetInclusion(ctx context.Context, request *connect.Request[t
 	if err != nil {
 		return nil, err
 	}
+	// The wait for the close would last as long as the catch-up, while other gateways can answer.
+	if status := s.group.GetStatus(); !status.CaughtUp {
+		return nil, convertError(fmt.Errorf("this gateway has not caught up: %s", status.Waiting))
+	}
 	inclusion, err := s.trees.WaitInclusion(ctx, round, bidHash)
 	if err == nil {
 		err = s.signRoot(&inclusion.Root)

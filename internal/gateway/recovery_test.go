@@ -63,6 +63,11 @@ func TestDueRoundsOpenBeforeAMajorityHasJoinedTheRebuiltGroup(t *testing.T) {
 	round := requireValue(connection.FindRoundAfter(ctx, 10))(t)
 	opened := requireValue(requireValue(connection.NewExchange(n.ExchangeKey))(t).OpenRound(ctx, round))(t)
 	require.Nil(t, opened.Anchor, "a single copy must not close a round ahead of its trigger")
+
+	// The SDK asks every gateway for the bids of a lost anchor, so one that is still joining must not hold the call.
+	request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: opened.Root.Root[:]})
+	_, err := newBidClient(wiped[0]).GetInclusion(ctx, request)
+	require.ErrorContains(t, err, "has not caught up")
 	n.waitForProblem(survivor, rebuilding, true)
 }
 

@@ -29,10 +29,10 @@ func (l *Log) readHistory(readState func(pebble.Reader, *Progress) (isFound bool
 		return err
 	}
 	if store.GetSequence() < sequence {
-		return errStateReplaced
+		return ErrStateReplaced
 	}
 	if err = readStore(store, sequence); err == nil && l.machine.loadCount.Load() != loadCount {
-		return errStateReplaced
+		return ErrStateReplaced
 	}
 	return err
 }
@@ -40,7 +40,8 @@ func (l *Log) readHistory(readState func(pebble.Reader, *Progress) (isFound bool
 // skipState is the readState of data that is never in the state database.
 func skipState(pebble.Reader, *Progress) (isFound bool, err error) { return false, nil }
 
-var errStateReplaced = errors.New("the bid log's state was replaced during the read; retry")
+// ErrStateReplaced ends a read that a snapshot, a repair or a recovery has interrupted.
+var ErrStateReplaced = errors.New("the bid log's state was replaced during the read; retry")
 
 // readRound reads a retained round from wherever its bids are.
 func (l *Log) readRound(round network.Round, readLegacy func(legacyRound) error,
