@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -60,6 +61,8 @@ type roundState struct {
 	// failed ends with the error that stopped the round's follower.
 	failed context.Context
 	fail   context.CancelCauseFunc
+	// loadCount is that of the log. A recovery can replace its state with one that has other bids in this round.
+	loadCount uint64
 
 	// These are guarded by the service's mutex. stopFollowing is nil until the round is followed.
 	requestCount  int
@@ -109,8 +112,9 @@ func (s *Service) acquireRound(round network.Round) *roundState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := s.rounds[round]
-	if state == nil || state.failed.Err() != nil {
+	if state == nil || s.checkRound(state) != nil {
 		state = &roundState{round: round, roundKey: keypool.NewKeyFuture(), keys: roundKeys{sharedCount: &s.sharedKeyCount}}
+		state.loadCount = s.Log.GetLoadCount()
 		state.failed, state.fail = context.WithCancelCause(context.Background())
 		s.removeRound(round)
 		if s.rounds[round] = state; round <= s.getLastFollowedRound() {
@@ -120,6 +124,14 @@ func (s *Service) acquireRound(round network.Round) *roundState {
 	s.requestCount++
 	state.requestCount++
 	return state
+}
+
+// checkRound fails state if the log's state has been replaced, and returns the cause of any failure.
+func (s *Service) checkRound(state *roundState) error {
+	if state.loadCount != s.Log.GetLoadCount() {
+		state.fail(bidlog.ErrStateReplaced)
+	}
+	return context.Cause(state.failed)
 }
 
 func (s *Service) releaseRound(state *roundState) {
@@ -152,7 +164,7 @@ func (s *Service) updateRounds(ctx context.Context, followers *sync.WaitGroup) {
 	lastFollowed, now := s.getLastFollowedRound(), time.Now()
 	for round, state := range s.rounds {
 		switch {
-		case state.requestCount == 0 && now.Sub(state.idleSince) >= idleTimeout:
+		case s.checkRound(state) != nil, state.requestCount == 0 && now.Sub(state.idleSince) >= idleTimeout:
 			s.removeRound(round)
 		case state.stopFollowing == nil && round <= lastFollowed:
 			var roundContext context.Context
@@ -242,6 +254,9 @@ func (s *Service) WatchRound(ctx context.Context, round network.Round, deliver f
 	return s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
 		for {
 			status, changed := state.getStatus()
+			if err := s.checkRound(state); err != nil {
+				return err
+			}
 			if status != (Status{}) {
 				if err := deliver(status); err != nil || status.GetSummary() != nil {
 					return err
