@@ -127,6 +127,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [generations](generations.md) | The registry as a witness of the gateways' history | |
+| [opening-after-a-recovery](opening-after-a-recovery.md) | Opening due rounds before a majority has joined | |
 | [lost-majority](lost-majority.md) | Rebuilding a group, and incomplete rounds | In part: detecting a rollback, and which rounds are marked, by [generations](generations.md) |
 | [revocations-outside-the-gateways](revocations-outside-the-gateways.md) | Revocations that survive a recovery | |
 

@@ -53,3 +53,19 @@ Two wrong guesses:
 
 The election ignores the traffic, and leadership took from 2.5 s to over 8 s to come back, probably because the SDK measures a gateway that has failed only every 5 s. With a
 pause every 9 s, half of the bids can therefore still take 250 ms. Breaking ties between equal logs by a successor that the leader has named would avoid the detour. It was not built.
+
+## Anchors while the leader's region is cut off
+
+One such cut [cost four anchors](slow-links.md), which looked like a slow election. Its rounds show otherwise: the unanchored ones came 0, 6, 11 and 12 s after the cut.
+
+On one machine, with gateways 80 ms apart, no packet loss and 1,000 bids/s, the leader and two of eight registry nodes were cut off ten times, each 100 ms later in the period:
+
+| Margin | Cut for | Unanchored rounds | Most in one cut |
+|---|---|---|---|
+| 200 ms | 3 s | 9 | 2, once, while three other runs copied their disks |
+| 200 ms | 5 s | 6 | 1 |
+| 1 s | 5 s | 0 | 0 |
+
+The timeout takes 250 ms, and up to 450 after a leader that returned within 4 s. The statuses, the pre-vote and the vote take 210 ms, against a floor of 200. The new leader's first entry
+and the close take a round trip each. A shorter timeout would not outlast one retransmission, and a restarted replica's admission relies on the pre-vote. So no election fits into 200 ms,
+and nothing was changed.
