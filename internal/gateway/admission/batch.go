@@ -67,9 +67,13 @@ func (a *Admitter) processBatch(ctx context.Context, outcomes []*Outcome, onChec
 	go func() {
 		defer close(b.probed)
 		start := time.Now()
-		if b.dueRound, b.probeErr = a.Schedule.Probe(ctx); b.probeErr == nil {
-			a.probeDuration.Store(int64(time.Since(start)))
+		dueRound, err := a.Schedule.Probe(ctx)
+		if err != nil {
+			b.probeErr = fmt.Errorf("probe the registry for the cutoff: %w", err)
+			return
 		}
+		b.dueRound = dueRound
+		a.probeDuration.Store(int64(time.Since(start)))
 	}()
 	var checkTime atomic.Int64
 	ForEachChunk(outcomes, func(chunk []*Outcome) {
@@ -261,7 +265,10 @@ func (b *batch) reserveRounds(ctx context.Context, outcomes []*Outcome) error {
 	for i, outcome := range outcomes {
 		rounds[i] = outcome.Sealed.Round
 	}
-	return b.ReserveRounds(ctx, slices.Compact(rounds))
+	if err := b.ReserveRounds(ctx, slices.Compact(rounds)); err != nil {
+		return fmt.Errorf("reserve the bids' rounds at the registry: %w", err)
+	}
+	return nil
 }
 
 // selectTimely waits for the probe and returns the bids that made the cutoff. It takes over the others.
@@ -274,7 +281,7 @@ func (b *batch) selectTimely(ctx context.Context, outcomes []*Outcome) (timely [
 	if err := cmp.Or(b.probeErr, reserveErr); err != nil {
 		b.queue.isStalled.Store(true) // This precedes the failure, so that the caller's retry sees it.
 		b.settleBudgets(outcomes, nil)
-		failUndecided(outcomes, fmt.Errorf("probe the registry for the cutoff: %w", err))
+		failUndecided(outcomes, err)
 		return nil
 	}
 	return b.refuseLate(ctx, outcomes, max(b.dueRound, b.GetTiming().CutoffRound))

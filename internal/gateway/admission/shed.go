@@ -14,8 +14,9 @@ const (
 	// maxCatchUpWait bounds a refusal's wait for entries, which arrive on the very link that may be too slow.
 	// The client then asks another gateway. The leader needs only heartbeats to catch up.
 	maxCatchUpWait = 500 * time.Millisecond
-	// maxCheckedConflicts bounds the signatures that a shed request costs. Further conflicts are too late, which is true too.
-	maxCheckedConflicts = 8
+	// maxFinalVerdicts bounds the signatures that a shed request costs. Further bids of closed rounds stay overloaded.
+	// It counts every such bid, or the verdict on a forged one would show whether its ID is in use.
+	maxFinalVerdicts = 32
 	// limitedDuration is how long Intake.IsLimited outlasts a refusal.
 	limitedDuration = 10 * time.Second
 )
@@ -62,25 +63,24 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 	}
 	progress := a.Log.GetProgress()
 	statuses, err := a.Log.ReadAdmissionStatuses(getSubmissions(shed))
-	var conflicts []*Outcome
+	finalVerdictCount := 0
 	for i, status := range statuses {
-		switch round := shed[i].Sealed.Round; {
+		round := shed[i].Sealed.Round
+		isClosed := progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired
+		switch {
 		case status.Verdict == bidlog.VerdictDuplicate:
 			shed[i].Verdict = status.Verdict
-		case progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired:
+		case isClosed && finalVerdictCount < maxFinalVerdicts:
 			// A final verdict ends the retries of a client that has another copy unanswered.
-			shed[i].Verdict, shed[i].Explanation = bidlog.VerdictTooLate, shed[i].explainVerdict(bidlog.VerdictTooLate)
-			if status.Verdict == bidlog.VerdictIDConflict && len(conflicts) < maxCheckedConflicts {
-				conflicts = append(conflicts, shed[i])
+			finalVerdictCount++
+			verdict := bidlog.VerdictTooLate
+			// Only its trader may learn that an ID is in use.
+			if status.Verdict == bidlog.VerdictIDConflict && shed[i].Sealed.VerifySignature(a.Chain.MarketID) == nil {
+				verdict = bidlog.VerdictIDConflict
 			}
+			shed[i].Verdict, shed[i].Explanation = verdict, shed[i].explainVerdict(verdict)
 		default:
 			shed[i].Explanation = explanation
-		}
-	}
-	for _, outcome := range conflicts {
-		// Only its trader may learn that an ID is in use.
-		if outcome.Sealed.VerifySignature(a.Chain.MarketID) == nil {
-			outcome.Verdict, outcome.Explanation = bidlog.VerdictIDConflict, outcome.explainVerdict(bidlog.VerdictIDConflict)
 		}
 	}
 	return err

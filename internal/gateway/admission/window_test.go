@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // The durations in this file are in synctest's fake time.
@@ -255,4 +256,26 @@ func TestShedBidOfAClosedRoundGetsAFinalVerdict(t *testing.T) {
 	admitter.queue.weight = 2 * sharedQueueWeight
 	requireVerdicts(t, admitter, append(getBytes(bids[0], bids[1], conflicting), forged),
 		stored, bidlog.VerdictTooLate, bidlog.VerdictIDConflict, bidlog.VerdictTooLate)
+}
+
+func TestShedConflictIsNeverTooLate(t *testing.T) {
+	admitter, cluster, bids := newRegionalAdmitter(t, nil, maxFinalVerdicts+1)
+	cluster.Transmit = nil
+	cluster.Submit(bids...)
+	cluster.CloseRounds(50, 0)
+	encapsulation := cluster.NewSealer(50).Encapsulate(cluster.DeriveKey("trader"))
+	for index, original := range bids {
+		bids[index] = cluster.Seal(encapsulation, original.Sealed.ID, []byte("other content"))
+	}
+	admitter.queue.weight = 2 * sharedQueueWeight
+	expected := append(slices.Repeat([]bidlog.Verdict{bidlog.VerdictIDConflict}, maxFinalVerdicts), bidlog.VerdictOverloaded)
+	requireVerdicts(t, admitter, getBytes(bids...), expected...)
+}
+
+func TestFailedReservationIsNotReportedAsAProbe(t *testing.T) {
+	admitter, _, bids := newRegionalAdmitter(t, nil, 1)
+	admitter.ReserveRounds = func(context.Context, []network.Round) error { return context.DeadlineExceeded }
+	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
+	require.ErrorContains(t, err, "reserve the bids' rounds")
+	require.NotContains(t, err.Error(), "probe")
 }
