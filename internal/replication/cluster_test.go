@@ -27,7 +27,7 @@ import (
 var testLimits = limits{
 	segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10,
 	// Half of the commands of tryPropose are relayed.
-	minRelayedSize: 200,
+	minRelayedSize: 200, minUncommittedBytes: 200,
 }
 
 type testNode struct {

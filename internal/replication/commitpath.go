@@ -56,6 +56,8 @@ func (r *replica) publishCommitPath() {
 	}
 	slices.Sort(roundTrips)
 	path.MajorityRoundTrip = roundTrips[min(len(voters)/2, len(roundTrips)-1)]
+	// An entry may wait for the write before its own. The leader's disk stands for the followers'.
+	r.gate.baseLatency = path.MajorityRoundTrip + 2*r.storage.usualAppendDuration
 	var leaderCommitIndex uint64
 	if leader := r.peers.FindByRaftID(r.leaderID); leader != nil {
 		leaderCommitIndex = leader.Status.GetCommitIndex()

@@ -125,6 +125,8 @@ type Group struct {
 	requestCount  atomic.Int64
 	// recentProposalBytes counts what this node has proposed since the last tick.
 	recentProposalBytes atomic.Uint64
+	// slowCommitAt is when a proposal of this node last took longer than slowCommitLatency.
+	slowCommitAt atomic.Pointer[time.Time]
 
 	// mayFound is nil or the guard of SetFoundingGuard.
 	mayFound          func(raftID uint64) bool
@@ -179,8 +181,9 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	}
 	config.Mesh.Handle(transport.KindRaftMessage, g.handleRaftMessage)
 	config.Mesh.Handle(transport.KindReplicaStatus, g.handleStatus)
-	config.Mesh.HandleCall(transport.KindPropose, g.newRequestHandler(g.proposals))
-	config.Mesh.HandleCall(transport.KindReadIndex, g.newRequestHandler(g.reads))
+	g.registerRequestHandler(transport.KindPropose, g.proposals)
+	g.registerRequestHandler(transport.KindProposeRelayed, g.proposals)
+	g.registerRequestHandler(transport.KindReadIndex, g.reads)
 	config.Mesh.HandleCall(transport.KindSnapshotChunk, g.handleSnapshotChunk)
 	g.registerRelayHandlers()
 	g.registerRepairHandlers()

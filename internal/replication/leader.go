@@ -17,8 +17,10 @@ func (r *replica) isLeader() bool { return r.leaderID == r.id }
 // of earlier terms.
 func (r *replica) isLeaderReady() bool { return r.isLeader() && r.applied.GetTerm() == r.term }
 
-func (r *replica) proposeBatch(batch []*request) {
-	if batch = r.refuseWhileRebuilding(batch); len(batch) == 0 {
+// proposeBatch takes over arrived, which may be empty, and appends what the gate selects.
+func (r *replica) proposeBatch(arrived []*request) {
+	batch := r.gate.selectProposals(time.Now(), r.refuseWhileRebuilding(arrived))
+	if len(batch) == 0 {
 		return
 	}
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.id)}
@@ -31,6 +33,7 @@ func (r *replica) proposeBatch(batch []*request) {
 	}
 	// r.last is exact: the loop handles Raft's output after every event.
 	r.pending.addProposals(batch, r.term, r.last.Index+1)
+	r.gate.recordAppend(time.Now(), batch)
 	r.pacer.recordAppend(len(r.pending.proposals))
 	for _, proposal := range batch {
 		if proposal.reference != nil {
@@ -38,6 +41,17 @@ func (r *replica) proposeBatch(batch []*request) {
 		}
 	}
 }
+
+// appendHeldProposals runs after every event, because any may be a commit.
+func (r *replica) appendHeldProposals() {
+	if r.gate.isHolding() && r.pacer.intervalEnd == nil {
+		r.proposeBatch(nil)
+		r.handleReady()
+	}
+}
+
+// resetGate makes the proposers of the held commands try the current leader.
+func (r *replica) resetGate() { r.pending.answerAll(r.gate.reset(), outcomeNotLeader) }
 
 func (r *replica) requestReadIndex(batch []*request) {
 	if !r.isLeaderReady() {

@@ -65,11 +65,13 @@ type limits struct {
 	retainedBytes     int64
 	retainedEntries   int
 	snapshotChunkSize int
-	// A smaller command travels in the appends: its bytes cost less than a message to each follower.
+	// While commits are fast, a smaller command travels in the appends: its bytes cost less than a message to each follower.
 	minRelayedSize int
+	// minUncommittedBytes may enter the log however slow it is (gate.go).
+	minUncommittedBytes int
 }
 
 var defaultLimits = limits{
 	segmentSize: 32 << 20, retainedBytes: 256 << 20, retainedEntries: 50_000, snapshotChunkSize: 4 << 20,
-	minRelayedSize: 16 << 10,
+	minRelayedSize: 16 << 10, minUncommittedBytes: 32 << 10,
 }

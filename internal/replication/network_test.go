@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -22,15 +25,24 @@ type testNetwork struct {
 	lossPercent   int
 	// timePerByte limits the rate of each link.
 	timePerByte time.Duration
+	// The Raft lanes of slowSenders take timePerCommand for each command of startLoad. Their control messages overtake those.
+	slowSenders    []int
+	timePerCommand time.Duration
 	// stalledSenders are the nodes whose Raft lanes their peers report as stalled.
 	stalledSenders []int
 	// filter decides on each message when it arrives.
 	filter func(from, to int, kind transport.Kind, payload []byte) verdict
 	// changed is closed when held messages should be offered to filter again.
 	changed  chan struct{}
-	lastSent map[[2]int]chan struct{}
+	lastSent map[testLane]chan struct{}
 	closed   chan struct{}
 	messages sync.WaitGroup
+}
+
+// testLane delivers its messages in order.
+type testLane struct {
+	from, to  int
+	isControl bool
 }
 
 type verdict int
@@ -62,7 +74,7 @@ func newTestNetwork(seed uint64) *testNetwork {
 		delay:    250 * time.Microsecond,
 		changed:  make(chan struct{}),
 		closed:   make(chan struct{}),
-		lastSent: make(map[[2]int]chan struct{}),
+		lastSent: make(map[testLane]chan struct{}),
 	}
 }
 
@@ -116,12 +128,16 @@ func (n *testNetwork) transmit(from, to network.Identity, kind transport.Kind, p
 	if n.random.IntN(100) < n.lossPercent {
 		return
 	}
-	link := [2]int{int(from[0]), int(to[0])}
+	link := testLane{from: int(from[0]), to: int(to[0])}
+	transferTime := time.Duration(len(payload)) * n.timePerByte
+	if slices.Contains(n.slowSenders, link.from) {
+		link.isControl = isControlMessage(kind, payload)
+		transferTime += time.Duration(countLoadCommands(payload)) * n.timePerCommand
+	}
 	delay, previous, done := n.delay, n.lastSent[link], make(chan struct{})
 	if n.lastSent[link] = done; n.jitter > 0 {
 		delay, previous = delay+time.Duration(n.random.Int64N(int64(n.jitter))), nil
 	}
-	transferTime := time.Duration(len(payload)) * n.timePerByte
 	n.messages.Go(func() {
 		release := sync.OnceFunc(func() { close(done) })
 		defer release()
@@ -136,7 +152,7 @@ func (n *testNetwork) transmit(from, to network.Identity, kind transport.Kind, p
 			n.mutex.Lock()
 			result, changed := deliverMessage, n.changed
 			if n.filter != nil {
-				result = n.filter(link[0], link[1], kind, payload)
+				result = n.filter(link.from, link.to, kind, payload)
 			}
 			n.mutex.Unlock()
 			if result == deliverMessage {
@@ -153,6 +169,13 @@ func (n *testNetwork) transmit(from, to network.Identity, kind transport.Kind, p
 			}
 		}
 	})
+}
+
+func isControlMessage(kind transport.Kind, payload []byte) bool {
+	if message := (&raftpb.Message{}); kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil {
+		return message.GetType() != raftpb.MsgApp
+	}
+	return kind == transport.KindReplicaStatus || len(payload) == 0
 }
 
 func (m *testMesh) IsConnected(peer network.Identity) bool { return m.findRemote(peer) != nil }

@@ -15,6 +15,13 @@ import (
 
 // This file connects package relay, which has the protocol and its invariants, to the mesh.
 
+const (
+	// After a proposal has taken slowCommitLatency, its node relays small commands too for slowCommitDuration. Small
+	// commands are most of the bytes under a full window, and the leader's links would carry those of all proposers.
+	slowCommitLatency  = 75 * time.Millisecond
+	slowCommitDuration = 5 * time.Second
+)
+
 // lockedAssembler is shared by the connections' read goroutines, which hash in parallel.
 type lockedAssembler struct {
 	sync.Mutex
@@ -41,10 +48,19 @@ func (g *Group) registerRelayHandlers() {
 	mesh.Handle(transport.KindCommandRequest, g.handleCommandRequest)
 }
 
-// isRelayed reports whether a forwarded command also goes straight
-// to the followers. The proposer and the leader both apply this rule, so they need no flag.
-func (g *Group) isRelayed(command []byte) bool {
-	return len(command) >= g.limits.minRelayedSize
+// selectForwardedKind replaces kind if command is relayed only because commits are slow.
+func (g *Group) selectForwardedKind(leader network.Identity, kind transport.Kind, command []byte) transport.Kind {
+	slowCommitAt := g.slowCommitAt.Load()
+	if len(command) > transport.MaxControlCommandSize && slowCommitAt != nil && time.Since(*slowCommitAt) < slowCommitDuration &&
+		transport.KindProposeRelayed.IsKnownAt(g.config.Mesh.GetWireLevel(leader)) {
+		return transport.KindProposeRelayed
+	}
+	return kind
+}
+
+// isRelayed reports whether a command that is forwarded as kind also goes straight to the followers.
+func (g *Group) isRelayed(kind transport.Kind, command []byte) bool {
+	return kind == transport.KindProposeRelayed || len(command) >= g.limits.minRelayedSize
 }
 
 // relayCommand sends command to every follower, this replica included.

@@ -58,6 +58,7 @@ type replica struct {
 	election  *election.Machine
 	pending   pendingRequests
 	pacer     pacer
+	gate      appendGate
 	placement placement
 	compactor relay.Compactor
 	peers     *peertable.Table
@@ -91,6 +92,7 @@ func (g *Group) runReplica(ctx context.Context) error {
 	g.mutex.Unlock()
 	g.publishStatus(Status{Term: r.term, AppliedIndex: r.applied.GetIndex(), Waiting: "replica is not running"}, route{})
 	r.route.close()
+	r.resetGate()
 	r.pending.abandonProposals()
 	r.pending.abandonReads()
 	r.workers.Wait()
@@ -123,6 +125,7 @@ func (g *Group) newReplica() (*replica, error) {
 		raftLog:     g.store.log,
 		id:          metadata.RaftID,
 		peers:       peertable.New(newRandomID(), g.config.Mesh.IsConnected),
+		gate:        appendGate{minBytes: g.limits.minUncommittedBytes},
 		probes:      probeFilter{},
 		transfers:   map[network.Identity]*snapshotTransfer{},
 		startedAt:   time.Now(),
@@ -180,6 +183,7 @@ func (r *replica) runLoop(shutdown <-chan struct{}) (err error) {
 	defer ticker.Stop()
 	for r.ctx.Err() == nil && !r.isShutdownComplete() {
 		r.handleReady()
+		r.appendHeldProposals()
 		r.sendStatuses()
 		r.publishStatus()
 		select {
@@ -321,6 +325,7 @@ func (r *replica) handleReady() {
 		previousTerm := r.term
 		if !raft.IsEmptyHardState(ready.HardState) {
 			r.term, r.commitIndex = ready.GetTerm(), ready.GetCommit()
+			r.gate.recordCommit(time.Now(), r.commitIndex)
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			r.acceptSnapshot()
@@ -364,6 +369,7 @@ func (r *replica) changeLeader(leaderID uint64) {
 	r.leaderID = leaderID
 	r.election.SetLeader(time.Now(), leaderID)
 	r.pending.abandonReads()
+	r.resetGate()
 	if leaderID == raft.None {
 		return
 	}

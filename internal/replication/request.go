@@ -49,6 +49,11 @@ type request struct {
 	index, term uint64
 }
 
+// isControl reports whether r is a command that no load may delay.
+func (r *request) isControl() bool {
+	return len(r.command) > 0 && len(r.command) <= transport.MaxControlCommandSize
+}
+
 // Propose replicates command from any node and returns the result of its Apply
 // on the leader, after a majority has synced it. The local state may still lag.
 // Concurrent proposals share fsyncs and have no defined order. The caller must
@@ -61,6 +66,9 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 	g.recentProposalBytes.Add(uint64(len(command)))
 	result, err = g.callLeader(ctx, transport.KindPropose, g.proposals, command)
 	g.metrics.observeProposal(start, err)
+	if time.Since(start) > slowCommitLatency {
+		g.slowCommitAt.Store(new(time.Now()))
+	}
 	return result, err
 }
 
@@ -108,11 +116,12 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 		case target.leader == g.config.Self:
 			reply = g.submitRequest(ctx, queue, &request{command: command})
 		default:
-			if !hasRelayed && g.isRelayed(command) {
+			forwardedKind := g.selectForwardedKind(target.leader, kind, command)
+			if !hasRelayed && g.isRelayed(forwardedKind, command) {
 				g.relayCommand(target.leader, command)
 				hasRelayed = true
 			}
-			reply = g.forwardRequest(ctx, target, kind, command)
+			reply = g.forwardRequest(ctx, target, forwardedKind, command)
 		}
 		switch {
 		case reply.outcome == outcomeDone:
@@ -161,8 +170,8 @@ func (g *Group) forwardRequest(ctx context.Context, target route, kind transport
 	return response{outcome(reply[0]), reply[1:]}
 }
 
-func (g *Group) newRequestHandler(queue chan *request) func(context.Context, network.Identity, []byte) ([]byte, error) {
-	return func(ctx context.Context, from network.Identity, command []byte) ([]byte, error) {
+func (g *Group) registerRequestHandler(kind transport.Kind, queue chan *request) {
+	g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, command []byte) ([]byte, error) {
 		if g.checkSender(from) != nil {
 			// A new member retries until the leader has learnt of it.
 			return []byte{byte(outcomeNotLeader)}, nil
@@ -171,12 +180,12 @@ func (g *Group) newRequestHandler(queue chan *request) func(context.Context, net
 			return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
 		}
 		pending := &request{command: command}
-		if g.isRelayed(command) {
+		if g.isRelayed(kind, command) {
 			pending.reference = new(relay.NewReference(from, command))
 		}
 		reply := g.submitRequest(ctx, queue, pending)
 		return slices.Concat([]byte{byte(reply.outcome)}, reply.result), nil
-	}
+	})
 }
 
 func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, pending *request) response {
@@ -185,8 +194,7 @@ func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, pendin
 	}
 	pending.response = make(chan response, 1)
 	count, size := g.requestCount.Add(1), g.proposalBytes.Add(int64(len(pending.command)))
-	isControl := len(pending.command) > 0 && len(pending.command) <= transport.MaxControlCommandSize
-	if count > maxRequestCount || !isControl && (count > maxRequestCount-reservedControlCount || size > maxProposalBytes) {
+	if count > maxRequestCount || !pending.isControl() && (count > maxRequestCount-reservedControlCount || size > maxProposalBytes) {
 		g.answerRequest(pending, outcomeOverloaded, nil)
 		return <-pending.response
 	}

@@ -25,7 +25,7 @@ func TestRemovedMemberHasNoEffectOnTheGroup(t *testing.T) {
 
 		removed.Send(getTestIdentity(leader), transport.KindReplicaStatus, marshalMessage(&peerpb.ReplicationStatus{RaftId: 99, FenceTerm: term + 100}))
 		for kind, request := range map[transport.Kind][]byte{
-			transport.KindPropose: []byte("forged"), transport.KindReadIndex: nil,
+			transport.KindPropose: []byte("forged"), transport.KindProposeRelayed: []byte("forged"), transport.KindReadIndex: nil,
 			transport.KindSnapshotChunk: marshalMessage(&peerpb.ReplicationSnapshotChunk{LeaderTerm: term}),
 		} {
 			if reply, err := removed.Call(c.t.Context(), getTestIdentity(leader), kind, request); err == nil && !slices.Equal(reply, []byte{byte(outcomeNotLeader)}) {

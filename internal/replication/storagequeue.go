@@ -19,11 +19,15 @@ type storageQueue struct {
 	queuedApplies []applyJob
 	// appendStartedAt is zero while the append worker is idle.
 	appendStartedAt time.Time
-	isApplying      bool
+	// usualAppendDuration is a moving average over about appendSampleCount writes.
+	usualAppendDuration time.Duration
+	isApplying          bool
 	// metadata is what the log will hold after the queued appends.
 	metadata    raftlog.Metadata
 	durableTerm uint64
 }
+
+const appendSampleCount = 8
 
 type appendBatch struct {
 	metadata raftlog.Metadata
@@ -95,6 +99,9 @@ func (q *storageQueue) dispatch(format uint32) {
 }
 
 func (q *storageQueue) finishAppend(batch *appendBatch) {
+	if batch.mustWrite {
+		q.usualAppendDuration += (q.getAppendDuration() - q.usualAppendDuration) / appendSampleCount
+	}
 	q.appendStartedAt, q.durableTerm = time.Time{}, batch.metadata.Term
 }
 

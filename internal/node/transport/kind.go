@@ -55,6 +55,9 @@ const (
 	KindCommandRequest
 )
 
+// KindProposeRelayed is KindPropose for a command of any size that its proposer has sent to the followers.
+const KindProposeRelayed Kind = 30
+
 // The repair of a replica, and the backfill of a gateway's history.
 const (
 	KindPinState Kind = 14 + iota
@@ -125,6 +128,7 @@ var kindSpecs = [256]kindSpec{
 	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 2},
 	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 2},
 	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 2},
+	KindProposeRelayed: {"propose relayed", Raft, replicas, MaxMessageSize, 3},
 	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 2},
 	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 2},
 	KindCommandRequest: {"command request", Raft, replicas, 8, 2},

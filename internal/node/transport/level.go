@@ -19,7 +19,8 @@ const (
 // ErrUnsupportedKind means that the peer runs a version that does not know the kind. The request was not sent.
 var ErrUnsupportedKind = errors.New("peer runs a version without this kind of message")
 
-func (k Kind) isKnownAt(level int) bool { return level >= kindSpecs[k].level }
+// IsKnownAt reports whether a peer of wire level accepts the kind.
+func (k Kind) IsKnownAt(level int) bool { return level >= kindSpecs[k].level }
 
 // formatProtocol returns an ALPN name. It makes the handshake fail between different networks.
 func (m *Mesh) formatProtocol(lane Lane, level int) string {

@@ -244,7 +244,7 @@ func (m *Mesh) sendOnLane(to network.Identity, lane Lane, kind Kind, payload []b
 		return false
 	}
 	current := m.getSession(to)
-	if current == nil || !kind.isKnownAt(current.level) {
+	if current == nil || !kind.IsKnownAt(current.level) {
 		return false
 	}
 	queued := current.getLink(lane).queue.push(frame{frameType: frameMessage, kind: kind, payload: payload})
@@ -261,7 +261,7 @@ func (m *Mesh) Call(ctx context.Context, to network.Identity, kind Kind, request
 	}
 	var response []byte
 	err := ErrNotConnected
-	if current := m.getSession(to); current != nil && !kind.isKnownAt(current.level) {
+	if current := m.getSession(to); current != nil && !kind.IsKnownAt(current.level) {
 		err = ErrUnsupportedKind
 	} else if current != nil {
 		response, err = current.getLink(kind.selectLane(len(request), current.level)).call(ctx, kind, request)

@@ -1,0 +1,99 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// The durations in this file are in synctest's fake time.
+
+const (
+	// loadCommandSize is above the size of a control command, and below testLimits.minRelayedSize.
+	loadCommandSize = 190
+	loadInterval    = 10 * time.Millisecond
+)
+
+var loadCommandPrefix = bytes.Repeat([]byte{'x'}, loadCommandSize-8)
+
+func countLoadCommands(payload []byte) int { return bytes.Count(payload, loadCommandPrefix) }
+
+// startLoad makes proposers take turns to propose one command every loadInterval. Each has at most
+// maxPendingCount undecided, as behind an admission window. The returned function waits for the last one.
+func (c *cluster) startLoad(proposers []int, maxPendingCount int) (committedCount *atomic.Int64, stopLoad func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var proposals sync.WaitGroup
+	var sequence atomic.Uint64
+	committedCount = &atomic.Int64{}
+	for _, proposer := range proposers {
+		slots := make(chan struct{}, maxPendingCount)
+		proposals.Go(func() {
+			for ctx.Err() == nil {
+				slots <- struct{}{}
+				command := binary.BigEndian.AppendUint64(bytes.Clone(loadCommandPrefix), sequence.Add(1))
+				proposals.Go(func() {
+					_, err := c.getGroup(proposer).Propose(c.t.Context(), command)
+					assert.NoError(c.t, err)
+					committedCount.Add(1)
+					<-slots
+				})
+				<-time.After(loadInterval * time.Duration(len(proposers)))
+			}
+		})
+	}
+	return committedCount, func() { cancel(); proposals.Wait() }
+}
+
+// limitToTenth makes each link from senders carry a tenth of the commands of startLoad.
+func (c *cluster) limitToTenth(senders ...int) {
+	c.network.update(func() { c.network.slowSenders, c.network.timePerCommand = senders, 10*loadInterval })
+}
+
+func TestControlCommandOvertakesTheBacklogOfASuddenDrop(t *testing.T) {
+	for name, isLeaderProposing := range map[string]bool{"the leader proposes": true, "a follower proposes": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(c *cluster) {
+				leader := c.waitHealthy()
+				proposer := leader
+				if !isLeaderProposing {
+					proposer = c.listOthers(leader)[0]
+				}
+				c.network.update(func() { c.network.delay = 40 * time.Millisecond })
+				<-time.After(5 * time.Second)
+				_, stopLoad := c.startLoad([]int{proposer}, 40)
+				defer stopLoad()
+				<-time.After(time.Second)
+				c.limitToTenth(c.listDesired()...)
+				for range 8 {
+					<-time.After(500 * time.Millisecond)
+					start := time.Now()
+					_, err := c.getGroup(leader).Propose(c.t.Context(), []byte("close"))
+					require.NoError(c.t, err)
+					require.Less(c.t, time.Since(start), 2*time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestCommandsBypassASlowLeader(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		leader := c.waitHealthy()
+		term := c.getStatus(leader).Term
+		committedCount, stopLoad := c.startLoad(c.listDesired(), 10)
+		defer stopLoad()
+		c.limitToTenth(leader)
+		<-time.After(8 * time.Second)
+		committedCount.Store(0)
+		<-time.After(200 * loadInterval)
+		require.Greater(c.t, committedCount.Load(), int64(120), "the followers offer 160 commands, and the leader's links carry 20")
+		require.Equal(c.t, term, c.getStatus(leader).Term)
+	})
+}
