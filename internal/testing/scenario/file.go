@@ -85,6 +85,9 @@ type Load struct {
 	// from the start, or for one up to Spread later, nearer ones more often.
 	RoundInterval node.Duration `toml:"round_interval"`
 	Spread        node.Duration `toml:"spread"`
+	// LastTrigger, if positive, is the latest trigger that a bid is for, counted from the start. A bid that
+	// misses its cutoff is then late, and not for a later round that may be beyond the schedule.
+	LastTrigger node.Duration `toml:"last_trigger"`
 }
 
 // Payload is a class of payload sizes, uniform between MaxSize / 2 and MaxSize.

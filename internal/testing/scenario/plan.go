@@ -85,6 +85,9 @@ func (m *marketLoad) createPlan(period time.Duration, shareIndex, shareCount int
 			}
 			delay := time.Duration(random.Float64() * random.Float64() * float64(load.Spread.Duration))
 			triggerOffset := (offset + m.Clients.LeadTime.Duration + delay).Truncate(interval) + interval
+			if lastOffset := load.LastTrigger.Duration; lastOffset > 0 {
+				triggerOffset = min(triggerOffset, lastOffset)
+			}
 			maxSize := pickPayload(random, load.Payloads).MaxSize
 			planned := plannedBid{
 				sendOffset:  offset,
