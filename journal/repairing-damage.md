@@ -60,11 +60,37 @@ destroyed on all gateways at once. `TestDamageThatNoReplicaCanReadPastIsRepaired
 
 | Option | Verdict |
 |---|---|
-| Drop the damaged recent tables and replay the log | Not built. A compaction can merge part of a flush into the last level and zero its sequence numbers, so the rest may be no state of any index |
+| Drop the damaged recent tables and replay the log | Built later, from the manifest (below). By sequence numbers it is unsafe: a compaction can merge part of a flush into the last level and zero its sequence numbers, so the rest may be no state of any index |
 | Take the newest readable version of each key | No. It could revive a revoked trader |
 | Chain the index ranges that each replica's tables cover | Not built. Compacted tables no longer show their range |
 | Let the state machine list the keys, and fetch those one by one | Chosen. A bid's keys are written once, so any copy is right, and the round's count shows that none is missing |
-| Locate a single flipped bit from the block's CRC | Chosen as the last resort, for data with no copy |
+| Locate a single flipped bit from the block's CRC | Built in 6cdb4a1 as the last resort, and deleted (below) |
 
-Attestations change, so they are read with Pebble's `Get`, whose Bloom filter skips a damaged table for 99 of 100 keys. The few other keys
-(traders, counts, progress) still need one replica that can read past all damage over them.
+Attestations change, so they are read with Pebble's `Get`, whose Bloom filter skips a damaged table for 99 of 100 keys.
+
+## Format 1: exact repairs only
+
+Three faults remained, and `replication/format1_test.go` shows each on c6f9ae5.
+
+1. The correction from the CRC served wrong data. XORing a value with the CRC's polynomial less one bit passes for that bit, as random damage
+   to 16 KiB does once in 30,000 times. The replica then served the result.
+2. Keys that change (traders, counts, attestations behind a Bloom false positive) stayed hidden by the recent tables of two replicas when
+   the third had lost their block.
+3. `Load` reads every trader. With a different block of them damaged at each replica, each stayed at the index of its last flush, so no two had
+   a pin in common. Every block had two good copies.
+
+| Option | Verdict |
+|---|---|
+| Confirm a corrected block by a second replica's state hash | No. Neither can hash its state before it trusts its correction, which needs a quarantined copy and one more protocol |
+| Take a key's newest readable version if all replicas agree on it | No. They also agree when a revocation is lost everywhere |
+| Use the first version's change log | No. It is trimmed, has only references to large values, and shares the damaged block |
+| Open an earlier prefix of Pebble's manifest, and replay the Raft log | Chosen for 2. A prefix is a state that a crash could have left, so no sequence number is interpreted. It also restores a recent table that every replica has lost, which was the reason for the correction |
+| Copy from another index the keys that no entry in between writes | Chosen for 3. The state machine lists each command's keys. Every test of format 1 checks that list against the batch, which found one omission at once |
+
+The correction is deleted. So one flipped bit in an old block with no other copy, as in a group of one, now needs a recovery.
+
+One case still waits although a copy may exist: every replica has a damaged block over the same changing key, and none can replay it, because a
+compaction has followed or the log is truncated. The files then do not show whether all those blocks held a later write. A state of one level, below about
+256 MB, has only one compacted block for a key, so there the key really has no copy.
+
+Pebble answers each failed checksum by trying every single bit, at 0.1 s for a block of 16 KiB. Tests that poll a damaged state must do so rarely.

@@ -69,10 +69,17 @@ func (a *applier) applyAndPin(entries []*raftpb.Entry) ([][]byte, error) {
 	return append(results, laterResults...), err
 }
 
-func (a *applier) applyEntries(entries []*raftpb.Entry) ([][]byte, error) {
-	state, last := a.group.store.state, entries[len(entries)-1]
-	applied := &peerpb.ReplicationAppliedState{Index: last.GetIndex(), Term: last.GetTerm(), Membership: a.applied.GetMembership()}
-	batch := state.db.NewIndexedBatch()
+func (a *applier) applyEntries(entries []*raftpb.Entry) (results [][]byte, err error) {
+	a.applied, results, err = a.group.store.state.applyEntries(a.ctx, a.group.config.Machine, a.applied, entries)
+	return results, err
+}
+
+func (s *stateDatabase) applyEntries(
+	ctx context.Context, machine StateMachine, previous *peerpb.ReplicationAppliedState, entries []*raftpb.Entry,
+) (*peerpb.ReplicationAppliedState, [][]byte, error) {
+	last := entries[len(entries)-1]
+	applied := &peerpb.ReplicationAppliedState{Index: last.GetIndex(), Term: last.GetTerm(), Membership: previous.GetMembership()}
+	batch := s.db.NewIndexedBatch()
 	defer batch.Close()
 	results := make([][]byte, len(entries))
 	for offset, entry := range entries {
@@ -83,20 +90,19 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) ([][]byte, error) {
 			applied.Membership, mayActivate = next, true
 		}
 		if mayActivate {
-			err = a.group.activateFormat(batch, applied.GetMembership())
+			err = activateFormat(machine, batch, applied.GetMembership())
 		}
 		if err == nil && entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
-			results[offset], err = a.group.config.Machine.Apply(batch, entry.GetIndex(), entry.GetData())
+			results[offset], err = machine.Apply(batch, entry.GetIndex(), entry.GetData())
 		}
 		if err != nil {
-			return nil, errors.Join(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err), context.Cause(state.failure))
+			return nil, nil, errors.Join(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err), context.Cause(s.failure))
 		}
 	}
 	if err := writeAppliedState(batch, applied); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	a.applied = applied
-	return results, state.commitBatch(a.ctx, batch)
+	return applied, results, s.commitBatch(ctx, batch)
 }
 
 // installSnapshot runs once the log names the new database.

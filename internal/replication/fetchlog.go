@@ -107,7 +107,7 @@ func (r *repairer) repairLog(ctx context.Context, tail *raftlog.Log) (err error)
 			return fmt.Errorf("replace log entry %d: %w", missingIndex, err)
 		}
 		metadata.StateGeneration++
-		if err := r.store.renameFetchedState(applied, metadata.StateGeneration); err != nil {
+		if err := r.store.renameFetchedState(applied, metadata.StateGeneration, repairStateFromPeers); err != nil {
 			return err
 		}
 	}

@@ -19,6 +19,12 @@ import (
 // errNoStateSource means that no peer offers a state that this Raft ID could continue.
 var errNoStateSource = fmt.Errorf("%w: no peer offers a state of which this replica is a member", errNotRepaired)
 
+// pinnedIndex is the state at one index, and the replicas that have pinned it.
+type pinnedIndex struct {
+	applied *peerpb.ReplicationAppliedState
+	sources []network.Identity
+}
+
 // fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
 // fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
 func (r *repairer) fetchState(
@@ -28,88 +34,105 @@ func (r *repairer) fetchState(
 		applied := &peerpb.ReplicationAppliedState{}
 		return applied, r.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
 	}
-	sourcesByIndex, appliedByIndex := map[uint64][]network.Identity{}, map[uint64]*peerpb.ReplicationAppliedState{}
+	pins := map[uint64]*pinnedIndex{}
 	for pinned := range transport.CallAll(ctx, r.group.ListReplicas(), pinAt) {
 		// The Raft ID shows that the state and this replica's log belong to one group.
 		if pinned.Err != nil || findReplica(pinned.Value.GetMembership(), raftID) == nil {
 			continue
 		}
 		index, position := pinned.Value.GetIndex(), 0
-		if pinned.Peer != r.self {
-			position = len(sourcesByIndex[index]) // The local copy is the cheapest.
+		if pins[index] == nil {
+			pins[index] = &pinnedIndex{applied: pinned.Value}
 		}
-		sourcesByIndex[index], appliedByIndex[index] = slices.Insert(sourcesByIndex[index], position, pinned.Peer), pinned.Value
+		if pinned.Peer != r.self {
+			position = len(pins[index].sources) // The local copy is the cheapest.
+		}
+		pins[index].sources = slices.Insert(pins[index].sources, position, pinned.Peer)
 	}
 
 	err := errNoStateSource
-	for _, index := range slices.Backward(slices.Sorted(maps.Keys(sourcesByIndex))) {
+	for _, index := range slices.Backward(slices.Sorted(maps.Keys(pins))) {
 		indexErr := fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
 		if index >= minIndex {
-			indexErr = r.buildState(ctx, appliedByIndex[index], sourcesByIndex[index])
+			indexErr = r.buildState(ctx, pins[index], pins)
 		}
 		if !errors.Is(indexErr, errNotRepaired) {
-			return appliedByIndex[index], indexErr
+			return pins[index].applied, indexErr
 		}
 		// Peers that offer no state may still complete the local one, but do not count as sources.
-		if errors.Is(err, errNoStateSource) && !slices.Equal(sourcesByIndex[index], []network.Identity{r.self}) {
+		if errors.Is(err, errNoStateSource) && !slices.Equal(pins[index].sources, []network.Identity{r.self}) {
 			err = indexErr
 		}
 	}
 	return nil, err
 }
 
-func (r *repairer) buildState(ctx context.Context, applied *peerpb.ReplicationAppliedState, sources []network.Identity) error {
+func (r *repairer) buildState(ctx context.Context, target *pinnedIndex, pins map[uint64]*pinnedIndex) error {
 	state, err := r.store.createState(r.store.getPath(currentName, fetchedStateName), 0)
 	if err != nil {
 		return err
 	}
-	if err = r.copyState(ctx, state, applied, sources); err == nil {
-		err = r.store.prepareHistory(ctx, state, applied)
+	var others []otherIndex
+	for _, other := range pins {
+		if writes, isKnown := r.store.listWritesBetween(target.applied, other.applied); isKnown && other != target {
+			others = append(others, otherIndex{other, writes})
+		}
+	}
+	if err = r.copyState(ctx, state, target, others); err == nil {
+		err = r.store.prepareHistory(ctx, state, target.applied)
 	}
 	if failure := errors.Join(context.Cause(state.failure), state.close()); failure != nil || err == nil {
 		return failure
 	}
-	return fmt.Errorf("%w: copy the state at index %d: %w", errNotRepaired, applied.GetIndex(), err)
+	return fmt.Errorf("%w: copy the state at index %d: %w", errNotRepaired, target.applied.GetIndex(), err)
 }
 
 // copyState takes each range from the first source that can read it.
-func (r *repairer) copyState(
-	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity,
-) error {
+func (r *repairer) copyState(ctx context.Context, state *stateDatabase, target *pinnedIndex, others []otherIndex) error {
+	isPlainCopy := slices.Equal(target.sources, []network.Identity{r.self})
+	copyChunk := func(firstKey []byte) ([]byte, error) {
+		nextKey, err := r.copyRange(ctx, state, target, firstKey, nil)
+		for position := 0; err != nil && position < len(others); position++ {
+			nextKey, err = r.copyUnchangedRange(ctx, state, target, others[position], firstKey)
+			isPlainCopy = false
+		}
+		return nextKey, err
+	}
 	var hiddenRanges []KeyRange
 	for key, hasMore := []byte(nil), true; hasMore; hasMore = len(key) > 0 {
-		nextKey, err := r.copyRange(ctx, state, applied, sources, key)
+		nextKey, err := copyChunk(key)
 		if err != nil {
 			hidden, isListed := findKeyRange(r.store.machine, key)
 			if !isListed {
 				return fmt.Errorf("read from key %x: %w", key, err)
 			}
-			hiddenRanges, nextKey = append(hiddenRanges, hidden), hidden.Upper
+			hiddenRanges, nextKey, isPlainCopy = append(hiddenRanges, hidden), hidden.Upper, false
 		}
 		key = nextKey
 	}
-	if len(hiddenRanges) == 0 && slices.Equal(sources, []network.Identity{r.self}) {
+	if isPlainCopy {
 		return errors.New("a plain copy of the local state repairs nothing")
 	}
 	for _, hidden := range hiddenRanges {
-		key, err := r.copyHiddenRange(ctx, state, applied, hidden)
+		key, err := r.copyHiddenRange(ctx, state, target.applied, hidden)
 		for err == nil && len(key) > 0 && bytes.Compare(key, hidden.Upper) < 0 {
-			key, err = r.copyRange(ctx, state, applied, sources, key)
+			key, err = copyChunk(key)
 		}
 		if err != nil {
 			return fmt.Errorf("read from key %x: %w", hidden.Lower, err)
 		}
 	}
-	return state.writeMutations(ctx, nil, applied)
+	return state.writeMutations(ctx, nil, target.applied)
 }
 
 // copyRange copies one chunk, and returns the key at which the next starts. That is empty after the last.
+// The chunk ends before endKey, unless that is nil.
 func (r *repairer) copyRange(
-	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, sources []network.Identity, firstKey []byte,
+	ctx context.Context, state *stateDatabase, pinned *pinnedIndex, firstKey, endKey []byte,
 ) (nextKey []byte, err error) {
-	request := &peerpb.RepairRangeRequest{Index: applied.GetIndex(), FirstKey: firstKey}
+	request := &peerpb.RepairRangeRequest{Index: pinned.applied.GetIndex(), FirstKey: firstKey}
 	var fetched peerpb.RepairRange
-	for _, source := range sources {
+	for _, source := range pinned.sources {
 		if err = r.callSource(ctx, source, transport.KindFetchRange, request, &fetched); err == nil {
 			break
 		}
@@ -118,5 +141,9 @@ func (r *repairer) copyRange(
 	if err := errors.Join(err, parseErr, ctx.Err()); err != nil {
 		return nil, err
 	}
-	return fetched.GetNextKey(), state.writeMutations(ctx, mutations, nil)
+	if nextKey = fetched.GetNextKey(); endKey != nil && (len(nextKey) == 0 || bytes.Compare(endKey, nextKey) < 0) {
+		nextKey = endKey
+		mutations = slices.DeleteFunc(mutations, func(m mutation) bool { return bytes.Compare(m.key, endKey) >= 0 })
+	}
+	return nextKey, state.writeMutations(ctx, mutations, nil)
 }

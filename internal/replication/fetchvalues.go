@@ -20,10 +20,13 @@ import (
 // maxValueCount of the largest bids fit in one message.
 const maxValueCount = 128
 
-// KeyLister is a StateMachine that can derive some of its keys from the others.
+// KeyLister is a StateMachine that describes its keys of format 1 to a repair.
+// These methods may be called concurrently with the others.
 type KeyLister interface {
-	// ListKeyRanges may be called concurrently with the other methods.
+	// ListKeyRanges returns the ranges whose keys follow from the other keys.
 	ListKeyRanges() []KeyRange
+	// ListWrites returns spans that include each key which command may set or delete, in any state.
+	ListWrites(command []byte) []KeySpan
 }
 
 // KeyRange is the keys from Lower to Upper, exclusive.

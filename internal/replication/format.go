@@ -133,9 +133,9 @@ func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.R
 }
 
 // activateFormat tells the state machine of membership's format.
-func (g *Group) activateFormat(batch *pebble.Batch, membership *peerpb.ReplicationMembership) error {
-	if machine, isActivator := g.config.Machine.(FormatActivator); isActivator && getFormat(membership) > firstFormat {
-		return machine.ActivateFormat(batch, getFormat(membership))
+func activateFormat(machine StateMachine, batch *pebble.Batch, membership *peerpb.ReplicationMembership) error {
+	if activator, isActivator := machine.(FormatActivator); isActivator && getFormat(membership) > firstFormat {
+		return activator.ActivateFormat(batch, getFormat(membership))
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,9 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 )
 
 // bodyMachine writes each command once, under "b" and its number. The keys "a" and "c" have the number of
@@ -50,6 +46,8 @@ func (bodyMachine) ListKeyRanges() []KeyRange {
 	return []KeyRange{{Lower: []byte("b"), Upper: []byte("c"), IsWriteOnce: true, ListKeys: listKeys}}
 }
 
+func (bodyMachine) ListWrites([]byte) []KeySpan { return []KeySpan{{[]byte("a"), []byte("d")}} }
+
 // Every replica has a large table and a later one of one block, both without parity, as format 1 left them.
 func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {
 	const smallCommand = "<small>"
@@ -59,7 +57,6 @@ func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {
 	}{
 		"two replicas hide the block that the third has lost": {[3]string{smallCommand, smallCommand, "<marked 4>"}, 0xff},
 		"one bit of the same block at every replica":          {[3]string{smallCommand, smallCommand, smallCommand}, 1},
-		"the same, while the replicas run":                    {[3]string{"<marked 4>", "<marked 4>", "<marked 4>"}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -83,18 +80,7 @@ func TestDamageThatNoReplicaCanReadPastIsRepaired(t *testing.T) {
 
 				c.kill(0, 1, 2)
 				for index, text := range damage.texts {
-					damagedCount := 0
-					for _, path := range c.listFilesWithSuffix(index, ".sst") {
-						_ = c.nodes[index].disk.Remove(path + parity.Suffix) // The power loss may have taken it.
-						require.NoError(c.t, faultfs.RewriteFile(c.nodes[index].disk, path, func(data []byte) []byte {
-							if offset := bytes.Index(data, []byte(text)); offset >= 0 {
-								data[offset] ^= damage.mask
-								damagedCount++
-							}
-							return data
-						}))
-					}
-					require.NotZero(c.t, damagedCount)
+					c.damageTables(index, text, damage.mask)
 				}
 				c.start(0, 1, 2)
 				for index := range 3 {

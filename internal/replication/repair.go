@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A replica that cannot run because of damage repairs its files from parity (scrub.go), or
+// A replica that cannot run because of damage repairs its files from parity (scrub.go), from its log (replay.go), or
 // from its peers' states (fetchstate.go) and logs (fetchlog.go). Meanwhile it serves
 // what it can still read to the others, which may be damaged too.
 //
@@ -36,7 +35,7 @@ const (
 // The values of the label of the metric of repairs.
 const (
 	repairFromParity     = "parity"
-	repairFromChecksum   = "checksum"
+	repairStateFromLog   = "replay"
 	repairStateFromPeers = "state"
 	repairLogFromPeers   = "log"
 )
@@ -150,25 +149,11 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp bool) error {
 	applied, err := r.fetchState(ctx, s.log.GetMetadata().RaftID, base.Index, r.store.readApplied().GetIndex())
 	switch {
 	case err == nil:
-		return r.store.switchToFetchedState(applied)
+		return r.store.switchToFetchedState(applied, repairStateFromPeers)
 	case errors.Is(err, errNoStateSource) && isDispensable && ctx.Err() == nil:
 		return r.store.quarantineFiles(currentName)
-	case errors.Is(err, errNotRepaired) && mayGiveUp && ctx.Err() == nil:
-		if isCorrected, err := r.correctBitFlips(); isCorrected || err != nil {
-			return err
-		}
+	case errors.Is(err, errNotRepaired) && mayGiveUp && ctx.Err() == nil && s.prepareReplay():
+		return s.finishReplay()
 	}
 	return err
-}
-
-// correctBitFlips waits until a majority has failed to supply the data, because other damage can pass for one bit.
-func (r *repairer) correctBitFlips() (isCorrected bool, err error) {
-	desired, _ := r.group.getDesiredMembers()
-	reachable := slices.DeleteFunc(r.group.ListReplicas(), func(identity network.Identity) bool {
-		return identity != r.self && !r.mesh.IsConnected(identity)
-	})
-	if len(reachable) <= len(desired)/2 {
-		return false, nil
-	}
-	return r.store.correctBitFlips()
 }

@@ -186,7 +186,7 @@ func TestPowerLossAtEveryWriteOfARepair(t *testing.T) {
 	}
 }
 
-// Peers of wire level 1 cannot help with a repair.
+// No request for a pin arrives, so the repair fails.
 func TestFilesAreQuarantinedOnlyWhileAMajorityRuns(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		c.propose(0, 5)

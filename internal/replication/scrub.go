@@ -76,11 +76,8 @@ func (r *repairer) repairState(ctx context.Context, state *stateDatabase) error 
 	applied, err := r.fetchState(ctx, r.store.log.GetMetadata().RaftID, base.Index, pinIndex)
 	if errors.Is(err, errNotRepaired) {
 		r.log.Warn("fetch the state from the peers", "error", err)
-		if state.failedRepairCount++; state.failedRepairCount >= minRepairAttempts && ctx.Err() == nil {
-			if isCorrected, err := r.correctBitFlips(); isCorrected || err != nil {
-				state.clearDamage()
-				return err
-			}
+		if state.failedRepairCount++; state.failedRepairCount >= minRepairAttempts && ctx.Err() == nil && r.store.prepareReplay() {
+			return r.store.newReplacement(r.store.finishReplay)
 		}
 		wakeup.Sleep(ctx, min(time.Duration(state.failedRepairCount)*time.Second, maxRepairDelay))
 		return nil
@@ -88,11 +85,16 @@ func (r *repairer) repairState(ctx context.Context, state *stateDatabase) error 
 	if err != nil {
 		return err
 	}
+	return r.store.newReplacement(func() error { return r.store.switchToFetchedState(applied, repairStateFromPeers) })
+}
+
+// newReplacement returns the restartError that calls replaceState and opens the result.
+func (s *store) newReplacement(replaceState func() error) error {
 	return &restartError{func() error {
-		if err := r.store.switchToFetchedState(applied); err != nil {
+		if err := replaceState(); err != nil {
 			return err
 		}
-		return r.store.reopenFiles(maxCheckedFileSize)
+		return s.reopenFiles(maxCheckedFileSize)
 	}}
 }
 

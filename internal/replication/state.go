@@ -28,7 +28,7 @@ const (
 	reservedPrefix = "\xff\xff"
 	// appliedStateKey is written in the same batch as the commands that it covers.
 	appliedStateKey = reservedPrefix + "replication/v1/applied"
-	// A node of wire level 1 keeps a record of each entry's changes between these keys.
+	// Data of format 1 has a record of each entry's changes between these keys.
 	changeLogStart, changeLogEnd = reservedPrefix + "c1", reservedPrefix + "c2"
 )
 
@@ -83,6 +83,8 @@ func openState(
 	options.FS, options.Logger = pebbleFS{options.FS, s, history.Sync}, pebbleLogger{log, s}
 	options.DisableWAL = true
 	options.MaxManifestFileSize = maxCheckedFileSize / 2
+	// Each start writes a new manifest, and a replay needs the one from before the damaged table.
+	options.NumPrevManifest = 8
 	options.FormatMajorVersion = pebble.FormatTableFormatV6
 	options.MemTableSize = memTableSize
 	// Pebble's own write stall never ends on a full disk, and Close then

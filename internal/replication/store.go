@@ -66,6 +66,8 @@ type store struct {
 	// markedFormat is the format that the data directory is known to require.
 	markedFormat    uint32
 	filesRepairedAt atomic.Pointer[time.Time]
+	// replayedIndexes is where replays have started. One that has met damage would only stop the replica again.
+	replayedIndexes []uint64
 }
 
 // storeFiles is an open log and state.

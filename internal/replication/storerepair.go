@@ -9,7 +9,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/pebbletable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -50,36 +49,8 @@ func (s *store) hasJustRepairedFiles() bool {
 	return repairedAt != nil && time.Since(*repairedAt) < staleReportWindow
 }
 
-// correctBitFlips repairs the blocks in which one bit has flipped from their checksums, and reports whether it has
-// changed a file.
-func (s *store) correctBitFlips() (isCorrected bool, err error) {
-	fileSystem, path := s.directory.FS, s.getPath(currentName, getStateName(s.readLogMetadata().StateGeneration))
-	parityDirectory := parity.NewDirectory(fileSystem, path)
-	_ = s.useState(func(state *stateDatabase) error { // The damage may keep the database from opening.
-		parityDirectory = state.parity
-		return nil
-	})
-	names, _ := fileSystem.List(path) // The damage may be that the directory is gone.
-	for _, name := range names {
-		tablePath := fileSystem.PathJoin(path, name)
-		corrections := pebbletable.FindCorrections(fileSystem, tablePath)
-		if len(corrections) == 0 {
-			continue
-		}
-		s.logger.Warn("correcting flipped bits of which no peer has a copy", "name", name, "bit_count", len(corrections))
-		err := parityDirectory.ModifyFile(name, func() error { return corrections.WriteFile(fileSystem, tablePath) })
-		if err != nil {
-			return false, err
-		}
-		s.metrics.repairs.WithLabelValues(repairFromChecksum).Inc()
-		s.filesRepairedAt.Store(new(time.Now()))
-		isCorrected = true
-	}
-	return isCorrected, nil
-}
-
 // renameFetchedState gives the fetched state the name that generation has. The log does not name it yet.
-func (s *store) renameFetchedState(applied *peerpb.ReplicationAppliedState, generation uint64) error {
+func (s *store) renameFetchedState(applied *peerpb.ReplicationAppliedState, generation uint64, repairKind string) error {
 	if err := s.markDirectory(getFormat(applied.GetMembership())); err != nil {
 		return err
 	}
@@ -90,20 +61,20 @@ func (s *store) renameFetchedState(applied *peerpb.ReplicationAppliedState, gene
 	if err := directory.FS.Rename(s.getPath(currentName, fetchedStateName), path); err != nil {
 		return err
 	}
-	s.metrics.repairs.WithLabelValues(repairStateFromPeers).Inc()
-	s.logger.Warn("replacing the damaged state database with one that the peers have completed")
+	s.metrics.repairs.WithLabelValues(repairKind).Inc()
+	s.logger.Warn("replacing the damaged state database", "repair_kind", repairKind)
 	return directory.SyncDirectory(rootName + "/" + currentName)
 }
 
 // switchToFetchedState makes the log name the fetched state. The caller then opens the store again.
-func (s *store) switchToFetchedState(applied *peerpb.ReplicationAppliedState) error {
+func (s *store) switchToFetchedState(applied *peerpb.ReplicationAppliedState, repairKind string) error {
 	log := s.log
 	if base, _ := log.GetBounds(); applied.GetIndex() < base.Index {
 		return nil // A snapshot or a compaction has overtaken it.
 	}
 	metadata := log.GetMetadata()
 	metadata.StateGeneration++
-	if err := s.renameFetchedState(applied, metadata.StateGeneration); err != nil {
+	if err := s.renameFetchedState(applied, metadata.StateGeneration, repairKind); err != nil {
 		return err
 	}
 	return log.Append(metadata, nil)

@@ -3,6 +3,7 @@ package bidlog
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -67,4 +68,56 @@ func listIDKeys(state pebble.Reader, visit keyVisitor) error {
 		}
 		return true, visit(makeIDKey(header.Trader, header.ID))
 	})
+}
+
+// ListWrites implements replication.KeyLister.
+func (*Machine) ListWrites(command []byte) (spans []replication.KeySpan) {
+	addKey := func(key []byte) { spans = append(spans, replication.NewKeySpan(key)) }
+	addSpan := func(lower, upper []byte) { spans = append(spans, replication.KeySpan{Lower: lower, Upper: upper}) }
+	switch body := command[1:]; command[0] {
+	case commandSubmitAbsent:
+		body = body[min(8, len(body)):]
+		fallthrough
+	case commandSubmit:
+		items, _ := decodeLegacySubmit(body)
+		for _, item := range items {
+			round := item.sealed.Round
+			addSpan(makeRoundKey(prefixBody, round), makeBidKey(prefixBody, round, math.MaxUint64))
+			addSpan(makeRoundKey(prefixHeader, round), makeBidKey(prefixHeader, round, math.MaxUint64))
+			addKey(makeIDKey(item.sealed.Trader, item.sealed.ID))
+			addKey(makeReservedKey(round, item.sealed.Trader))
+			addKey(makeRoundKey(prefixRound, round))
+		}
+	case commandClose:
+		addKey([]byte{prefixProgress})
+		for _, item := range decodeItems[closeItem](body) {
+			addSpan(makeRoundKey(prefixOpened, min(item.Triggered, item.Released)), append(makeRoundKey(prefixOpened, item.Released), 0))
+		}
+	case commandExpire:
+		addKey([]byte{prefixProgress})
+		addSpan([]byte{prefixBody}, []byte{prefixID + 1})
+		addSpan([]byte{prefixOpened}, []byte{prefixReserved + 1})
+		for _, item := range decodeItems[expireItem](body) {
+			addKey(makeRoundKey(prefixRound, item.Through))
+		}
+	case commandEnroll:
+		for _, trader := range decodeItems[Trader](body) {
+			addKey(makeIdentityKey(prefixTrader, trader.Identity))
+		}
+	case commandRevoke:
+		for _, identity := range decodeItems[network.Identity](body) {
+			addKey(makeIdentityKey(prefixTrader, identity))
+		}
+	case commandAttest:
+		for _, item := range decodeItems[RoundAttestation](body) {
+			addKey(makeRoundKey(prefixAttestations, item.Round))
+		}
+	case commandAdvance:
+		for _, cursor := range decodeItems[KeyperCursor](body) {
+			addKey(makeIdentityKey(prefixKeyper, cursor.Keyper))
+		}
+	default:
+		addSpan(nil, []byte{math.MaxUint8})
+	}
+	return spans
 }

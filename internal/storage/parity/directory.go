@@ -65,20 +65,6 @@ func (d *Directory) RemoveFile(name string) error {
 	return d.fileSystem.Remove(d.getPath(name))
 }
 
-// ModifyFile lets modify change a file in place, which its parity would otherwise undo.
-func (d *Directory) ModifyFile(name string, modify func() error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	size, err := d.getSize(name)
-	if err := errors.Join(err, d.removeParity(name), datadir.SyncDirectory(d.fileSystem, d.path)); err != nil {
-		return err
-	}
-	if err := modify(); err != nil {
-		return err
-	}
-	return d.writeParity(name, size)
-}
-
 func (d *Directory) removeParity(name string) error {
 	delete(d.coveredSizes, name)
 	return ignoreMissing(d.fileSystem.Remove(d.getPath(name + Suffix)))

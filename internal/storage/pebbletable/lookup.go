@@ -1,6 +1,6 @@
 // Package pebbletable gets data out of the tables of a damaged Pebble database that Pebble itself refuses to read.
 //
-// It recognises a table by its contents, so it depends on Pebble's block format but not on its file names.
+// It returns only what matches its checksum, and changes no file of that database.
 package pebbletable
 
 import (

@@ -43,24 +43,12 @@ func writeDatabase(t testing.TB) (disk vfs.FS, tablePath string, table []byte) {
 	return options.FS, tablePath, table
 }
 
-func TestAFlippedBitInAnyBlockIsCorrected(t *testing.T) {
-	disk, path, table := writeDatabase(t)
-	for offset := range len(table) - footerSize {
-		require.NoError(t, faultfs.RewriteFile(disk, path, func(data []byte) []byte {
-			data[offset] ^= 1 << (offset % 8)
-			return data
-		}))
-		corrections := FindCorrections(disk, path)
-		require.Equal(t, Corrections{int64(offset): table[offset]}, corrections)
-		require.NoError(t, corrections.WriteFile(disk, path))
-	}
-	require.Empty(t, FindCorrections(disk, path))
-}
-
 func TestIntactBlocksOfADamagedTableAreFound(t *testing.T) {
 	disk, path, table := writeDatabase(t)
-	require.NoError(t, Corrections{int64(bytes.Index(table, getValue("b")) + 50): 0}.WriteFile(disk, path))
-	require.Empty(t, FindCorrections(disk, path), "three bits have flipped")
+	table[bytes.Index(table, getValue("b"))+50] = 0
+	require.True(t, IsIntact(disk, path))
+	require.NoError(t, faultfs.RewriteFile(disk, path, func([]byte) []byte { return table }))
+	require.False(t, IsIntact(disk, path))
 	values, err := FindValues(disk, "/state", bytes.Fields([]byte("a b c d")))
 	require.NoError(t, err)
 	require.Equal(t, map[string][]byte{"a": getValue("a"), "c": getValue("c")}, values)
@@ -74,9 +62,9 @@ func FuzzDamagedTable(f *testing.F) {
 		damaged := slices.Clone(table)
 		copy(damaged[int(offset)%len(table):], replacement)
 		require.NoError(t, faultfs.RewriteFile(disk, path, func([]byte) []byte { return damaged }))
-		require.NoError(t, FindCorrections(disk, path).WriteFile(disk, path))
 		values, err := FindValues(disk, "/state", bytes.Fields([]byte("a b c")))
 		require.NoError(t, err)
+		require.True(t, len(values) == 3 || !IsIntact(disk, path))
 		for key, value := range values {
 			require.Equal(t, getValue(key), value)
 		}

@@ -101,11 +101,17 @@ func (r *Replica) Restart() {
 func (r *Replica) applyCommands() (result []byte, err error) {
 	batch := r.Store.NewIndexedBatch()
 	defer batch.Close()
+	isLegacy := r.GetProgress().Format == bidlog.LegacyFormat
 	for ; r.appliedCount < len(r.cluster.commands); r.appliedCount++ {
 		if command := r.cluster.commands[r.appliedCount]; command == nil {
 			err = r.machine.ActivateFormat(batch, bidlog.SegmentFormat)
+			isLegacy = false
 		} else {
+			earlierCount := batch.Count()
 			result, err = r.machine.Apply(batch, uint64(r.appliedCount+1), command)
+			if isLegacy && err == nil {
+				err = r.checkListedWrites(batch, earlierCount, command)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -1,12 +1,17 @@
 package bidlogtest
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 )
 
 // The commands that a Raft log of format 1 can hold, and that no gateway proposes any more.
@@ -39,4 +44,30 @@ func (c *Cluster) changeLegacyTrader(trader bidlog.Trader, isRevocation bool) {
 	}
 	_, err := c.Leader.Propose(context.Background(), command)
 	require.NoError(c.t, err)
+}
+
+// checkListedWrites makes every test of format 1 a test of Machine.ListWrites. The first skippedCount
+// records of batch are those of earlier commands.
+func (r *Replica) checkListedWrites(batch *pebble.Batch, skippedCount uint32, command []byte) error {
+	if batch.Count() == skippedCount {
+		return nil
+	}
+	spans, lowerKeys := r.machine.ListWrites(command), map[string]bool{}
+	for _, span := range spans {
+		lowerKeys[string(span.Lower)] = bytes.Compare(span.Lower, span.Upper) < 0
+	}
+	records := batch.Reader()
+	for index := range batch.Count() {
+		_, key, _, _, err := records.Next()
+		if err != nil {
+			return err
+		}
+		hasKey := func(span replication.KeySpan) bool {
+			return bytes.Compare(span.Lower, key) <= 0 && bytes.Compare(key, span.Upper) < 0
+		}
+		if index >= skippedCount && !lowerKeys[string(key)] && !slices.ContainsFunc(spans, hasKey) {
+			return fmt.Errorf("a command of kind %d wrote key %x, which ListWrites omits", command[0], key)
+		}
+	}
+	return nil
 }

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// A replica that needs a damaged block to load its state or to apply an entry stays at its index. If that happens to
+// all, they have no index in common. But two states are equal in each key that no entry between them writes.
+
+// KeySpan is the keys from Lower to Upper, exclusive.
+type KeySpan struct{ Lower, Upper []byte }
+
+// NewKeySpan returns the span of one key.
+func NewKeySpan(key []byte) KeySpan { return KeySpan{key, slices.Concat(key, []byte{0})} }
+
+// otherIndex is a pinned state that differs from the one being built at most in writes.
+type otherIndex struct {
+	*pinnedIndex
+	writes []KeySpan
+}
+
+// listWritesBetween fails unless both states have format 1, and the local log has the entries from one to the other.
+func (s *store) listWritesBetween(first, last *peerpb.ReplicationAppliedState) (writes []KeySpan, isKnown bool) {
+	if first.GetIndex() > last.GetIndex() {
+		first, last = last, first
+	}
+	if s.log == nil || getFormat(last.GetMembership()) != firstFormat ||
+		!hasEntry(s.log, first.GetIndex(), first.GetTerm()) || !hasEntry(s.log, last.GetIndex(), last.GetTerm()) {
+		return nil, false
+	}
+	lister, isLister := s.machine.(KeyLister)
+	for index := first.GetIndex() + 1; index <= last.GetIndex(); index++ {
+		entries, err := s.log.Entries(index, index+1, 0)
+		if err != nil {
+			return nil, false
+		}
+		if command := entries[0].GetData(); entries[0].GetType() == raftpb.EntryNormal && len(command) > 0 {
+			if !isLister {
+				return nil, false
+			}
+			writes = append(writes, lister.ListWrites(command)...)
+		}
+	}
+	slices.SortFunc(writes, func(a, b KeySpan) int { return bytes.Compare(a.Lower, b.Lower) })
+	return writes, true
+}
+
+// copyUnchangedRange is copyRange for a firstKey at which no source of target can start an iterator.
+func (r *repairer) copyUnchangedRange(
+	ctx context.Context, state *stateDatabase, target *pinnedIndex, other otherIndex, firstKey []byte,
+) (nextKey []byte, err error) {
+	position := slices.IndexFunc(other.writes, func(span KeySpan) bool { return bytes.Compare(firstKey, span.Upper) < 0 })
+	if position < 0 {
+		return r.copyRange(ctx, state, other.pinnedIndex, firstKey, nil)
+	}
+	switch written := other.writes[position]; {
+	case bytes.Compare(firstKey, written.Lower) < 0:
+		return r.copyRange(ctx, state, other.pinnedIndex, firstKey, written.Lower)
+	case bytes.Equal(NewKeySpan(firstKey).Upper, written.Upper):
+		// A recent write is in a table above the damaged one, where a read of that one key ends.
+		request := &peerpb.RepairValuesRequest{Index: target.applied.GetIndex(), Keys: [][]byte{firstKey}}
+		return written.Upper, r.copyValues(ctx, state, request)
+	default:
+		return nil, fmt.Errorf("the key may differ at index %d", other.applied.GetIndex())
+	}
+}
