@@ -29,9 +29,9 @@ const (
 	// AnchorSubdirectory holds the latest countersignatures, in the format that datadir.VerifyFiles checks.
 	AnchorSubdirectory   = "anchors"
 	countersignatureFile = AnchorSubdirectory + "/countersignatures"
-	// savedRoundCount countersignatures of each market outlast a restart. That covers
-	// the anchors that are not committed yet when the gateways and the registry lose power together.
-	savedRoundCount = 16
+	// savedRoundCount countersignatures of each market outlast a restart. They cover the anchors that are not committed
+	// when all nodes lose power. Without a leader those span one cutoff margin: at most 60 rounds of the default period.
+	savedRoundCount = 64
 	// saveSpacing lets the countersignatures of many markets share one write.
 	saveSpacing = 10 * time.Millisecond
 )

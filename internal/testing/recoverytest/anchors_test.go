@@ -14,6 +14,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -63,26 +64,30 @@ func (r *run) anchorRoundWithout(stoppedCount int) (anchor *proof.Anchor) {
 	return anchor
 }
 
+func (r *run) deleteCountersignatures(node *devnet.Node) {
+	require.NoError(r, os.RemoveAll(filepath.Join(node.Config.DataDirectory, registry.AnchorSubdirectory)))
+}
+
 func TestRecoveryKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 	t.Parallel()
-	for name, restartsRegistry := range map[string]bool{"running registry": false, "restarted registry": true} {
+	for name, isForgotten := range map[string]bool{"remembered": false, "forgotten": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, startCluster(t, 3), "", 1)
 			expected := r.anchorRoundWithout(1)
-			// A registry node's disk has only its latest 16 countersignatures.
+			// The survivor lags by more than the last few rounds.
 			r.openAnchor(r.gateways[2], expected.Round+20)
 			r.restartNodes(r.gateways[1:], r.wipeDisk)
-			if restartsRegistry {
-				r.restartNodes(r.GetNodes(network.RoleRegistry), keepDisk)
+			if isForgotten {
+				r.restartNodes(r.GetNodes(network.RoleRegistry), r.deleteCountersignatures)
 			}
 			require.NoError(t, r.gateways[0].Start())
 			r.recoverGroup(r.gateways, false)
 			for _, gateway := range r.gateways {
 				actual, isMarked := r.openAnchor(gateway, expected.Round)
-				if !isMarked || !restartsRegistry {
+				require.Equal(t, isForgotten, isMarked, gateway.Name)
+				if !isForgotten {
 					require.Equal(t, expected, actual, gateway.Name)
-					require.False(t, isMarked)
 				}
 			}
 		})
@@ -108,7 +113,7 @@ func TestUncommittedAnchorOutlastsACrashOfEveryNode(t *testing.T) {
 
 func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 	t.Parallel()
-	for name, restartsRegistry := range map[string]bool{"running registry": false, "restarted registry": true} {
+	for name, isForgotten := range map[string]bool{"remembered": false, "forgotten": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, startCluster(t, 1), "", 1)
@@ -129,8 +134,8 @@ func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 			signature := expected.Signatures[0].Signature[:]
 			require.True(t, bytes.Contains(data, signature))
 			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(data, signature, make([]byte, len(signature))), 0o600))
-			if restartsRegistry {
-				r.restartNodes(r.GetNodes(network.RoleRegistry), keepDisk)
+			if isForgotten {
+				r.restartNodes(r.GetNodes(network.RoleRegistry), r.deleteCountersignatures)
 			}
 			require.NoError(t, gateway.Start())
 			var actual *proof.Anchor
@@ -139,9 +144,9 @@ func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 				actual, isMarked = r.openAnchor(gateway, expected.Round)
 				return actual != nil || isMarked
 			}))
-			if !isMarked || !restartsRegistry {
+			require.Equal(t, isForgotten, isMarked)
+			if !isForgotten {
 				require.Equal(t, expected, actual)
-				require.False(t, isMarked)
 			}
 			require.LessOrEqual(t, r.fetchAnswers(gateway, r.client).IncompleteRounds.Count(), uint64(2))
 		})
