@@ -136,8 +136,9 @@ PREVIOUS := $(TOOLS)/version-c75aba3
 test-upgrade:
 	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-damage
 
-test-upgrade-rolling: build $(PREVIOUS)/bin/tuvalo
-	go test ./internal/testing/upgradetest -count 1 -previous-directory $(PREVIOUS)/bin -current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
+test-upgrade-rolling: build $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
+	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -previous-directory $(PREVIOUS)/bin \
+		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 
 test-upgrade-damage: $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
 	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(PREVIOUS)/bin/tuvalo
