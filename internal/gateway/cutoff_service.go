@@ -33,10 +33,7 @@ func (s exchangeService) SetCutoffMargin(ctx context.Context, request *connect.R
 		if err := s.log.WaitCurrent(ctx); err != nil {
 			return nil, err
 		}
-		if progress := s.log.GetProgress(); setting.Revision == progress.Cutoff.Revision+1 {
-			if progress.Format < bidlog.SegmentFormat {
-				return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("the cutoff margin stays 0 until every gateway is upgraded"))
-			}
+		if setting.Revision == s.log.GetProgress().Cutoff.Revision+1 {
 			if setting.Margin > maxShortMargin && s.group.GetStatus().ActiveFormat < longMarginFormat {
 				return nil, connect.NewError(connect.CodeFailedPrecondition,
 					errors.New("the cutoff margin is at most 1s until every gateway is upgraded"))

@@ -21,6 +21,9 @@ type CutoffSetting struct {
 
 // SetCutoff stores setting if its revision follows the current one, and otherwise has no effect.
 func (l *Log) SetCutoff(ctx context.Context, setting CutoffSetting) error {
+	if err := l.requireSegments(ctx); err != nil {
+		return err
+	}
 	return proposeItems(ctx, l, commandSetCutoff, setting)
 }
 

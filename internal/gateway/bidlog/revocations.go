@@ -75,13 +75,10 @@ func (m *Machine) applyRevokeCredential(batch *pebble.Batch, id credential.ID) e
 	return batch.Set(makeIdentityKey(prefixRevocation, network.Identity(id)), nil, nil)
 }
 
-// ErrNoRevocations marks a group in which some gateway could not enforce a revocation.
-var ErrNoRevocations = errors.New("delegated credentials need every gateway to be upgraded")
-
 // RevokeCredentials records that the credentials with ids are revoked, and waits until this replica has applied that.
 func (l *Log) RevokeCredentials(ctx context.Context, ids ...credential.ID) error {
-	if l.GetProgress().Format < SegmentFormat {
-		return ErrNoRevocations
+	if err := l.requireSegments(ctx); err != nil {
+		return err
 	}
 	if err := proposeItems(ctx, l, commandRevokeCredential, ids...); err != nil {
 		return err

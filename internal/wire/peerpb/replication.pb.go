@@ -571,11 +571,8 @@ type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the receiver holds nothing.
 	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// The receiver has the changes of all entries up to change_index, and those
-	// of the next entry to keys below change_key. Only a leader of wire level 1
-	// sends changes; any other sets change_index to source_index.
+	// Equals source_index. A peer of wire level 2 compares it.
 	ChangeIndex uint64 `protobuf:"varint,2,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
-	ChangeKey   []byte `protobuf:"bytes,3,opt,name=change_key,json=changeKey,proto3" json:"change_key,omitempty"`
 	// The receiver has the keys below copy_key, or all keys if has_all_keys is set.
 	CopyKey    []byte `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	HasAllKeys bool   `protobuf:"varint,5,opt,name=has_all_keys,json=hasAllKeys,proto3" json:"has_all_keys,omitempty"`
@@ -635,13 +632,6 @@ func (x *ReplicationSnapshotCursor) GetChangeIndex() uint64 {
 		return x.ChangeIndex
 	}
 	return 0
-}
-
-func (x *ReplicationSnapshotCursor) GetChangeKey() []byte {
-	if x != nil {
-		return x.ChangeKey
-	}
-	return nil
 }
 
 func (x *ReplicationSnapshotCursor) GetCopyKey() []byte {
@@ -873,12 +863,10 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x11is_checking_state\x18< \x01(\bR\x0fisCheckingState\x12#\n" +
 	"\rproposal_rate\x184 \x01(\x04R\fproposalRate\x12%\n" +
 	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
-	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xda\x02\n" +
+	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xc1\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
-	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x1d\n" +
-	"\n" +
-	"change_key\x18\x03 \x01(\fR\tchangeKey\x12\x19\n" +
+	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\fR\acopyKey\x12 \n" +
 	"\fhas_all_keys\x18\x05 \x01(\bR\n" +
 	"hasAllKeys\x12!\n" +
@@ -888,7 +876,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18F \x01(\fR\adigests\x12&\n" +
 	"\x0fdigests_end_key\x18G \x01(\fR\rdigestsEndKey\x12\x1d\n" +
 	"\n" +
-	"digests_id\x18H \x01(\x04R\tdigestsId\"\xe3\x02\n" +
+	"digests_id\x18H \x01(\x04R\tdigestsIdJ\x04\b\x03\x10\x04\"\xe3\x02\n" +
 	"\x18ReplicationSnapshotChunk\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +

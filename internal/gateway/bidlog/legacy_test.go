@@ -4,12 +4,15 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,4 +44,17 @@ func TestListedKeysAreThoseOfAPartlyPurgedState(t *testing.T) {
 			require.Len(t, actual, 2, "attestations of the closed rounds")
 		}
 	}
+}
+
+func TestChangesThatNeedSegmentsAreRetriedUntilTheActivation(t *testing.T) {
+	cluster := bidlogtest.NewLegacyCluster(t)
+	follower, id, setting := cluster.AddReplica(), credential.ID{1}, bidlog.CutoffSetting{Margin: time.Second, Revision: 1}
+	require.ErrorIs(t, follower.RevokeCredentials(t.Context(), id), replication.ErrUnavailable)
+	require.ErrorIs(t, follower.SetCutoff(t.Context(), setting), replication.ErrUnavailable)
+
+	cluster.Activate() // The follower has not applied this yet.
+	require.NoError(t, follower.RevokeCredentials(t.Context(), id))
+	require.NoError(t, follower.SetCutoff(t.Context(), setting))
+	require.True(t, cluster.Leader.IsCredentialRevoked(id))
+	require.Equal(t, setting, cluster.Leader.GetProgress().Cutoff)
 }
