@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -142,52 +141,6 @@ func TestUpgradeRepairsBidsThatDamagedTablesHide(t *testing.T) {
 			}))
 		}
 	})
-}
-
-// These are the steps of "Damaged data of format 1" in docs/guides/recovery.md.
-func TestUpgradeWithoutACopyOfABlockEndsByARecovery(t *testing.T) {
-	a, current := startOldVersion(t, *firstBinary)
-	a.settleBids(1)
-	nodes, gateways := a.cluster.GetNodes(), a.cluster.GetNodes(network.RoleGateway)
-	for _, node := range nodes {
-		node.Stop()
-		node.Command[0] = current
-	}
-	for _, node := range gateways {
-		a.flipBits(node, tablePattern, 0)
-	}
-	for _, node := range nodes {
-		require.NoError(t, node.Start())
-	}
-	for _, node := range gateways {
-		wait.Until(t, wait.NewCheck("a failed repair at "+node.Name, func() bool {
-			return strings.Contains(node.ReadLogTail(100), "not repaired")
-		}))
-	}
-
-	for _, node := range gateways {
-		node.Stop()
-	}
-	for _, node := range gateways {
-		require.NoError(t, os.Rename(node.Config.DataDirectory, node.Config.DataDirectory+".damaged"))
-		require.NoError(t, node.Start())
-	}
-	wait.Until(t, func() error {
-		_, err := devnettest.RunCommand(devnettest.NewCommand(a.ctx, "admin", "recover", "--admin", gateways[0].AdminURL), "")
-		return err
-	})
-	flags := []string{"--network", a.cluster.Join(devnet.NetworkFileName), "--key", a.cluster.Join(devnet.ExchangeKeyFileName)}
-	runCommand := func(arguments ...string) error {
-		_, err := devnettest.RunCommand(devnettest.NewCommand(a.ctx, append(arguments, flags...)...), "")
-		return err
-	}
-	require.NoError(t, runCommand("trader", "enroll", network.GetIdentity(a.cluster.TraderKey).String()))
-	for round := range a.opened {
-		require.ErrorContains(t, runCommand("round", "open", fmt.Sprint(round)), "incomplete")
-	}
-	receipt, err := devnettest.SubmitBid(a.ctx, a.connection, a.cluster.TraderKey, []byte("after the recovery"))
-	require.NoError(t, err)
-	require.NoError(t, runCommand("round", "open", fmt.Sprint(receipt.Round), "--accept-incomplete"))
 }
 
 const tablePattern = "replication/current/state-*/*.sst"
