@@ -140,7 +140,9 @@ func (g *gateway) openLog() (err error) {
 		InitialMembers: replicaadmin.ListMembers(nodeRuntime.Chain, nodeRuntime.Chain.GetFoundingRoster(), network.RoleGateway),
 		Bootstrap:      nodeRuntime.Config.Bootstrap,
 		IsReproducible: g.closesTriggeredRounds,
-		Machine:        machine, History: history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
+		// An enrolment in an idle market must not move the leader away from the traders.
+		IsBackground: func(command []byte) bool { return !bidlog.StoresBids(command) },
+		Machine:      machine, History: history, MaxFormat: replication.CurrentFormat, Log: nodeRuntime.Log, Metrics: nodeRuntime.Metrics,
 	})
 	if err != nil {
 		return err

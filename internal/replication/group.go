@@ -73,6 +73,8 @@ type Config struct {
 	// IsReproducible reports whether any later generation would commit command too, so that its loss
 	// is harmless. Only such commands are accepted while IsRebuilding. It may be nil, and must not block.
 	IsReproducible func(command []byte) bool
+	// IsBackground reports whether command is left out of the traffic that leadership follows. It may be nil.
+	IsBackground func(command []byte) bool
 	// History is nil if Machine keeps everything in the state database.
 	History History
 	Log     *slog.Logger

@@ -41,3 +41,14 @@ func TestLeadershipFollowsTheTraffic(t *testing.T) {
 		c.checkConverged()
 	})
 }
+
+func TestBackgroundCommandsDoNotMoveTheLeader(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		c.network.delay = 40 * time.Millisecond
+		c.configure = func(_ int, config *Config) { config.IsBackground = func([]byte) bool { return true } }
+		c.start(c.listDesired()...)
+		leader := c.waitHealthy()
+		c.proposeSteadily(6*time.Second, c.listOthers(leader)[0])
+		require.Equal(c.t, leader, c.waitHealthy())
+	})
+}

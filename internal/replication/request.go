@@ -63,7 +63,9 @@ func (g *Group) Propose(ctx context.Context, command []byte) (result []byte, err
 		return nil, fmt.Errorf("propose: command has %d bytes, expected 1 to %d", len(command), MaxCommandSize)
 	}
 	start := time.Now()
-	g.recentProposalBytes.Add(uint64(len(command)))
+	if g.config.IsBackground == nil || !g.config.IsBackground(command) {
+		g.recentProposalBytes.Add(uint64(len(command)))
+	}
 	result, err = g.callLeader(ctx, transport.KindPropose, g.proposals, command)
 	g.metrics.observeProposal(start, err)
 	if time.Since(start) > slowCommitLatency {

@@ -84,3 +84,6 @@ func handleItems[T any](apply func(*Machine, *pebble.Batch, T) error) commandHan
 		return nil, nil
 	}
 }
+
+// StoresBids reports whether command comes from Submit.
+func StoresBids(command []byte) bool { return len(command) > 0 && command[0] == commandAppend }
