@@ -44,11 +44,11 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	if err := checkKey(trader); err != nil {
 		return nil, err
 	}
-	prepared, err := c.encapsulate(ctx, trader, round)
+	sealer, err := c.fetchSealer(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	return c.markIfDue(ctx, prepared, round)
+	return c.markIfDue(ctx, sealer.Encapsulate(trader), round)
 }
 
 // markIfDue makes Submit refuse the bids of prepared if their key may be public already. The
@@ -63,16 +63,12 @@ func (c *Client) markIfDue(ctx context.Context, prepared *bid.Encapsulation, rou
 	return prepared, nil
 }
 
-func (c *Client) encapsulate(ctx context.Context, trader ed25519.PrivateKey, round network.Round) (*bid.Encapsulation, error) {
+func (c *Client) fetchSealer(ctx context.Context, round network.Round) (*bid.Sealer, error) {
 	entry, err := c.GetScheduleEntry(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	sealer, err := c.sealers.getSealer(bid.NewTarget(c.GetChain().ID, entry.Epoch, round), c.GetChain().MarketID)
-	if err != nil {
-		return nil, err
-	}
-	return sealer.Encapsulate(trader), nil
+	return c.sealers.getSealer(bid.NewTarget(c.GetChain().ID, entry.Epoch, round), c.GetChain().MarketID)
 }
 
 // Seal encrypts payload to round under a new bid ID. It reuses a recent encapsulation of the trader for that round.
@@ -84,15 +80,17 @@ func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round netw
 		return nil, err
 	}
 	key := encapsulationKey{sha256.Sum256(trader), round}
-	prepared := c.encapsulations.getEntry(key)
-	if prepared == nil {
-		var err error
-		if prepared, err = c.encapsulate(ctx, slices.Clone(trader), round); err != nil {
+	encapsulate := c.encapsulations.getEntry(key)
+	if encapsulate == nil {
+		sealer, err := c.fetchSealer(ctx, round)
+		if err != nil {
 			return nil, err
 		}
-		c.encapsulations.addEntry(key, prepared)
+		// The shared function only computes, so that no call waits for the context of another.
+		trader := slices.Clone(trader)
+		encapsulate = c.encapsulations.addEntry(key, sync.OnceValue(func() *bid.Encapsulation { return sealer.Encapsulate(trader) }))
 	}
-	prepared, err := c.markIfDue(ctx, prepared, round)
+	prepared, err := c.markIfDue(ctx, encapsulate(), round)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +102,7 @@ func (c *Client) Seal(ctx context.Context, trader ed25519.PrivateKey, round netw
 // opens refused and unsent bids in any case.
 type encapsulationCache struct {
 	mutex   sync.Mutex
-	entries map[encapsulationKey]*bid.Encapsulation
+	entries map[encapsulationKey]func() *bid.Encapsulation
 }
 
 type encapsulationKey struct {
@@ -115,21 +113,26 @@ type encapsulationKey struct {
 
 const maxCachedEncapsulations = 1 << 15
 
-func (e *encapsulationCache) getEntry(key encapsulationKey) *bid.Encapsulation {
+func (e *encapsulationCache) getEntry(key encapsulationKey) func() *bid.Encapsulation {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.entries[key]
 }
 
-func (e *encapsulationCache) addEntry(key encapsulationKey, prepared *bid.Encapsulation) {
+// addEntry returns the entry that a concurrent call has added for key, or else encapsulate.
+func (e *encapsulationCache) addEntry(key encapsulationKey, encapsulate func() *bid.Encapsulation) func() *bid.Encapsulation {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if existing := e.entries[key]; existing != nil {
+		return existing
+	}
 	if e.entries == nil {
-		e.entries = map[encapsulationKey]*bid.Encapsulation{}
+		e.entries = map[encapsulationKey]func() *bid.Encapsulation{}
 	}
 	if len(e.entries) < maxCachedEncapsulations {
-		e.entries[key] = prepared
+		e.entries[key] = encapsulate
 	}
+	return encapsulate
 }
 
 // expireEntries empties the cache regularly and when ctx ends, because it holds traders' keys and bid keys.

@@ -3,8 +3,10 @@ package client_test
 import (
 	"crypto/ed25519"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -36,4 +38,23 @@ func TestSealSharesAnEncapsulationOnlyWithinOneTraderAndRound(t *testing.T) {
 	fresh, err := prepared.Seal(bid.NewID(), nil)
 	require.NoError(t, err)
 	require.NotEqual(t, first.Point, fresh.Point)
+}
+
+func TestConcurrentFirstSealsShareAnEncapsulation(t *testing.T) {
+	m := startMockNetwork(t, nil, 0)
+	points := make([]network.G1, 32)
+	var calls sync.WaitGroup
+	for index := range points {
+		calls.Go(func() {
+			if sealed, err := m.client.Seal(t.Context(), m.trader, 9, nil); assert.NoError(t, err) {
+				points[index] = sealed.Point
+			}
+		})
+	}
+	calls.Wait()
+	distinctPoints := map[network.G1]bool{}
+	for _, point := range points {
+		distinctPoints[point] = true
+	}
+	require.LessOrEqual(t, len(distinctPoints), 2, "the cache can expire once during the calls")
 }
