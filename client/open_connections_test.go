@@ -85,7 +85,7 @@ func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 	for index := range bids {
 		bids[index] = uint32(index)
 	}
-	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), keyPart{indexes: bids})
+	keys, err := live.deriver.workers[0].deriveKeys(t.Context(), t.Context(), keyPart{indexes: bids}, 0)
 	require.NoError(t, err)
 	require.Len(t, keys, len(bids)*keypool.KeySize)
 	for index := range bids {

@@ -83,7 +83,7 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 			return
 		}
 		f.requestedCount += count
-		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int) (func(), error) {
+		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int, _ uint32) (func(), error) {
 			fetched, err := f.fetchRange(ctx, f.opening.gateways[worker], firstIndex, int(count))
 			return func() { f.addRange(int(firstIndex), fetched) }, err
 		})

@@ -13,7 +13,8 @@ const replayMinGain = 100 * time.Millisecond
 
 // partRequest asks a worker for one part and verifies the answer. It runs on a goroutine
 // of its own. The goroutine of the opening calls accept for the part's first answer.
-type partRequest func(ctx context.Context, worker int) (accept func(), err error)
+// sequence counts the job's earlier requests, and so is the order in which the scheduler expects a worker's answers.
+type partRequest func(ctx context.Context, worker int, sequence uint32) (accept func(), err error)
 
 // job sends the requests that a scheduler plans, and reports their outcomes to it.
 type job struct {
@@ -23,6 +24,7 @@ type job struct {
 	urgentMinGain time.Duration
 	handleError   func(worker int, err error) error
 	parts         []jobPart
+	requestCount  uint32
 }
 
 type jobPart struct {
@@ -45,8 +47,9 @@ func (j *job) sendRequests() time.Duration {
 		minGain = j.urgentMinGain
 	}
 	for _, assignment := range j.scheduler.Plan(time.Now(), minGain) {
-		part := j.parts[assignment.Part]
-		j.opening.tasks.Go(func() { j.sendRequest(part, assignment) })
+		part, sequence := j.parts[assignment.Part], j.requestCount
+		j.requestCount++
+		j.opening.tasks.Go(func() { j.sendRequest(part, assignment, sequence) })
 	}
 	if j.scheduler.NeedsTimer() {
 		return minGain / 2
@@ -54,8 +57,8 @@ func (j *job) sendRequests() time.Duration {
 	return time.Hour
 }
 
-func (j *job) sendRequest(part jobPart, assignment scheduler.Assignment) {
-	accept, err := part.request(part.ctx, assignment.Worker)
+func (j *job) sendRequest(part jobPart, assignment scheduler.Assignment, sequence uint32) {
+	accept, err := part.request(part.ctx, assignment.Worker, sequence)
 	if err != nil && isExpired(part.ctx) {
 		return
 	}

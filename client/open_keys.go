@@ -110,8 +110,8 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 		size = min(size, len(remaining))
 		part := newKeyPart(&o.table.heldBids, remaining[:size])
 		d.requestedCount += size
-		d.job.addPart(ctx, size, func(partContext context.Context, worker int) (func(), error) {
-			keys, err := d.workers[worker].deriveKeys(ctx, partContext, part)
+		d.job.addPart(ctx, size, func(partContext context.Context, worker int, sequence uint32) (func(), error) {
+			keys, err := d.workers[worker].deriveKeys(ctx, partContext, part, sequence)
 			if err == nil && len(keys) != size*keypool.KeySize {
 				err = markInvalid(fmt.Errorf("answer has %d bytes, expected %d keys", len(keys), size))
 			}

@@ -29,7 +29,7 @@ type keyWorker struct {
 	profile *scheduler.Profile
 	// deriveKeys waits for the round key and returns the concatenated keys of part.
 	// roundContext lasts as long as the opening, and ctx as long as the request.
-	deriveKeys func(roundContext, ctx context.Context, part keyPart) ([]byte, error)
+	deriveKeys func(roundContext, ctx context.Context, part keyPart, sequence uint32) ([]byte, error)
 }
 
 // profileKey names a worker in one kind of job. Replayed rounds queue behind
@@ -51,11 +51,14 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	}
 	distances := convert.Map(o.gateways, o.exchange.client.distances.getDistance)
 	for index, gateway := range o.gateways {
-		deriveKeys := func(_, ctx context.Context, part keyPart) ([]byte, error) {
-			if rotation := o.getRotation(gateway); rotation != nil {
-				return rotation.requestKeys(ctx, part.indexes, o.deriveAtGateway)
+		deriveKeys := func(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
+			request := func(ctx context.Context, connection *endpoint, indexes []uint32) ([]byte, error) {
+				return o.deriveAtGateway(ctx, connection, indexes, sequence)
 			}
-			return o.deriveAtGateway(ctx, gateway, part.indexes)
+			if rotation := o.getRotation(gateway); rotation != nil {
+				return rotation.requestKeys(ctx, part.indexes, request)
+			}
+			return request(ctx, gateway, part.indexes)
 		}
 		// All gateways get the round key at about the same time, and the delay counts from the nearest one's copy.
 		profile := getProfile(gateway.member.URL, initialRemoteSpeed)
@@ -92,9 +95,10 @@ func (c *Client) startKeyPool() *keypool.Pool {
 }
 
 // deriveAtGateway names the bids by index, since a gateway holds their decoded points.
-func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bidIndexes []uint32) ([]byte, error) {
+func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bidIndexes []uint32, sequence uint32) ([]byte, error) {
 	indexes := convert.Map(bidIndexes, func(index uint32) uint64 { return uint64(index) })
-	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.GetBidKeysRequest{Round: uint64(o.target.Round), Indexes: indexes})
+	message := &tuvalov1.GetBidKeysRequest{Round: uint64(o.target.Round), Indexes: indexes, Sequence: sequence}
+	request, err := newAuthorizedRequest(o.exchange, gateway, message)
 	if err != nil {
 		return nil, err
 	}
@@ -105,8 +109,8 @@ func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bidInd
 	return response.Msg.GetKeys(), nil
 }
 
-func (o *opening) deriveLocally(_, ctx context.Context, part keyPart) ([]byte, error) {
-	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(part.indexes), time.Now())
+func (o *opening) deriveLocally(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
+	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(part.indexes), time.Now()).WithSequence(sequence)
 	return o.exchange.keyPool.DeriveKeys(ctx, priority, part.encodeEncapsulations(), o.roundKey.WaitOpener)
 }
 
@@ -126,9 +130,11 @@ func (s *openerSession) describeRound() *tuvalov1.OpenerRound {
 	return message
 }
 
-func (s *openerSession) deriveKeys(roundContext, ctx context.Context, part keyPart) ([]byte, error) {
+func (s *openerSession) deriveKeys(roundContext, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
 	o := s.opening
-	request := &tuvalov1.DeriveBidKeysRequest{Round: s.describeRound(), Encapsulations: part.encodeEncapsulations(), IsLive: o.isUrgent()}
+	request := &tuvalov1.DeriveBidKeysRequest{
+		Round: s.describeRound(), Encapsulations: part.encodeEncapsulations(), IsLive: o.isUrgent(), Sequence: sequence,
+	}
 	if request.Round.RoundKey == nil {
 		s.forwarding.Do(func() { o.tasks.Go(func() { s.forwardRoundKey(roundContext) }) })
 	}

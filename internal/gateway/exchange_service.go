@@ -128,7 +128,7 @@ func (s exchangeService) GetBidKeys(ctx context.Context, request *connect.Reques
 	}
 	var keys []byte
 	err := s.serveRound(request.Msg.GetRound(), func(round network.Round) (err error) {
-		keys, err = s.opener.DeriveKeys(ctx, round, indexes)
+		keys, err = s.opener.DeriveKeys(ctx, round, indexes, request.Msg.GetSequence())
 		return err
 	})
 	if err != nil {

@@ -62,7 +62,7 @@ func (s *service) DeriveBidKeys(ctx context.Context, request *connect.Request[tu
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	priority := keypool.NewPriority(entry.target.Round, request.Msg.GetIsLive(), keyCount, requestedAt)
+	priority := keypool.NewPriority(entry.target.Round, request.Msg.GetIsLive(), keyCount, requestedAt).WithSequence(request.Msg.GetSequence())
 	keys, err := s.pool.DeriveKeys(ctx, priority, encapsulations, entry.key.WaitOpener)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)

@@ -1620,7 +1620,9 @@ type GetBidKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	// At most 4,096 indexes in the round's log order, strictly ascending.
-	Indexes       []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	// The waiting requests of a live round are computed by ascending sequence, and then in the order of their arrival.
+	Sequence      uint32 `protobuf:"varint,135,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1667,6 +1669,13 @@ func (x *GetBidKeysRequest) GetIndexes() []uint64 {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *GetBidKeysRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type GetBidKeysResponse struct {
@@ -2382,10 +2391,11 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"sealedBids\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x121\n" +
-	"\asummary\x18\x04 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"C\n" +
+	"\asummary\x18\x04 \x01(\v2\x17.tuvalo.v1.RoundSummaryR\asummary\"`\n" +
 	"\x11GetBidKeysRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"(\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1b\n" +
+	"\bsequence\x18\x87\x01 \x01(\rR\bsequence\"(\n" +
 	"\x12GetBidKeysResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\"L\n" +
 	"\x06Trader\x12\x1a\n" +

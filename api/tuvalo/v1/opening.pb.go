@@ -356,7 +356,9 @@ type DeriveBidKeysRequest struct {
 	// At most 4,096 times a trader (32 bytes) followed by a compressed point U (48 bytes).
 	Encapsulations []byte `protobuf:"bytes,2,opt,name=encapsulations,proto3" json:"encapsulations,omitempty"`
 	// Set for a round that is due now. It goes before replayed rounds.
-	IsLive        bool `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	IsLive bool `protobuf:"varint,3,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// As in GetBidKeysRequest.
+	Sequence      uint32 `protobuf:"varint,135,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *DeriveBidKeysRequest) GetIsLive() bool {
 		return x.IsLive
 	}
 	return false
+}
+
+func (x *DeriveBidKeysRequest) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type DeriveBidKeysResponse struct {
@@ -568,11 +577,12 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1d\n" +
 	"\n" +
 	"epoch_hash\x18\x03 \x01(\fR\tepochHash\x12\x1b\n" +
-	"\tround_key\x18\x04 \x01(\fR\broundKey\"\x85\x01\n" +
+	"\tround_key\x18\x04 \x01(\fR\broundKey\"\xa2\x01\n" +
 	"\x14DeriveBidKeysRequest\x12,\n" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\x12&\n" +
 	"\x0eencapsulations\x18\x02 \x01(\fR\x0eencapsulations\x12\x17\n" +
-	"\ais_live\x18\x03 \x01(\bR\x06isLive\"+\n" +
+	"\ais_live\x18\x03 \x01(\bR\x06isLive\x12\x1b\n" +
+	"\bsequence\x18\x87\x01 \x01(\rR\bsequence\"+\n" +
 	"\x15DeriveBidKeysResponse\x12\x12\n" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\"B\n" +
 	"\x12SetRoundKeyRequest\x12,\n" +

@@ -45,7 +45,7 @@ func (p *Pool) DeriveKeys(ctx context.Context, priority Priority, encapsulations
 	requests := make([]bid.KeyRequest, len(encapsulations)/EncapsulationSize)
 	taskSize := p.GetTaskSize(len(requests))
 	// Decoding for a future round must not go before the pairings of the current one.
-	decodingPriority := Priority{min(priority.level, levelShort), priority.requestedAt}
+	decodingPriority := Priority{level: min(priority.level, levelShort), requestedAt: priority.requestedAt}
 	err := p.RunRanges(ctx, decodingPriority, len(requests), taskSize, func(first, end int) {
 		decodeRequests(requests[first:end], encapsulations[first*EncapsulationSize:])
 	})

@@ -29,9 +29,10 @@ const (
 	levelLive
 )
 
-// Priority orders jobs: the highest level first, and within it the earliest request.
+// Priority orders jobs: the highest level first, within it the lowest sequence, and then the earliest request.
 type Priority struct {
 	level       uint64
+	sequence    uint32
 	requestedAt time.Time
 }
 
@@ -39,15 +40,24 @@ type Priority struct {
 func NewPriority(round network.Round, isLive bool, keyCount int, requestedAt time.Time) Priority {
 	switch {
 	case isLive:
-		return Priority{levelLive + uint64(round), requestedAt}
+		return Priority{level: levelLive + uint64(round), requestedAt: requestedAt}
 	case keyCount <= bid.BatchSize:
-		return Priority{levelShort, requestedAt}
+		return Priority{level: levelShort, requestedAt: requestedAt}
 	}
-	return Priority{levelReplay, requestedAt}
+	return Priority{level: levelReplay, requestedAt: requestedAt}
+}
+
+// WithSequence orders the requests of a live round as their client has planned them. It sends them concurrently, so
+// they arrive in any order. Replayed rounds share one level, in which the sequences of different rounds are not comparable.
+func (p Priority) WithSequence(sequence uint32) Priority {
+	if p.level >= levelLive {
+		p.sequence = sequence
+	}
+	return p
 }
 
 func (p Priority) compare(other Priority) int {
-	return cmp.Or(cmp.Compare(other.level, p.level), p.requestedAt.Compare(other.requestedAt))
+	return cmp.Or(cmp.Compare(other.level, p.level), cmp.Compare(p.sequence, other.sequence), p.requestedAt.Compare(other.requestedAt))
 }
 
 // Pool is safe for concurrent use.

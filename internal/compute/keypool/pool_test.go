@@ -21,7 +21,7 @@ func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
 
 	var order []string
 	isRunning, mayContinue := make(chan struct{}), make(chan struct{})
-	pool.StartJob(t.Context(), NewPriority(3, false, 5000, now), 2, func(index int) {
+	pool.StartJob(t.Context(), NewPriority(3, false, 5000, now).WithSequence(1), 2, func(index int) {
 		if order = append(order, "running replay"); index == 0 {
 			close(isRunning)
 			<-mayContinue
@@ -34,6 +34,7 @@ func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
 	later := now.Add(time.Second)
 	last := startJob(t.Context(), "later replay", NewPriority(1, false, 5000, later))
 	startJob(t.Context(), "one old bid", NewPriority(2, false, 1, later))
+	startJob(t.Context(), "third part of round 9", NewPriority(9, true, 64, now).WithSequence(1))
 	startJob(t.Context(), "second part of round 9", NewPriority(9, true, 64, later))
 	startJob(t.Context(), "first part of round 9", NewPriority(9, true, 64, now))
 	startJob(t.Context(), "round 10", NewPriority(10, true, 64, later))
@@ -45,7 +46,8 @@ func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
 	close(mayContinue)
 	require.NoError(t, last.Wait())
 	require.Equal(t, []string{
-		"running replay", "round 10", "first part of round 9", "second part of round 9", "one old bid", "running replay", "later replay",
+		"running replay", "round 10", "first part of round 9", "second part of round 9", "third part of round 9",
+		"one old bid", "running replay", "later replay",
 	}, order)
 	require.Zero(t, pool.CountQueuedTasks())
 }

@@ -129,8 +129,9 @@ func (j *keyJob) waitKeys(ctx context.Context) ([]byte, error) {
 }
 
 // DeriveKeys waits for the key of round, and returns the concatenated keys of the bids at indexes, which must ascend.
-func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64) (keys []byte, err error) {
-	priority := keypool.NewPriority(round, s.isLive(round), len(indexes), time.Now())
+// sequence is that of keypool.Priority.
+func (s *Service) DeriveKeys(ctx context.Context, round network.Round, indexes []uint64, sequence uint32) (keys []byte, err error) {
+	priority := keypool.NewPriority(round, s.isLive(round), len(indexes), time.Now()).WithSequence(sequence)
 	err = s.useRound(ctx, round, func(ctx context.Context, state *roundState) error {
 		job := &keyJob{service: s, shared: &state.keys, batchSize: s.pool.GetTaskSize(len(indexes))}
 		if len(indexes) > 0 {

@@ -303,7 +303,7 @@ func TestKeysOfSingleBidsDecryptThem(t *testing.T) {
 	submissions := f.submitBids(40, 1)
 	f.finishRound()
 	indexes := []uint64{0, 7, 8, 39}
-	keys, err := f.service.DeriveKeys(t.Context(), testRound, indexes)
+	keys, err := f.service.DeriveKeys(t.Context(), testRound, indexes, 0)
 	if err != nil || len(keys) != len(indexes)*len(bid.Key{}) {
 		t.Fatalf("got %d bytes, %v, expected %d keys", len(keys), err, len(indexes))
 	}
@@ -312,7 +312,7 @@ func TestKeysOfSingleBidsDecryptThem(t *testing.T) {
 			t.Errorf("bid %d: %v", index, err)
 		}
 	}
-	if _, err := f.service.DeriveKeys(t.Context(), testRound, []uint64{39, 40}); !errors.Is(err, ErrNoSuchBid) {
+	if _, err := f.service.DeriveKeys(t.Context(), testRound, []uint64{39, 40}, 0); !errors.Is(err, ErrNoSuchBid) {
 		t.Errorf("index 40 of 40 bids: got %v, expected ErrNoSuchBid", err)
 	}
 	require.Equal(t, Stats{PairingCount: 4}, f.service.GetStats())

@@ -3,6 +3,7 @@ package opening
 import (
 	"context"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -132,8 +133,9 @@ func (k *keyStream) hasChunkBelow(endIndex uint64) bool {
 	return len(k.keying) > 0 || k.cursor.nextIndex < endIndex
 }
 
+// getPriority puts a chunk behind the round's waiting calls of DeriveKeys, which were requested before it.
 func (k *keyStream) getPriority(keyCount int) keypool.Priority {
-	return keypool.NewPriority(k.state.round, k.cursor.service.isLive(k.state.round), keyCount, time.Now())
+	return keypool.NewPriority(k.state.round, k.cursor.service.isLive(k.state.round), keyCount, time.Now()).WithSequence(math.MaxUint32)
 }
 
 // readChunk returns the indexes and the concatenated keys of the next chunk. It requires hasChunkBelow(endIndex).
