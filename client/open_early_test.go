@@ -169,3 +169,31 @@ func TestOrdinaryCallsWaitForTheSignature(t *testing.T) {
 		break
 	}
 }
+
+// The round key is verified first, so these releases meet the check that covers only the signature.
+func TestReleaseAfterAVerifiedKeyIsVerifiedInEveryField(t *testing.T) {
+	for name, lie := range map[string]func(release *network.Release, other network.Release){
+		"signature":        func(release *network.Release, other network.Release) { release.Signature = other.Signature },
+		"key as signature": func(release *network.Release, _ network.Release) { release.Signature = release.Key },
+		"key":              func(release *network.Release, other network.Release) { release.Key = other.Key },
+		"round":            func(release *network.Release, _ network.Release) { release.Round++ },
+		"epoch":            func(release *network.Release, _ network.Release) { release.Epoch++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var lieCount atomic.Int32
+			m := startMockNetwork(t, func(_ context.Context, m *mockNetwork, message proto.Message) bool {
+				if answer, _ := message.(*tuvalov1.WatchOpeningResponse); answer.GetSummary() != nil && lieCount.Add(1) <= 3 {
+					release := m.ComputeRelease(2)
+					lie(&release, m.ComputeRelease(3))
+					answer.Summary.Release = convert.EncodeRelease(release)
+				}
+				return false
+			}, 0)
+			opened, err := m.exchange.OpenRound(devnettest.NewContext(t), 2)
+			require.NoError(t, err)
+			require.Equal(t, m.ComputeRelease(2), opened.Release)
+			require.Greater(t, lieCount.Load(), int32(3))
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -39,7 +40,7 @@ func newConflictError(format string, values ...any) error {
 
 // opening is one attempt to open a round. Its steps overlap:
 //
-//  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go).
+//  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go, open_verify.go).
 //  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
 //  3. Their keys are requested in parts, which wait at the workers for the round key (open_keys.go).
 //  4. Each key decrypts its bids, and the client itself decides on those that fail (open_decrypt.go).
@@ -84,6 +85,7 @@ func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, 
 		throttle: throttle, triggerTime: e.client.genesis.GetTriggerTime(round), roundKey: keypool.NewKeyFuture(),
 		events: make(chan func() error, 64), table: newBidTable(), refused: refusals{},
 	}
+	o.verifier.keyCheck = newLazyVerifier(o.target.PublicKey, threshold.NewRoundPreimage(round))
 	o.isLive = time.Since(o.triggerTime) < time.Second
 	throttle.isLive.Store(o.isLive)
 	if o.isLive {

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -22,12 +19,6 @@ const maxRoundBids = 1 << 22
 type roundEvidence struct {
 	root   proof.BidRoot
 	anchor *proof.Anchor
-}
-
-// answerVerifier does the pairings for a round's key and for its release once, not once per gateway.
-type answerVerifier struct {
-	keyMutex, releaseMutex sync.Mutex
-	release                *network.Release
 }
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
@@ -79,7 +70,7 @@ func (o *opening) readWatch(ctx context.Context, gateway *endpoint) error {
 			return o.receiveSummary(ctx, gateway, message.GetSummary(), set)
 		}
 		if len(message.GetRoundKey()) > 0 {
-			if err := o.receiveRoundKey(ctx, message.GetRoundKey(), (*bid.Opener).VerifyRoundKey); err != nil {
+			if err := o.receiveRoundKey(ctx, message.GetRoundKey()); err != nil {
 				return markInvalid(err)
 			}
 		}
@@ -106,8 +97,10 @@ func (o *opening) verifyBidSet(ctx context.Context, gateway *endpoint, message *
 // handleSize notes how many bids gateway holds, and its bid set if the round has closed there.
 func (o *opening) handleSize(gateway *endpoint, bidCount, byteCount uint64, set *proof.SignedBidSet) error {
 	delete(o.refused, gateway)
-	if o.bidSet == nil {
-		o.bidSet = set
+	if o.bidSet == nil && set != nil {
+		if o.bidSet = set; o.isUrgent() {
+			o.tasks.Go(o.verifier.keyCheck.prepare)
+		}
 	}
 	if set != nil {
 		if bidCount = max(bidCount, set.BidCount); set.BidSet != o.bidSet.BidSet {
@@ -118,31 +111,6 @@ func (o *opening) handleSize(gateway *endpoint, bidCount, byteCount uint64, set 
 	if o.bidSet != nil && o.fetcher.bidCount > o.bidSet.BidCount {
 		return newConflictError("%d bids were reported, but gateway %s signed %d", o.fetcher.bidCount, o.bidSet.Gateway, o.bidSet.BidCount)
 	}
-	return nil
-}
-
-// receiveRoundKey starts the workers, unless another gateway's key has done so.
-func (o *opening) receiveRoundKey(ctx context.Context, encoded []byte, verify func(*bid.Opener) error) error {
-	o.verifier.keyMutex.Lock()
-	defer o.verifier.keyMutex.Unlock()
-	if o.roundKey.Get() != nil {
-		return nil
-	}
-	var reader convert.Reader
-	key := convert.ReadFixed[network.G2](&reader, "round_key", encoded)
-	if reader.Err != nil {
-		return reader.Err
-	}
-	opener, err := bid.NewOpener(o.target, key)
-	if err == nil {
-		err = verify(opener)
-	}
-	if err != nil {
-		return err
-	}
-	o.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
-	o.throttle.isKeySet.Store(true)
-	o.sendEvent(ctx, o.deriver.handleRoundKey)
 	return nil
 }
 
@@ -200,22 +168,9 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 		return err
 	}
 	// The release covers its key.
-	if err := o.receiveRoundKey(ctx, release.Key[:], func(*bid.Opener) error { return nil }); err != nil {
+	if err := o.setRoundKey(ctx, release.Key, func() error { return nil }); err != nil {
 		return err
 	}
 	o.sendEvent(ctx, func() error { o.release = &release; return nil })
 	return nil
-}
-
-func (o *opening) verifyRelease(release network.Release) error {
-	o.verifier.releaseMutex.Lock()
-	defer o.verifier.releaseMutex.Unlock()
-	if o.verifier.release != nil && *o.verifier.release == release {
-		return nil
-	}
-	err := o.exchange.client.verifyRelease(o.entry, o.target.Round, &release)
-	if err == nil {
-		o.verifier.release = &release
-	}
-	return err
 }

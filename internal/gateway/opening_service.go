@@ -26,7 +26,7 @@ func (s openingService) WatchOpening(ctx context.Context, request *connect.Reque
 	sendStatus := func(status opening.Status) (err error) {
 		response := &tuvalov1.WatchOpeningResponse{BidCount: status.BidCount, ByteCount: status.ByteCount}
 		if status.RoundKey != sent.RoundKey {
-			response.RoundKey = status.RoundKey.Key[:]
+			response.RoundKey = status.RoundKey[:]
 		}
 		if status.BidSet != sent.BidSet {
 			if response.BidSet, err = s.encodeSignedBidSet(*status.BidSet); err != nil {

@@ -273,7 +273,7 @@ func TestAWatchReportsEachStepAsItHappens(t *testing.T) {
 			close(f.keyReleased)
 		},
 		func(status Status) {
-			require.Equal(t, f.ComputeRelease(testRound).Key, status.RoundKey.Key)
+			require.Equal(t, f.ComputeRelease(testRound).Key, *status.RoundKey)
 			close(f.signed)
 		},
 		func(status Status) { require.NotNil(t, status.GetSummary()) },

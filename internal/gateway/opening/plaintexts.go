@@ -48,7 +48,7 @@ func (s *Service) OpenStripe(ctx context.Context, stripe Stripe, deliver func([]
 // openChunk decrypts the next chunk of keyed.
 func (s *Service) openChunk(ctx context.Context, keyed *keyStream, endIndex uint64, opener *bid.Opener) ([]Bid, error) {
 	round := keyed.state.round
-	indexes, keys, err := keyed.readChunk(ctx, endIndex, opener)
+	indexes, keys, err := keyed.readChunk(ctx, endIndex)
 	if err != nil {
 		return nil, err
 	}

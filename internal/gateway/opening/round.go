@@ -31,7 +31,7 @@ const (
 type Status struct {
 	BidCount, ByteCount uint64
 	BidSet              *proof.BidSet
-	RoundKey            *keypool.RoundKey
+	RoundKey            *network.G2
 	// Release is set only after RoundKey.
 	Release *network.Release
 }
@@ -56,7 +56,7 @@ func (s *Status) GetSummary() *Summary {
 type roundState struct {
 	round network.Round
 	keys  roundKeys
-	// roundKey duplicates that of status for the requests that wait for nothing else.
+	// roundKey follows that of status, once its lines have been computed.
 	roundKey *keypool.KeyFuture
 	// failed ends with the error that stopped the round's follower.
 	failed context.Context
@@ -230,6 +230,8 @@ func (s *Service) followRelease(ctx context.Context, state *roundState) error {
 	if err != nil {
 		return err
 	}
+	// The watchers come first: their own workers wait for the key, and the pairings here will take every core.
+	state.updateStatus(func(status *Status) { status.RoundKey = &key })
 	entry, err := s.FetchEntry(ctx, state.round)
 	if err != nil {
 		return err
@@ -238,10 +240,7 @@ func (s *Service) followRelease(ctx context.Context, state *roundState) error {
 	if err != nil {
 		return err
 	}
-	// The watchers come first, because the pairings that the future starts take every core.
-	roundKey := keypool.RoundKey{Key: key, Opener: opener}
-	state.updateStatus(func(status *Status) { status.RoundKey = &roundKey })
-	state.roundKey.Resolve(roundKey)
+	state.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
 	release, err := s.Releases.WaitRelease(ctx, state.round)
 	if err == nil {
 		state.updateStatus(func(status *Status) { status.Release = &release })

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -56,7 +55,7 @@ func (s *Service) StreamKeys(ctx context.Context, stripe Stripe, deliver func(Ke
 				message.Summary.BidCount = sealed.bidCount
 			case status.RoundKey != nil && keyed.hasChunkBelow(sealed.nextIndex) &&
 				(sealed.nextIndex == status.BidCount || sealed.bidCount-keyed.cursor.bidCount >= maxKeyingChunks*maxChunkBids):
-				_, message.Keys, err = keyed.readChunk(ctx, sealed.nextIndex, status.RoundKey.Opener)
+				_, message.Keys, err = keyed.readChunk(ctx, sealed.nextIndex)
 			case sealed.nextIndex < status.BidCount:
 				if message.Indexes, err = sealed.readChunk(ctx, status.BidCount, func(*bidlog.Header) {}); err == nil {
 					message.SealedBids, err = s.readBodies(ctx, stripe.Round, message.Indexes)
@@ -139,7 +138,11 @@ func (k *keyStream) getPriority(keyCount int) keypool.Priority {
 }
 
 // readChunk returns the indexes and the concatenated keys of the next chunk. It requires hasChunkBelow(endIndex).
-func (k *keyStream) readChunk(ctx context.Context, endIndex uint64, opener *bid.Opener) (indexes []uint64, keys []byte, err error) {
+func (k *keyStream) readChunk(ctx context.Context, endIndex uint64) (indexes []uint64, keys []byte, err error) {
+	opener, err := k.state.roundKey.WaitOpener(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	service := k.cursor.service
 	for len(k.keying) < maxKeyingChunks && k.cursor.nextIndex < endIndex {
 		job := &keyJob{service: service, shared: &k.state.keys, batchSize: service.pool.GetTaskSize(maxChunkBids)}
