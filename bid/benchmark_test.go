@@ -62,3 +62,17 @@ func BenchmarkSeal(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkDeriveKeys times one task of a worker.
+func BenchmarkDeriveKeys(b *testing.B) {
+	f := newFixture(b)
+	requests := make([]KeyRequest, 2*BatchSize)
+	for index := range requests {
+		points, _ := DecodePoints([]*Sealed{sealBid(b, f.sealer.Encapsulate(f.trader), nil)})
+		requests[index].Point = points[0]
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		f.opener.DeriveKeys(requests)
+	}
+}

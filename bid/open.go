@@ -1,7 +1,9 @@
 package bid
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -71,30 +73,38 @@ type KeyRequest struct {
 	Point  Point
 }
 
+var valueBuffers = sync.Pool{New: func() any { return new([pairing.GroupSize]bls12381.GT) }}
+
 // DeriveKeys returns the key for each request, with one pairing per distinct point.
 // If Decrypt fails with such a key, DeriveFinalKeys decides.
 func (o *Opener) DeriveKeys(requests []KeyRequest) []Key {
-	// Requests with equal points form a linked list that starts at the last of them.
-	last := make(map[Point]int, len(requests))
-	previous := make([]int, len(requests))
-	for i := range requests {
-		previous[i] = last[requests[i].Point] - 1
-		last[requests[i].Point] = i + 1
+	// Sorting makes requests with equal points neighbours. starts has the position in order of each point's first request.
+	order := make([]int, len(requests))
+	for i := range order {
+		order[i] = i
 	}
-	points, heads := make([]bls12381.G1Affine, 0, len(last)), make([]int, 0, len(last))
-	for encoded, end := range last {
-		if point, err := curve.ParseUncompressedG1((*[96]byte)(&encoded)); err == nil {
-			points, heads = append(points, point), append(heads, end-1)
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(requests[a].Point[:], requests[b].Point[:]) })
+	isRepeated := func(position int) bool {
+		return position > 0 && position < len(order) && requests[order[position]].Point == requests[order[position-1]].Point
+	}
+	points, starts := make([]bls12381.G1Affine, 0, len(order)), make([]int, 0, len(order))
+	for position, i := range order {
+		if isRepeated(position) {
+			continue
+		}
+		if point, err := curve.ParseUncompressedG1((*[96]byte)(&requests[i].Point)); err == nil {
+			points, starts = append(points, point), append(starts, position)
 		}
 	}
-	keys, values := make([]Key, len(requests)), make([]bls12381.GT, min(len(points), BatchSize))
-	for start := 0; start < len(points); start += BatchSize {
-		batch := points[start:min(start+BatchSize, len(points))]
-		o.fixed.Pair(batch, values[:len(batch)])
-		for j := range batch {
-			compressed := batch[j].Bytes()
-			for i := heads[start+j]; i >= 0; i = previous[i] {
-				keys[i] = o.target.deriveKey(&values[j], requests[i].Trader, compressed)
+	keys, values := make([]Key, len(requests)), valueBuffers.Get().(*[pairing.GroupSize]bls12381.GT)
+	defer valueBuffers.Put(values)
+	for first := 0; first < len(points); first += len(values) {
+		group := points[first:min(first+len(values), len(points))]
+		o.fixed.Pair(group, values[:len(group)])
+		for j := range group {
+			start, compressed := starts[first+j], group[j].Bytes()
+			for position := start; position == start || isRepeated(position); position++ {
+				keys[order[position]] = o.target.deriveKey(&values[j], requests[order[position]].Trader, compressed)
 			}
 		}
 	}

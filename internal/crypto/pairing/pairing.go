@@ -20,6 +20,9 @@ import (
 // multiples of it.
 const BatchSize = 8
 
+// GroupSize points of one call of Pair share their field inversions.
+const GroupSize = kernel.GroupSize
+
 // Reference is the result of GetImplementation in a process that has no kernel.
 const Reference = "gnark-crypto"
 

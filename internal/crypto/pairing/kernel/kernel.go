@@ -75,3 +75,6 @@ type Kernel struct {
 // Supported lists the kernels that this build and CPU can run, fastest first. It is set during
 // initialization.
 var Supported []*Kernel
+
+// GroupSize points of one call of a PairFunc share their field inversions. It is a multiple of every lane count.
+const GroupSize = 16
