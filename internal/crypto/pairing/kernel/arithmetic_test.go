@@ -23,7 +23,7 @@ type checker[E any] struct {
 }
 
 func newChecker[E any](t *testing.T, e *engine[E], seed uint64, prefix []byte) *checker[E] {
-	return &checker[E]{e.newPairer(), t, rand.New(rand.NewPCG(seed, 0)), prefix}
+	return &checker[E]{e.newPairerGroup()[0], t, rand.New(rand.NewPCG(seed, 0)), prefix}
 }
 
 // drawLimbs returns a reduced element. Random field elements almost never come near the proved bounds,
@@ -185,7 +185,7 @@ func TestConversionMatchesBigIntegers(t *testing.T) {
 }
 
 func checkAlignment[E any](t *testing.T, e *engine[E], constants ...any) {
-	p, d := e.newPairer(), e.newDecoder()
+	p, d := e.newPairerGroup()[0], e.newDecoder()
 	for _, pointer := range append(constants, p.arithmetic, p.pairerState, d.decoderState) {
 		if offset := reflect.ValueOf(pointer).Pointer() % uintptr(8*e.laneCount); offset != 0 {
 			t.Errorf("%s: %T starts %d bytes into a vector", e.name, pointer, offset)

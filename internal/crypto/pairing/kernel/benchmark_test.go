@@ -14,7 +14,8 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 	if !e.isSupported {
 		b.Skipf("this CPU cannot run %s", e.name)
 	}
-	p, d := e.newPairer(), e.newDecoder()
+	group, d := e.newPairerGroup(), e.newDecoder()
+	p := group[0]
 	x, y := &p.temporaries[0], &p.temporaries[1]
 	_, _, _, q := bls12381.Generators()
 	table := bls12381.PrecomputeLines(q)
@@ -35,7 +36,7 @@ func benchmarkEngine[E any](b *testing.B, e *engine[E]) {
 		{"squareMiller", func() { p.squareMiller(x) }},
 		{"multiplyLine", func() { p.multiplyLine(x, &p.line) }},
 		{"squareCompressed", func() { p.squareCompressed(x) }},
-		{"Pair", func() { p.pair(lines, points[:e.laneCount], results[:]) }},
+		{"Pair", func() { group.pair(lines, points[:e.laneCount], results[:]) }},
 		{"DecodePoints", func() { d.decodePoints(encoded[:e.laneCount], points[:], valid[:]) }},
 		{"raiseToPower", func() { d.raiseToPower(&d.point[1], squareRootExponent) }},
 		{"doublePoint", func() { d.doublePoint(&d.point, &d.temporary) }},

@@ -34,8 +34,12 @@ func init() {
 	engineAVX2.register()
 }
 
-func (e *engine[E]) newPairer() *pairer[E] {
-	return &pairer[E]{field[E]{e.newArithmetic(), e.converter}, new(pairerState[E])}
+func (e *engine[E]) newPairerGroup() pairerGroup[E] {
+	group, shared := make(pairerGroup[E], GroupSize/e.laneCount), field[E]{e.newArithmetic(), e.converter}
+	for index := range group {
+		group[index] = &pairer[E]{shared, new(pairerState[E])}
+	}
+	return group
 }
 
 func (e *engine[E]) newDecoder() *decoder[E] {
@@ -47,7 +51,7 @@ func (e *engine[E]) register() {
 	if !e.isSupported {
 		return
 	}
-	pairers := sync.Pool{New: func() any { return e.newPairer() }}
+	pairers := sync.Pool{New: func() any { return new(e.newPairerGroup()) }}
 	decoders := sync.Pool{New: func() any { return e.newDecoder() }}
 	multipliers := sync.Pool{New: func() any {
 		return &multiplier[E]{field: field[E]{e.newArithmetic(), e.converter}, multiplierState: new(multiplierState[E])}
@@ -83,7 +87,7 @@ func (e *engine[E]) register() {
 		PrepareLines: func(table *LineTable) PairFunc {
 			lines := e.convertLines(table)
 			return func(points []bls12381.G1Affine, results []bls12381.GT) []int {
-				p := pairers.Get().(*pairer[E])
+				p := pairers.Get().(*pairerGroup[E])
 				defer pairers.Put(p)
 				return p.pair(lines, points, results)
 			}

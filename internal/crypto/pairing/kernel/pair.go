@@ -4,6 +4,7 @@ package kernel
 
 import (
 	"simd/archsimd"
+	"slices"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -58,7 +59,9 @@ type pairerState[E any] struct {
 	line         [2][2]E
 	factor       [2]E
 	denominators [3]E
-	products     [2]E
+	product      E // of the first two denominators
+	inverse      E // the argument and the result of pairerGroup.invert
+	prefix       E // a temporary of that
 	one          E
 	failed       [maxLaneCount]bool
 }
@@ -68,31 +71,39 @@ type pairer[E any] struct {
 	*pairerState[E]
 }
 
-// pair is a PairFunc for the G2 point of lines.
-func (p *pairer[E]) pair(lines lineLimbs, points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int) {
-	yInverses := make([]fp.Element, len(points))
-	for i := range points {
-		yInverses[i] = points[i].Y
-	}
-	yInverses = fp.BatchInvert(yInverses)
+// pairerGroup advances several pairers from one inversion to the next, so that they can share it.
+type pairerGroup[E any] []*pairer[E]
 
-	for start := 0; start < len(points); start += p.laneCount {
-		count := min(p.laneCount, len(points)-start)
-		for lane := range p.laneCount {
-			i := start + lane%count
-			var ratio fp.Element
-			p.setLane(&p.lineFactors[0], lane, &yInverses[i])
-			p.setLane(&p.lineFactors[1], lane, ratio.Mul(&points[i].X, &yInverses[i]).Neg(&ratio))
+// pair is a PairFunc for the G2 point of lines.
+func (g pairerGroup[E]) pair(lines lineLimbs, points []bls12381.G1Affine, results []bls12381.GT) (failedIndexes []int) {
+	laneCount := g[0].laneCount
+	for start := 0; start < len(points); start += GroupSize {
+		chunk := points[start:min(start+GroupSize, len(points))]
+		var yInverses [GroupSize]fp.Element
+		for i := range chunk {
+			yInverses[i] = chunk[i].Y
 		}
-		p.failed = [maxLaneCount]bool{}
-		p.broadcast(&p.one, &p.oneLimbs)
-		p.runMillerLoop(lines)
-		p.runFinalExponentiation()
+		invertAll(yInverses[:len(chunk)])
+		active := g[:(len(chunk)+laneCount-1)/laneCount]
+		for index, p := range active {
+			for lane := range laneCount {
+				i := (index*laneCount + lane) % len(chunk)
+				var ratio fp.Element
+				p.setLane(&p.lineFactors[0], lane, &yInverses[i])
+				p.setLane(&p.lineFactors[1], lane, ratio.Mul(&chunk[i].X, &yInverses[i]).Neg(&ratio))
+			}
+		}
+		for _, p := range active {
+			p.failed = [maxLaneCount]bool{}
+			p.broadcast(&p.one, &p.oneLimbs)
+			p.runMillerLoop(lines)
+		}
+		active.runFinalExponentiation()
 		archsimd.ClearAVXUpperBits()
-		for lane := range count {
-			p.getLane12(&p.value, lane, &results[start+lane])
-			if p.failed[lane] {
-				failedIndexes = append(failedIndexes, start+lane)
+		for i := range chunk {
+			p, lane := active[i/laneCount], i%laneCount
+			if p.getLane12(&p.value, lane, &results[start+i]); p.failed[lane] {
+				failedIndexes = append(failedIndexes, start+i)
 			}
 		}
 	}
@@ -123,42 +134,64 @@ func (p *pairer[E]) runMillerLoop(lines lineLimbs) {
 	p.conjugate(&p.value)
 }
 
-// runFinalExponentiation raises p.value to (p⁶-1)(p²+1)·((x-1)²(x+p)(x²+p²-1) + 3), the exponent that
-// gnark-crypto uses.
-func (p *pairer[E]) runFinalExponentiation() {
-	m, a, b, c := &p.value, &p.temporaries[0], &p.temporaries[1], &p.temporaries[2]
-	p.divideConjugate(m, &p.denominators[0])
-	p.invert(&p.denominators[0])
-	for i := range m {
-		p.multiply(&m[i][0], &m[i][0], &p.denominators[0])
-		p.multiply(&m[i][1], &m[i][1], &p.denominators[0])
+// runFinalExponentiation raises each value to (p⁶-1)(p²+1)·((x-1)²(x+p)(x²+p²-1) + 3), the exponent that
+// gnark-crypto uses. An inversion lies between two steps.
+func (g pairerGroup[E]) runFinalExponentiation() {
+	for step := range finalStepCount {
+		if step > 0 {
+			g.invert()
+		}
+		for _, p := range g {
+			p.runFinalStep(step)
+		}
 	}
-	p.set12(a, m)
-	p.applyFrobenius(a, 2)
-	p.multiply12(m, m, a)
+}
 
-	// (x-1)² = (-x+1)²
-	p.raiseToSeed(a, m)
-	p.multiply12(a, a, m)
-	p.raiseToSeed(b, a)
-	p.multiply12(a, a, b)
+const finalStepCount = 7
 
-	p.raiseToSeed(b, a)
-	p.conjugate(b)
-	p.applyFrobenius(a, 1)
-	p.multiply12(a, a, b)
+func (p *pairer[E]) runFinalStep(step int) {
+	m, a, b, c := &p.value, &p.temporaries[0], &p.temporaries[1], &p.temporaries[2]
+	switch step {
+	case 0:
+		p.divideConjugate(m, &p.inverse)
+	case 1:
+		for i := range m {
+			p.multiply(&m[i][0], &m[i][0], &p.inverse)
+			p.multiply(&m[i][1], &m[i][1], &p.inverse)
+		}
+		p.set12(a, m)
+		p.applyFrobenius(a, 2)
+		p.multiply12(m, m, a)
+		p.startSeedPower(m)
+	case 2: // (x-1)² = (-x+1)²
+		p.finishSeedPower(a)
+		p.multiply12(a, a, m)
+		p.startSeedPower(a)
+	case 3:
+		p.finishSeedPower(b)
+		p.multiply12(a, a, b)
+		p.startSeedPower(a)
+	case 4: // x+p
+		p.finishSeedPower(b)
+		p.conjugate(b)
+		p.applyFrobenius(a, 1)
+		p.multiply12(a, a, b)
+		p.startSeedPower(a)
+	case 5: // x²+p²-1
+		p.finishSeedPower(b)
+		p.startSeedPower(b)
+	case 6:
+		p.finishSeedPower(c)
+		p.set12(b, a)
+		p.conjugate(b)
+		p.applyFrobenius(a, 2)
+		p.multiply12(a, a, b)
+		p.multiply12(a, a, c)
 
-	p.raiseToSeed(b, a)
-	p.raiseToSeed(c, b)
-	p.set12(b, a)
-	p.conjugate(b)
-	p.applyFrobenius(a, 2)
-	p.multiply12(a, a, b)
-	p.multiply12(a, a, c)
-
-	p.multiply12(a, a, m)
-	p.squareCyclotomic(m, 1)
-	p.multiply12(m, m, a)
+		p.multiply12(a, a, m)
+		p.squareCyclotomic(m, 1)
+		p.multiply12(m, m, a)
+	}
 }
 
 // applyFrobenius raises z to p^power, for a power of 1 or 2.
@@ -180,8 +213,9 @@ func (p *pairer[E]) squareCyclotomic(z *fp12[E], count int) {
 	}
 }
 
-// raiseToSeed sets z to the cyclotomic base raised to -x = 2^16 + 2^48 + 7·15·2^57. z must not be base.
-func (p *pairer[E]) raiseToSeed(z, base *fp12[E]) {
+// startSeedPower starts to raise the cyclotomic base to -x = 2^16 + 2^48 + 7·15·2^57.
+// It leaves the product of the three denominators in p.inverse, for the caller to invert.
+func (p *pairer[E]) startSeedPower(base *fp12[E]) {
 	for i, squaringCount := range [...]int{16, 48 - 16, 57 - 48} {
 		p.set12(&p.powers[i], base)
 		base = &p.powers[i]
@@ -190,6 +224,12 @@ func (p *pairer[E]) raiseToSeed(z, base *fp12[E]) {
 		}
 		p.startDecompression(base, &p.denominators[i])
 	}
+	p.multiply(&p.product, &p.denominators[0], &p.denominators[1])
+	p.multiply(&p.inverse, &p.product, &p.denominators[2])
+}
+
+// finishSeedPower sets z to the power that startSeedPower has started.
+func (p *pairer[E]) finishSeedPower(z *fp12[E]) {
 	p.invertDenominators()
 	for i := range p.powers {
 		p.finishDecompression(&p.powers[i], &p.denominators[i], &p.one)
@@ -206,12 +246,9 @@ func (p *pairer[E]) raiseToSeed(z, base *fp12[E]) {
 	p.multiply12(z, z, top)
 }
 
-// invertDenominators inverts all three denominators with one inversion.
+// invertDenominators inverts all three denominators, from the inverse of their product.
 func (p *pairer[E]) invertDenominators() {
-	d, pair, inverse := &p.denominators, &p.products[0], &p.products[1]
-	p.multiply(pair, &d[0], &d[1])
-	p.multiply(inverse, pair, &d[2])
-	p.invert(inverse)
+	d, pair, inverse := &p.denominators, &p.product, &p.inverse
 	p.multiply(pair, pair, inverse)
 	p.multiply(inverse, inverse, &d[2])
 	p.set(&d[2], pair)
@@ -220,11 +257,49 @@ func (p *pairer[E]) invertDenominators() {
 	p.set(&d[0], pair)
 }
 
-// invert inverts all lanes of z with one scalar inversion. It marks the lanes that are zero as failed.
-func (p *pairer[E]) invert(z *E) {
-	values := p.getLanes(z)
-	for lane, inverse := range fp.BatchInvert(values[:p.laneCount]) {
-		p.failed[lane] = p.failed[lane] || inverse.IsZero()
-		p.setLane(z, lane, &inverse)
+// invert inverts all lanes of each pairer's inverse with one scalar inversion. It marks the lanes that are zero as failed.
+func (g pairerGroup[E]) invert() {
+	last := g[len(g)-1]
+	last.set(&g[0].prefix, &g[0].inverse)
+	for i := 1; i < len(g); i++ {
+		last.multiply(&g[i].prefix, &g[i-1].prefix, &g[i].inverse)
+	}
+	remaining := &last.prefix
+	values := last.getLanes(remaining)
+	if len(g) > 1 && slices.Contains(values[:last.laneCount], fp.Element{}) {
+		// A zero must not spoil the same lane of the other pairers.
+		for i := range g {
+			g[i : i+1].invert()
+		}
+		return
+	}
+	invertAll(values[:last.laneCount])
+	for lane := range last.laneCount {
+		last.failed[lane] = last.failed[lane] || values[lane].IsZero()
+		last.setLane(remaining, lane, &values[lane])
+	}
+	for i := len(g) - 1; i > 0; i-- {
+		last.multiply(&g[i-1].prefix, &g[i-1].prefix, remaining)
+		last.multiply(remaining, remaining, &g[i].inverse)
+		last.set(&g[i].inverse, &g[i-1].prefix)
+	}
+	last.set(&g[0].inverse, remaining)
+}
+
+// invertAll is fp.BatchInvert in place, without its allocations. Zeros stay zero.
+func invertAll(values []fp.Element) {
+	var prefixes [GroupSize]fp.Element
+	product := fp.One()
+	for i := range values {
+		if prefixes[i] = product; !values[i].IsZero() {
+			product.Mul(&product, &values[i])
+		}
+	}
+	product.Inverse(&product)
+	for i, value := range slices.Backward(values) {
+		if !value.IsZero() {
+			values[i].Mul(&prefixes[i], &product)
+			product.Mul(&product, &value)
+		}
 	}
 }
