@@ -40,20 +40,29 @@ var unlimited = allowance{math.MaxUint64, true}
 type throttle struct {
 	allowance atomic.Pointer[allowance]
 	changed   chan struct{}
+	// turnIsNear is closed by the first allowance that has mayDeriveKeys.
+	turnIsNear chan struct{}
+	closing    sync.Once
 	// The opening reports these.
 	byteCount        atomic.Uint64
 	isLive, isKeySet atomic.Bool
 }
 
 func newThrottle(initial allowance) *throttle {
-	t := &throttle{changed: make(chan struct{}, 1)}
-	t.allowance.Store(&initial)
+	t := &throttle{changed: make(chan struct{}, 1), turnIsNear: make(chan struct{})}
+	t.storeAllowance(initial)
 	return t
+}
+
+func (t *throttle) storeAllowance(next allowance) {
+	if t.allowance.Store(&next); next.mayDeriveKeys {
+		t.closing.Do(func() { close(t.turnIsNear) })
+	}
 }
 
 func (t *throttle) setAllowance(next allowance) {
 	if *t.allowance.Load() != next {
-		t.allowance.Store(&next)
+		t.storeAllowance(next)
 		wakeup.Signal(t.changed)
 	}
 }

@@ -30,11 +30,7 @@ func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 		}
 		o.sendEvent(ctx, func() error { return o.handleGatewayError(gateway, err) })
 		// Hundreds of rounds may be watched, and only the nearest ones have to find a returning gateway soon.
-		delay := retry.drawNextDelay()
-		if !o.throttle.allowance.Load().mayDeriveKeys {
-			delay = overdueInterval
-		}
-		if !wakeup.Sleep(ctx, delay) {
+		if !wakeup.Sleep(ctx, retry.drawNextDelay()) || !wakeup.Wait(ctx, o.throttle.turnIsNear, overdueInterval) {
 			return
 		}
 	}
