@@ -75,7 +75,7 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 	if err := f.selectNetwork(isTemporary); err != nil {
 		return err
 	}
-	defer limitGarbage()()
+	defer limitGarbage(f.options.GeneratorCount == 0)()
 	client.ReserveCores() // As the CLI does.
 	output := &printer{output: command.OutOrStdout(), asJSON: f.asJSON}
 	f.options.OnEvent = output.printEvent
