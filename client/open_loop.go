@@ -190,7 +190,10 @@ func (o *opening) advance(ctx context.Context) time.Duration {
 	if hasAllBids && !o.isChecking && allowed.mayDeriveKeys {
 		o.isChecking = true
 		o.fetcher.job.scheduler.Finish()
-		o.tasks.Go(func() { o.checkBids(ctx) })
+		o.tasks.Go(func() {
+			o.checkBids(ctx)
+			o.collectAheadOfTrigger(len(o.table.keySources))
+		})
 	}
 	if o.bids != nil {
 		o.deriver.startDecryptions(ctx, o.bids)
