@@ -85,6 +85,9 @@ func (d *deriver) hasAllKeys() bool {
 
 func (d *deriver) handleRoundKey() error {
 	d.job.scheduler.Start(time.Now())
+	if d.opening.isUrgent() {
+		d.job.scheduler.SetOrdered()
+	}
 	return nil
 }
 

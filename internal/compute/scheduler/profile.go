@@ -29,9 +29,7 @@ type Profile struct {
 	mutex sync.Mutex
 	estimate
 	// weight is the working time that speed is the mean of.
-	weight time.Duration
-	// minDelay is what the worker's distance alone adds to an answer.
-	minDelay     time.Duration
+	weight       time.Duration
 	failureCount int
 	// queuedSize is the total size of the unanswered requests of the jobs that share the worker's queue.
 	queuedSize int
@@ -42,6 +40,8 @@ type estimate struct {
 	speed float64
 	// delay is the time that an answer takes besides its work.
 	delay time.Duration
+	// minDelay is what the worker's distance alone adds to an answer.
+	minDelay time.Duration
 	// retryAt is the time before which the worker gets no part.
 	retryAt time.Time
 }

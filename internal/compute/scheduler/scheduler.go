@@ -2,9 +2,11 @@
 // any of which may slow down, stall or fail. The SDK runs two jobs per round: fetching the
 // sealed bids from the gateways, and deriving their keys.
 //
-// There is one rule: a part goes to the worker that is predicted to answer it first. It
+// A part goes to the worker that is predicted to answer it first. That rule
 // places new parts, and it moves the part that would be answered last to a worker that is
 // about to be idle. A move withdraws no request, so a wrong prediction only wastes work.
+//
+// An urgent job also requests a distant worker's part again if its answer may have been lost.
 //
 // The package performs no I/O and reads no clock. The caller sends the requests that Plan
 // returns, reports their outcomes, and cancels a part's other requests at its first answer.
@@ -20,6 +22,9 @@ import (
 
 // minRoundTrip is presumed even if a worker's delay is 0, as is that of one which starts before the client does.
 const minRoundTrip = 5 * time.Millisecond
+
+// An answer is presumed lost once maxOvertakenCount later ones have passed it. Fewer can do so between a worker's threads.
+const maxOvertakenCount = 3
 
 // Config describes the workers of a job.
 type Config struct {
@@ -54,6 +59,7 @@ type Scheduler struct {
 	// sharesQueues is set between JoinSharedQueues and LeaveSharedQueues.
 	sharesQueues bool
 	slack        time.Duration
+	isUrgent     bool
 }
 
 // New returns a scheduler without parts.
@@ -80,6 +86,13 @@ func (s *Scheduler) Start(now time.Time) {
 
 // SetSlack declares that answers may come later by slack at no cost, which lets the rotation include slower workers.
 func (s *Scheduler) SetSlack(slack time.Duration) { s.slack = slack }
+
+// SetUrgent declares that the job may spend work to avoid waiting for a distant worker's retransmission. Each worker
+// must compute its requests in the order in which Plan has returned them, and a minimum delay must be that of one way.
+func (s *Scheduler) SetUrgent() { s.isUrgent = true }
+
+// isDistant is false in a job that is not urgent.
+func (s *Scheduler) isDistant(w *worker) bool { return s.isUrgent && w.minDelay > 0 }
 
 // JoinSharedQueues declares that the workers serve this job and the others that have joined in the order of their
 // requests. Their predictions then include each other's requests. The caller must call LeaveSharedQueues in the end.
@@ -126,6 +139,9 @@ func (s *Scheduler) HandleAnswer(now time.Time, answered Assignment) bool {
 		index := w.findRequest(answered.Part)
 		if holder == answered.Worker {
 			w.recordAnswer(now, s.startedAt, w.requests[index])
+			if s.isDistant(w) {
+				s.handleOvertaken(w, index)
+			}
 		} else if lateness := w.getLateness(now, s.startedAt); len(w.requests) == 1 && lateness > 0 {
 			// Its last request is cancelled, so this lower bound is all that the job learns of it.
 			w.profile.addDelaySample(w.delay + lateness)
@@ -133,8 +149,28 @@ func (s *Scheduler) HandleAnswer(now time.Time, answered Assignment) bool {
 		w.removeRequest(index)
 	}
 	s.parts[answered.Part].holders = nil
+	if position, isPending := slices.BinarySearch(s.pending, answered.Part); isPending {
+		s.pending = slices.Delete(s.pending, position, position+1)
+	}
 	s.unansweredCount--
 	return true
+}
+
+// handleOvertaken notes that an answer has passed the first requestCount requests of w. A distant worker's retransmission
+// takes longer than the job, and while its other answers arrive, the missing one would not look late until the end.
+func (s *Scheduler) handleOvertaken(w *worker, requestCount int) {
+	for index := range requestCount {
+		r := &w.requests[index]
+		if r.overtakenCount++; r.overtakenCount == maxOvertakenCount && !r.isMoved {
+			w.setMoved(index, true)
+			s.addPending(r.part)
+		}
+	}
+}
+
+func (s *Scheduler) addPending(part int) {
+	position, _ := slices.BinarySearch(s.pending, part)
+	s.pending = slices.Insert(s.pending, position, part)
 }
 
 // HandleFailure notes that a request has failed. Its worker gets no part for a while.
@@ -154,8 +190,7 @@ func (s *Scheduler) HandleFailure(now time.Time, failed Assignment) {
 		previous := &s.workers[p.holders[len(p.holders)-1]]
 		previous.setMoved(previous.findRequest(failed.Part), false)
 	default:
-		position, _ := slices.BinarySearch(s.pending, failed.Part)
-		s.pending = slices.Insert(s.pending, position, failed.Part)
+		s.addPending(failed.Part)
 	}
 }
 
@@ -207,13 +242,17 @@ func (s *Scheduler) movePart(now time.Time, minGain time.Duration) (moved Assign
 		return moved, false
 	}
 	index := slowest.findLastOwned()
-	moved, found = s.chooseWorker(now, slowest.requests[index].part)
-	if !found || latestEnd.Sub(s.predictAnswer(now, moved)) <= minGain {
+	if moved, found = s.chooseWorker(now, slowest.requests[index].part); !found {
+		return moved, false
+	}
+	// Nothing overtakes a distant worker's last answers, so an idle near worker does not wait to learn that one is lost.
+	target := &s.workers[moved.Worker]
+	coversLoss := s.isDistant(slowest) && !s.isDistant(target) && len(target.requests) == 0
+	if !coversLoss && latestEnd.Sub(s.predictAnswer(now, moved)) <= minGain {
 		return moved, false
 	}
 	// Predictions improve with every answer, so a move waits
 	// until its target would have one part of work left at its arrival.
-	target := &s.workers[moved.Worker]
 	if target.predictEnd(now, s.startedAt).Sub(now) > max(2*target.delay, minRoundTrip)+target.getWorkTime(s.parts[moved.Part].size) {
 		return moved, false
 	}
@@ -276,5 +315,9 @@ func (s *Scheduler) isAllowed(now time.Time, a Assignment) bool {
 func (s *Scheduler) predictAnswer(now time.Time, a Assignment) time.Time {
 	w := &s.workers[a.Worker]
 	startedAt := cmp.Or(s.startedAt, now)
-	return getLater(w.predictEnd(now, startedAt), now.Add(max(w.delay, w.getWorkTime(w.otherJobsSize)))).Add(w.getWorkTime(s.parts[a.Part].size))
+	delay := w.delay
+	if s.isDistant(w) {
+		delay += w.minDelay // The request has to get there, unlike those that waited for the start.
+	}
+	return getLater(w.predictEnd(now, startedAt), now.Add(max(delay, w.getWorkTime(w.otherJobsSize)))).Add(w.getWorkTime(s.parts[a.Part].size))
 }

@@ -123,3 +123,65 @@ func TestSlackSpreadsPartsOverTheWorkersWithinIt(t *testing.T) {
 	require.Equal(t, []Assignment{{0, 0}, {1, 1}, {2, 0}}, planThreeParts(40*time.Millisecond))
 	require.Equal(t, []Assignment{{3, 0}, {4, 0}, {5, 0}}, planThreeParts(0))
 }
+
+func TestAnOvertakenPartOfADistantWorkerMovesAtOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUrgent, arrivesBeforePlan bool
+		expected                    []Assignment
+	}{
+		"urgent":                  {true, false, []Assignment{{1, 0}}},
+		"arrives before the plan": {true, true, nil},
+		"not urgent":              {false, false, nil},
+	} {
+		near, distant, now := NewProfile(1000), NewProfile(1000), time.Unix(1, 0)
+		distant.SetMinDelay(40 * time.Millisecond)
+		s := New(Config{Profiles: []*Profile{near, distant}, MaxRequestCount: 8})
+		for _, size := range []int{1000, 10, 10, 10, 10} {
+			s.AddPart(size)
+		}
+		// No prediction can gain an hour, so only an overtaken part moves.
+		require.Equal(t, []Assignment{{0, 0}, {1, 1}, {2, 1}, {3, 1}, {4, 1}}, s.Plan(now, time.Hour))
+		if test.isUrgent {
+			s.SetUrgent()
+		}
+		for _, part := range []int{2, 3, 4} {
+			require.Empty(t, s.Plan(now, time.Hour), name)
+			require.True(t, s.HandleAnswer(now, Assignment{part, 1}))
+		}
+		if test.arrivesBeforePlan {
+			require.True(t, s.HandleAnswer(now, Assignment{1, 1}))
+		}
+		require.Equal(t, test.expected, s.Plan(now, time.Hour), name)
+		require.Equal(t, !test.arrivesBeforePlan, s.HandleAnswer(now, Assignment{1, 1}), name)
+		require.False(t, s.HasAllAnswers())
+		require.True(t, s.HandleAnswer(now, Assignment{0, 0}))
+		require.True(t, s.HasAllAnswers())
+	}
+}
+
+func TestAnUrgentJobCoversADistantWorkersLastAnswer(t *testing.T) {
+	near, distant, start := NewProfile(1000), NewProfile(1000), time.Unix(1, 0)
+	distant.SetMinDelay(40 * time.Millisecond)
+	s := New(Config{Profiles: []*Profile{near, distant}, MaxRequestCount: 8})
+	s.AddPart(45)
+	s.AddPart(10)
+	require.Equal(t, []Assignment{{0, 0}, {1, 1}}, s.Plan(start, time.Millisecond))
+	s.Start(start)
+	now := start.Add(45 * time.Millisecond)
+	require.True(t, s.HandleAnswer(now, Assignment{0, 0}))
+	require.Empty(t, s.Plan(now, time.Millisecond), "the distant worker is predicted to answer first")
+	s.SetUrgent()
+	require.Equal(t, []Assignment{{1, 0}}, s.Plan(now, time.Millisecond))
+}
+
+func TestARequestAfterTheStartCostsADistantWorkerBothWays(t *testing.T) {
+	near, distant, now := NewProfile(1000), NewProfile(1000), time.Unix(1, 0)
+	distant.SetMinDelay(40 * time.Millisecond)
+	s := New(Config{Profiles: []*Profile{near, distant}, MaxRequestCount: 8})
+	s.Start(now)
+	s.SetUrgent()
+	for range 3 {
+		s.AddPart(60)
+	}
+	require.Equal(t, []Assignment{{0, 0}, {1, 0}, {2, 1}}, s.Plan(now, time.Millisecond))
+}

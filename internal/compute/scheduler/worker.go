@@ -13,6 +13,8 @@ type request struct {
 	queueTime time.Duration
 	// isMoved is set if the answer is now expected from another worker.
 	isMoved bool
+	// overtakenCount later requests of the worker have been answered.
+	overtakenCount int
 }
 
 // worker predicts when one worker answers its requests, which it is presumed to do in order.
