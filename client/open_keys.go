@@ -86,7 +86,7 @@ func (d *deriver) hasAllKeys() bool {
 func (d *deriver) handleRoundKey() error {
 	d.job.scheduler.Start(time.Now())
 	if d.opening.isUrgent() {
-		d.job.scheduler.SetOrdered()
+		d.job.scheduler.SetUrgent()
 	}
 	return nil
 }
