@@ -96,6 +96,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
+		ReadCPUTime: admission.ReadProcessCPUTime,
 	})
 	g.proofs = g.newProofSource()
 	g.metrics = newMetrics(g)

@@ -67,7 +67,9 @@ type Pool struct {
 	mutex     sync.Mutex
 	jobQueued sync.Cond
 	// queue holds the jobs that have tasks left to start, the most urgent first.
-	queue []*Job
+	queue        []*Job
+	runningCount int
+	throttle     throttle
 }
 
 // Job is a numbered set of tasks.
@@ -82,7 +84,13 @@ type Job struct {
 
 // New returns a pool of threadCount threads. Its owner calls Run.
 func New(threadCount int) *Pool {
-	p := &Pool{threadCount: threadCount}
+	return NewThrottled(threadCount, nil)
+}
+
+// NewThrottled returns a pool with one thread per core that leaves cores to the rest of the process while that is
+// busy. readCPUTime returns the cumulative CPU time of the process.
+func NewThrottled(coreCount int, readCPUTime func() time.Duration) *Pool {
+	p := &Pool{threadCount: coreCount, throttle: throttle{coreCount: coreCount, readCPUTime: readCPUTime}}
 	p.jobQueued.L = &p.mutex
 	return p
 }
@@ -121,7 +129,11 @@ func (p *Pool) runTasks(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for ctx.Err() == nil {
-		if len(p.queue) == 0 {
+		if len(p.queue) == 0 && p.runningCount == 0 {
+			p.throttle.recordIdle()
+		}
+		threadLimit := p.throttle.getThreadLimit()
+		if len(p.queue) == 0 || p.runningCount >= threadLimit {
 			p.jobQueued.Wait()
 			continue
 		}
@@ -133,9 +145,13 @@ func (p *Pool) runTasks(ctx context.Context) {
 		if isCancelled {
 			continue
 		}
+		if p.runningCount++; len(p.queue) > 0 && p.runningCount < threadLimit {
+			p.jobQueued.Signal() // The limit may have ended since StartJob woke the other threads.
+		}
 		p.mutex.Unlock()
 		job.runTask(index)
 		p.mutex.Lock()
+		p.runningCount--
 		if job.finishedCount++; job.finishedCount == job.taskCount {
 			close(job.done)
 		}
@@ -151,6 +167,7 @@ func (p *Pool) StartJob(ctx context.Context, priority Priority, taskCount int, r
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.throttle.recordBusy()
 	position, _ := slices.BinarySearchFunc(p.queue, job, func(a, b *Job) int { return a.priority.compare(b.priority) })
 	p.queue = slices.Insert(p.queue, position, job)
 	for range min(taskCount, p.threadCount) {

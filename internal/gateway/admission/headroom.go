@@ -17,6 +17,13 @@ const (
 	headroomSampleInterval = 50 * time.Millisecond
 )
 
+// ReadProcessCPUTime returns the user and system time of all threads.
+func ReadProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // cpuTimes holds cumulative seconds.
 type cpuTimes struct{ idle, process float64 }
 
@@ -28,9 +35,7 @@ func newCPUReader(coreCount int) func() cpuTimes {
 	files, _ := procfs.NewDefaultFS()
 	start := time.Now()
 	return func() (times cpuTimes) {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-		times.process = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+		times.process = ReadProcessCPUTime().Seconds()
 		if stat, err := files.Stat(); err == nil {
 			for _, cpu := range status.CpusAllowedList {
 				times.idle += stat.CPU[int64(cpu)].Idle + stat.CPU[int64(cpu)].Iowait

@@ -58,6 +58,8 @@ type Config struct {
 	FetchEntry  func(context.Context, network.Round) (*network.ScheduleEntry, error)
 	WorkerCount int
 	Logger      *slog.Logger
+	// ReadCPUTime, if set, returns the CPU time of the process, so that pairings leave cores to a heavy intake.
+	ReadCPUTime func() time.Duration
 }
 
 // Stats describes the load of a Service.
@@ -85,8 +87,9 @@ type Service struct {
 // NewService returns a Service. Its owner calls Run.
 func NewService(config Config) *Service {
 	return &Service{
-		Config: config, pool: keypool.New(config.WorkerCount), replayReads: semaphore.NewWeighted(replayReadCount),
-		roundAdded: make(chan struct{}, 1), rounds: map[network.Round]*roundState{},
+		Config: config, pool: keypool.NewThrottled(config.WorkerCount, config.ReadCPUTime),
+		replayReads: semaphore.NewWeighted(replayReadCount),
+		roundAdded:  make(chan struct{}, 1), rounds: map[network.Round]*roundState{},
 	}
 }
 
