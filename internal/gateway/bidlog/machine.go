@@ -25,6 +25,7 @@ type Machine struct {
 	window        idWindow
 	retirement    Retirement
 
+	ownAppends  ownAppends
 	traders     traderTable
 	incomplete  incompleteRounds
 	revocations revocationSet

@@ -2,10 +2,8 @@ package bidlog
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,13 +13,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/network"
-)
-
-// An item of commandAppend is: y coordinate of U, size (2), sealed bid. Every byte of it is written to the
-// Raft log of each gateway, so the bid hash and the x coordinate are derived instead.
-const (
-	coordinateSize   = pointSize / 2
-	appendPrefixSize = coordinateSize + 2
 )
 
 // verdictCheckAgain means that the bid's ID may have been stored since it was found absent. Submit never returns it.
@@ -90,7 +81,9 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	if len(proposed) == 0 {
 		return nil
 	}
-	result, err := l.group.Propose(ctx, encodeAppend(proposed))
+	command, forget := l.machine.ownAppends.encodeCommand(proposed)
+	defer forget()
+	result, err := l.group.Propose(ctx, command)
 	if err != nil {
 		return err
 	}
@@ -105,49 +98,8 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	return nil
 }
 
-func encodeAppend(submissions []*Submission) []byte {
-	size, sequence := 1+8, uint64(math.MaxUint64)
-	for _, submission := range submissions {
-		size, sequence = size+appendPrefixSize+len(submission.Sealed.Bytes()), min(sequence, submission.absence.sequence)
-	}
-	command := appendUint64(append(make([]byte, 0, size), commandAppend), sequence)
-	for _, submission := range submissions {
-		sealed := submission.Sealed.Bytes()
-		command = append(command, submission.Point[coordinateSize:]...)
-		command = append(binary.BigEndian.AppendUint16(command, uint16(len(sealed))), sealed...)
-	}
-	return command
-}
-
-type appendItem struct {
-	sealed     *bid.Sealed
-	coordinate []byte
-}
-
-// decodeAppend returns no items if body is malformed.
-func decodeAppend(body []byte) (absentSequence uint64, items []appendItem) {
-	if len(body) < 8 {
-		return 0, nil
-	}
-	for rest := body[8:]; len(rest) > 0; {
-		if len(rest) < appendPrefixSize {
-			return 0, nil
-		}
-		end := appendPrefixSize + int(binary.BigEndian.Uint16(rest[coordinateSize:]))
-		if end > len(rest) {
-			return 0, nil
-		}
-		sealed, err := bid.Parse(rest[appendPrefixSize:end])
-		if err != nil || !isStorable(sealed.Round) {
-			return 0, nil
-		}
-		items, rest = append(items, appendItem{sealed, rest[:coordinateSize]}), rest[end:]
-	}
-	return binary.BigEndian.Uint64(body), items
-}
-
 func (m *Machine) applyAppend(batch *pebble.Batch, body []byte) ([]byte, error) {
-	absentSequence, items := decodeAppend(body)
+	absentSequence, items := m.ownAppends.decodeCommand(body)
 	if len(items) == 0 || m.progress.Format == LegacyFormat {
 		return nil, nil
 	}
