@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -205,6 +206,10 @@ func (r *runner) prepareClients(ctx context.Context, loads []marketLoad) (err er
 	}
 	r.start = r.recorders[0].history.GetTriggerTime(startRound)
 	r.timeline.start = r.start
+	if r.timeline.cluster == nil {
+		// Faults on a running network are injected from outside, and have to be timed by this.
+		slog.Info("the load is scheduled", "start_round", startRound, "start_time", genesis.GetTriggerTime(startRound))
+	}
 	return nil
 }
 
