@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -89,8 +88,11 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 func ReserveCores() { keypool.ReserveCores() }
 
 func (c *Client) startKeyPool() *keypool.Pool {
-	pool := keypool.New(keypool.CountClientThreads())
-	c.tasks.Go(func() { pool.Run(c.lifetime, slog.New(slog.DiscardHandler)) })
+	pool, release := keypool.AcquireClientPool()
+	c.tasks.Go(func() {
+		<-c.lifetime.Done()
+		release()
+	})
 	return pool
 }
 
