@@ -51,6 +51,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [gateway-refusals](gateway-refusals.md) | Refusals that are true at any gateway | |
 | [intake-speed](intake-speed.md) | Batching probes, signature checks and receipts | |
 | [overload](overload.md) | Shedding load, and limits on bytes | |
+| [intake-beside-pairings](intake-beside-pairings.md) | The acknowledgement tail at 90,000 bids/s, and after a start | |
 | [trader-changes](trader-changes.md) | Enrolments that arrive late | |
 | [gateway-latency](gateway-latency.md) | Thread priorities and message counts at a gateway | In part: the SDK's stripes, by [opening-scheduler](opening-scheduler.md) |
 
