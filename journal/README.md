@@ -137,6 +137,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [markets](markets.md) | Independent groups of gateways | |
+| [market-isolation](market-isolation.md) | Sixteen markets in one client process, and one market's faults as seen by another | |
 | [scenarios-with-markets](scenarios-with-markets.md) | Checking several markets in one scenario | |
 
 ## Clients
