@@ -115,7 +115,8 @@ func (m *Machine) announceValue(state *roundState, value Value) {
 		recipients = committee.members
 	}
 	for _, target := range recipients {
-		if target.connected {
+		// A backlog's bids open only after its releases, so hundreds of gateways need not get each key twice.
+		if target.connected && !(target.isInNamedMarket && value.Stage == StageKey) {
 			target.sendValue(value)
 		}
 	}

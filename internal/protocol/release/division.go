@@ -16,9 +16,9 @@ import (
 const (
 	// largeBacklog is the number of confirmed rounds from which new rounds are divided too.
 	largeBacklog = 64
-	// eagerRanks members request a round's shares at once. A stall doubles the
-	// number, at most once per escalationDelay.
-	eagerRanks      = 4
+	// One member requests a round's shares, because each further one costs as many packets again. After a stall
+	// escalatedRanks members do, and each further stall doubles that number, at most once per escalationDelay.
+	escalatedRanks  = 8
 	escalationDelay = 500 * time.Millisecond
 	// Members produce their shares oldest first, so a long run of rounds without a value points to a slow
 	// member and not to bad combiners. More requests would only slow it further.
@@ -112,11 +112,14 @@ func (m *Machine) mayCombine(now time.Time, state *roundState, progress *stageSt
 	return progress.overdue
 }
 
-// requestDivided requests the shares of a backlog's round if the node's rank has
-// been reached. Otherwise it asks one member, which may already have the value.
+// requestDivided requests the shares of a backlog's round if the node's rank has been reached.
+// Otherwise it waits for a stall, and then asks one member, which may already have the value.
 func (m *Machine) requestDivided(state *roundState) {
-	members := state.committee.members
-	if state.rank < eagerRanks<<min(state.requestCount, 10) && (state.committee.isMember || state.requestCount > 0) {
+	members, stallCount := state.committee.members, state.requestCount
+	if state.rank > 0 && stallCount == 0 {
+		return
+	}
+	if state.rank == 0 || state.rank < escalatedRanks<<min(stallCount-1, 10) {
 		m.requestFromAll(state)
 		return
 	}

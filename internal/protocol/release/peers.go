@@ -111,7 +111,7 @@ func (m *Machine) HandleConnect(identity network.Identity) {
 	target := m.getPeer(identity)
 	target.connected, target.isInNamedMarket = true, m.config.IsInNamedMarket(identity)
 	target.getOutbox()
-	m.repeatRequests(target)
+	m.repeatLostItems(target)
 }
 
 // HandleDisconnect reports that the connection to a peer has failed.

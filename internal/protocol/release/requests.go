@@ -66,10 +66,17 @@ func (m *Machine) requestFromMember(state *roundState, index network.KeyperIndex
 	}
 }
 
-// repeatRequests sends a reconnected member the requests that it may have lost.
-func (m *Machine) repeatRequests(member *peer) {
+// repeatLostItems sends a reconnected member the requests and the backlog's keys that it may have lost.
+func (m *Machine) repeatLostItems(member *peer) {
 	for _, state := range m.rounds {
-		if index, isMember := state.committee.indexes[member.identity]; isMember && state.confirmed && state.requestedAll {
+		if !state.requestedAll {
+			continue
+		}
+		index, isMember := state.committee.indexes[member.identity]
+		if isMember && state.divided && state.key != nil {
+			member.sendValue(Value{Round: state.round, Stage: StageKey, Key: *state.key})
+		}
+		if isMember && state.confirmed {
 			m.requestFromMember(state, index)
 		}
 	}
