@@ -38,8 +38,10 @@ const (
 	// maxLiveStep is the largest advance of the trigger that counts as live
 	// operation. After a larger one, the rounds may be finished elsewhere.
 	maxLiveStep = 4
-	// backlogFlushInterval is the longest that a message waits for a pass over a large backlog.
-	backlogFlushInterval = 5 * time.Millisecond
+	// A message waits for a pass over a large backlog for up to flushDelayPerRound times its size, or minFlushDelay.
+	// A pass takes about 0.5 µs a round, so that limits passes to a twentieth of a core.
+	minFlushDelay      = 5 * time.Millisecond
+	flushDelayPerRound = 10 * time.Microsecond
 )
 
 // Config holds the fixed inputs of a Machine.
@@ -230,7 +232,8 @@ func (m *Machine) HandleDamage(rounds roundset.Set) {
 // Flush advances every round and returns the accumulated output.
 func (m *Machine) Flush(now time.Time) Output {
 	// A pass costs time for each round, so in a backlog several messages share one.
-	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(backlogFlushInterval)) {
+	delay := max(minFlushDelay, time.Duration(len(m.rounds))*flushDelayPerRound)
+	if len(m.rounds) >= largeBacklog && !m.hasUrgentEvent && !m.isDue(now, m.flushedAt.Add(delay)) {
 		deadline := m.output.Deadline
 		m.output.Deadline = time.Time{}
 		return Output{Deadline: deadline}
