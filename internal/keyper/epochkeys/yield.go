@@ -27,7 +27,8 @@ func GetQuietDelay(period, sinceTrigger time.Duration) time.Duration {
 }
 
 func (m *Manager) yieldToRelease(ctx context.Context) {
-	m.config.Releases.YieldToBacklog(ctx)
+	// This comes last, because a backlog may begin to advance during the other waits, as it does after a start.
+	defer m.config.Releases.YieldToBacklog(ctx)
 	_, receivedAt := m.config.Schedule.GetTrigger()
 	if delay := GetQuietDelay(m.config.Chain.Genesis.GetPeriod(), time.Since(receivedAt)); delay > 0 {
 		wakeup.Sleep(ctx, delay)

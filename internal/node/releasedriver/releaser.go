@@ -81,8 +81,8 @@ func New(config Config) (*Releaser, error) {
 			return found
 		},
 		IsInNamedMarket: r.isInNamedMarket,
-		// Two workers at least, so that a job in an fsync does not stop the combining.
-		WorkerCount: max(runtime.GOMAXPROCS(0), 2),
+		// Jobs that share a core would undo the machine's order, which puts first what other nodes wait for.
+		WorkerCount: runtime.GOMAXPROCS(0),
 		Seed:        rand.Uint64(),
 	})
 	r.machine.HandleSchedule(source.GetScheduledRange())

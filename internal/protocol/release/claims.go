@@ -10,7 +10,7 @@ import (
 const (
 	maxClaimBatch = 256
 	// partialBatchInterval separates the smaller batches of a large backlog.
-	partialBatchInterval = 25 * time.Millisecond
+	partialBatchInterval = 50 * time.Millisecond
 	// claimPenalty is how long a peer's combined values are ignored after an
 	// invalid one. Its shares still count, so this never blocks a round.
 	claimPenalty = time.Minute
@@ -146,7 +146,8 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 		}
 		claims[index], items[index] = chosen, item
 	}
-	isBackground := len(batch) > 1 && batch[0].isReleaseDeferrable()
+	// A low priority for the only worker would delay every later job too.
+	isBackground := m.config.WorkerCount > 1 && len(batch) > 1 && batch[0].isReleaseDeferrable()
 	job := m.startJob(func() { verifyAll(m.config.Backend, items) }, func(now time.Time) {
 		for index, state := range batch {
 			state.verifyingClaim = false

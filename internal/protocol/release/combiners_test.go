@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -120,11 +122,12 @@ func TestRequestsBeforeTheFirstTriggerNeedNoRepeat(t *testing.T) {
 		}
 		return time.Millisecond
 	}
+	requestCount := countKeyShareRequests(cluster.Nodes[:2], returning)
 	returning.Start()
 	cluster.Run(40 * time.Millisecond)
-	if count := returning.Machine.GetStatus().TrackedRounds; count != 100 || returning.SentShareCount > 0 {
-		t.Fatalf("before its first trigger the keyper kept %d rounds and sent %d shares", count, returning.SentShareCount)
-	}
+	require.Greater(t, *requestCount, 40)
+	require.Equal(t, *requestCount, returning.Machine.GetStatus().TrackedRounds)
+	require.Zero(t, returning.SentShareCount)
 	cluster.Run(800 * time.Millisecond)
 	cluster.RequireReleased(cluster.Nodes[:3], 100)
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// largeBacklog is the number of confirmed rounds from which new rounds are divided too.
 	largeBacklog = 64
+	// blockRounds consecutive rounds have one combiner, so their shares fill a packet and the kernel's lanes.
+	blockRounds = 8
 	// One member requests a round's shares, because each further one costs as many packets again. After a stall
 	// escalatedRanks members do, and each further stall doubles that number, at most once per escalationDelay.
 	escalatedRanks  = 8
@@ -56,7 +58,7 @@ func (q *queuePositions) addRound(state *roundState) int {
 // members and moves few of them when nodes disagree about that set.
 func (m *Machine) divideRound(now time.Time, state *roundState) {
 	computeScore := func(index int) uint64 {
-		return rand.NewPCG(uint64(state.round), uint64(index)*0x9e3779b97f4a7c15).Uint64()
+		return rand.NewPCG(uint64(state.round/blockRounds), uint64(index)*0x9e3779b97f4a7c15).Uint64()
 	}
 	state.divided, state.rank, state.requestAt, state.requestCount = true, len(state.committee.members), now, 0
 	if state.committee.isMember {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -23,6 +25,15 @@ func TestRequestsBeforeTheScheduleNeedNoRepeat(t *testing.T) {
 			return cluster.GetEntry(round)
 		}, 1, initialLastRound)
 		returning.SetTrigger(cluster.Trigger)
+		requestCount, keyShareCount := countKeyShareRequests(cluster.Nodes[:2], returning), 0
+		returning.EditMessage = func(message *release.Message) *release.Message {
+			for _, share := range message.Shares {
+				if share.Stage == release.StageKey {
+					keyShareCount++
+				}
+			}
+			return message
+		}
 		for _, peer := range cluster.Nodes[:2] {
 			returning.After(0, func() { returning.Machine.HandleConnect(peer.Identity) })
 			peer.After(0, func() { peer.Machine.HandleConnect(returning.Identity) })
@@ -30,10 +41,26 @@ func TestRequestsBeforeTheScheduleNeedNoRepeat(t *testing.T) {
 		returning.After(20*time.Millisecond, func() { hasEntries = true; returning.SetSchedule(1, 1000) })
 		// The peers repeat a request after 250 ms at the earliest.
 		cluster.Run(200 * time.Millisecond)
-		if count := returning.SentShareCount; count < 200 {
-			t.Errorf("%s: the keyper sent %d shares, expected 100 key shares to each of 2 peers", name, count)
+		require.Greater(t, *requestCount, 40, name)
+		require.Equal(t, *requestCount, keyShareCount, name)
+	}
+}
+
+// countKeyShareRequests counts the requests for key shares that senders address to recipient from now on.
+func countKeyShareRequests(senders []*releasetest.Node, recipient *releasetest.Node) *int {
+	count := new(0)
+	for _, sender := range senders {
+		sender.OnOutput = func(output *release.Output) {
+			for _, envelope := range output.Messages {
+				for _, request := range envelope.Message.Requests {
+					if envelope.To == recipient.Identity && request.Stage == release.StageKey {
+						*count++
+					}
+				}
+			}
 		}
 	}
+	return count
 }
 
 // countBackgroundJobs counts the background jobs that node starts while it lacks round.
