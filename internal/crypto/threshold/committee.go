@@ -120,6 +120,29 @@ func (c *Committee) VerifyBatch(messages []*Message, signatures []Signature) boo
 	return VerifyPoint(&c.publicKey, &Message{mapped: messageSum}, &signatureSum)
 }
 
+// VerifyBatchWithShares is VerifyBatch without the messages, for the holder of secret. shares[i] must be
+// secret's own share on the message of signatures[i], from a source that the caller trusts.
+//
+// With the epoch's secret s and the secret share x, a valid signature is s/x times that share.
+func (c *Committee) VerifyBatchWithShares(secret *SecretShare, shares []*Share, signatures []Signature) bool {
+	if len(shares) != len(signatures) || len(shares) == 0 {
+		return false
+	}
+	sharePoints, signaturePoints := make([]bls12381.G2Affine, len(shares)), make([]bls12381.G2Affine, len(shares))
+	for i, share := range shares {
+		point, err := curve.ParseUncompressedG2((*[ShareSize]byte)(share))
+		if err != nil {
+			return false
+		}
+		sharePoints[i], signaturePoints[i] = point, signatures[i].point
+	}
+	shareSum, signatureSum := curve.SumRandomMultiples(sharePoints, signaturePoints)
+	ownKey := curve.MultiplySecretGenerator(secret.scalar)
+	valid, err := bls12381.PairingCheck(
+		[]bls12381.G1Affine{c.publicKey, *ownKey.Neg(&ownKey)}, []bls12381.G2Affine{shareSum, signatureSum})
+	return err == nil && valid
+}
+
 // VerifyPoint reports whether e(key, message) = e(G1, signature), for subgroup points.
 func VerifyPoint(key *bls12381.G1Affine, message *Message, signature *bls12381.G2Affine) bool {
 	_, _, generator, _ := bls12381.Generators()

@@ -51,7 +51,9 @@ type curveStatement struct {
 	epoch    network.Epoch
 	preimage threshold.Preimage
 	// message is nil until a job has hashed preimage.
-	message      atomic.Pointer[threshold.Message]
+	message atomic.Pointer[threshold.Message]
+	// ownShare is the node's key share once a job has read it from the store. No received share is ever put here.
+	ownShare     atomic.Pointer[Share]
 	getCommittee func() (*threshold.Committee, error)
 }
 
@@ -95,14 +97,19 @@ func (b *CurveBackend) hashStatements(statements ...Statement) []*threshold.Mess
 	return messages
 }
 
-// LoadKeyShares implements Backend. The statements keep the hashes for the keys' verification.
+// LoadKeyShares implements Backend. The statements keep the shares and any hashes for the keys' verification.
 func (b *CurveBackend) LoadKeyShares(entries []*network.ScheduleEntry, first network.Round, statements []Statement, compute bool) []*Share {
-	if !compute {
-		return b.secrets.LoadKeyShares(entries, first, nil)
+	var hashRounds HashRoundsFunc
+	if compute {
+		hashRounds = func(round network.Round, count int) []*threshold.Message {
+			return b.hashStatements(statements[round-first:][:count]...)
+		}
 	}
-	return b.secrets.LoadKeyShares(entries, first, func(round network.Round, count int) []*threshold.Message {
-		return b.hashStatements(statements[round-first:][:count]...)
-	})
+	shares := b.secrets.LoadKeyShares(entries, first, hashRounds)
+	for index, share := range shares {
+		statements[index].(*curveStatement).ownShare.Store(share)
+	}
+	return shares
 }
 
 // Verify implements Backend.
@@ -117,11 +124,32 @@ func (b *CurveBackend) verifySignatures(statements []Statement, signatures []thr
 		return false
 	}
 	b.Counts.Verify.Add(uint64(len(signatures)))
+	// A failure is checked again with the hashes, so that a wrong saved share cannot discredit a valid key.
+	if b.verifyWithOwnShares(committee, statements, signatures) {
+		return true
+	}
 	messages := b.hashStatements(statements...)
 	if len(signatures) == 1 {
 		return committee.Verify(messages[0], signatures[0])
 	}
 	return committee.VerifyBatch(messages, signatures)
+}
+
+// verifyWithOwnShares reports whether the node's key shares prove signatures valid, which saves hashing their rounds.
+func (b *CurveBackend) verifyWithOwnShares(committee *threshold.Committee, statements []Statement, signatures []threshold.Signature) bool {
+	shares, lacksHash := make([]*Share, len(statements)), false
+	for index := range statements {
+		statement := statements[index].(*curveStatement)
+		if shares[index] = statement.ownShare.Load(); shares[index] == nil {
+			return false
+		}
+		lacksHash = lacksHash || statement.message.Load() == nil
+	}
+	if !lacksHash {
+		return false
+	}
+	secret, found := b.secrets.GetSecretShare(statements[0].(*curveStatement).epoch)
+	return found && committee.VerifyBatchWithShares(secret, shares, signatures)
 }
 
 // Prepare implements Backend.

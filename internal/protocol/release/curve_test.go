@@ -1,7 +1,11 @@
 package release_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
@@ -39,6 +43,81 @@ func TestCurveBackendAcceptsOnlyRightValues(t *testing.T) {
 	for _, values := range [][]network.G2{{expected.Signature, expected.Key}, {expected.Key, other.Signature}, {other.Key}, {{0xc0}}} {
 		if backend.Verify(statements[:len(values)], values) {
 			t.Errorf("accepted %s", values)
+		}
+	}
+}
+
+// savedShares is the release.Secrets of a keyper that has saved shares, from round 1.
+type savedShares struct {
+	secret *threshold.SecretShare
+	shares []*release.Share
+}
+
+func (s savedShares) GetSecretShare(network.Epoch) (*threshold.SecretShare, bool) {
+	return s.secret, true
+}
+
+func (s savedShares) LoadKeyShares([]*network.ScheduleEntry, network.Round, release.HashRoundsFunc) []*release.Share {
+	return s.shares
+}
+
+// saveShares returns keyper 0's shares of the first roundCount rounds, and the keys of those rounds.
+func saveShares(epoch *networktest.Epoch, roundCount int) (saved savedShares, keys []network.G2) {
+	saved.secret = epoch.SecretShares[0]
+	for index, share := range saved.secret.SignAll(threshold.HashRounds(1, roundCount)) {
+		saved.shares, keys = append(saved.shares, &share), append(keys, epoch.ComputeRelease(network.Round(index+1)).Key)
+	}
+	return saved, keys
+}
+
+// verifyAfterLoad verifies keys on a new backend that has loaded saved.
+func verifyAfterLoad(chain *network.Chain, epoch *networktest.Epoch, saved savedShares, keys []network.G2) (isValid bool, hashCount uint64) {
+	backend := release.NewCurveBackend(chain, saved)
+	statements := make([]release.Statement, len(keys))
+	for index := range statements {
+		statements[index] = backend.NewStatement(epoch.Verified, network.Round(index+1), nil)
+	}
+	backend.LoadKeyShares(nil, 1, statements, false)
+	isValid = backend.Verify(statements, keys)
+	return isValid, backend.Counts.Hash.Load()
+}
+
+func TestSavedSharesReplaceHashesAndAcceptOnlyRightKeys(t *testing.T) {
+	t.Parallel()
+	fixture := networktest.New(t, networktest.Options{})
+	epoch := fixture.GetEpoch(1)
+	for _, roundCount := range []int{1, 2, 41} {
+		saved, keys := saveShares(epoch, roundCount)
+		isValid, hashCount := verifyAfterLoad(fixture.Chain, epoch, saved, keys)
+		require.True(t, isValid)
+		require.Zero(t, hashCount)
+
+		for _, index := range []int{0, roundCount / 2, roundCount - 1} {
+			wrongKeys := slices.Clone(keys)
+			wrongKeys[index] = epoch.ComputeRelease(100).Key
+			isValid, _ = verifyAfterLoad(fixture.Chain, epoch, saved, wrongKeys)
+			require.False(t, isValid, "key %d of %d is that of another round", index, roundCount)
+		}
+		for _, wrongShare := range []*release.Share{nil, {1}, new(saved.secret.Sign(threshold.HashRound(100)))} {
+			saved.shares[0] = wrongShare
+			isValid, _ = verifyAfterLoad(fixture.Chain, epoch, saved, keys)
+			require.True(t, isValid, "a missing or wrong saved share made %d valid keys fail", roundCount)
+		}
+	}
+}
+
+// BenchmarkVerifyKeys times a keyper's verification of a backlog's keys.
+func BenchmarkVerifyKeys(b *testing.B) {
+	fixture := networktest.New(b, networktest.Options{})
+	epoch := fixture.GetEpoch(1)
+	saved, keys := saveShares(epoch, 1024)
+	for _, keyCount := range []int{256, 512, 1024} {
+		for _, shareCount := range []int{0, keyCount} {
+			b.Run(fmt.Sprintf("%d-keys-%d-shares", keyCount, shareCount), func(b *testing.B) {
+				for b.Loop() {
+					verifyAfterLoad(fixture.Chain, epoch, savedShares{saved.secret, saved.shares[:shareCount]}, keys[:keyCount])
+				}
+			})
 		}
 	}
 }
