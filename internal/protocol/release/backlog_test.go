@@ -1,12 +1,15 @@
 package release_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release/releasetest"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // startBacklog runs cluster with all but its first runningCount keypers stopped, and then makes roundCount rounds due.
@@ -44,4 +47,58 @@ func TestLiarsInABacklogCostFewSingleChecks(t *testing.T) {
 		require.NotZero(t, node.Machine.GetStatus().InvalidItems)
 		require.Less(t, node.Model.Counts.VerifyShare, roundCount/10)
 	}
+}
+
+// newOneCoreCluster returns 16 keypers with a threshold of 11, followed by a gateway of a named market.
+func newOneCoreCluster(t *testing.T) *releasetest.Cluster {
+	return releasetest.NewCluster(t, releasetest.Options{
+		NodeCount: 17, MarketGatewayCount: 1, WorkerCount: 1, EpochRounds: 3600, Period: time.Second, Seed: 1,
+		GetCommittee: func(network.Epoch) (uint64, int, int, int) { return 0, 0, 16, 11 },
+	})
+}
+
+func TestEachShareOfABacklogIsSentAboutOnce(t *testing.T) {
+	t.Parallel()
+	const roundCount = 600
+	cluster := newOneCoreCluster(t)
+	startBacklog(cluster, 11, roundCount)
+	last, gateway := cluster.Trigger, cluster.Nodes[16]
+	cluster.Run(3 * time.Second)
+	cluster.RequireReleased(append(cluster.Nodes[:11:11], gateway), last)
+	for _, keyper := range cluster.Nodes[:11] {
+		require.InEpsilon(t, 2*roundCount, keyper.SentShareCount, 0.25)
+	}
+	require.Less(t, countRequests(gateway), roundCount/10)
+}
+
+func TestOneWorkerFinishesABacklogDespiteSilentCombiners(t *testing.T) {
+	t.Parallel()
+	cluster := newOneCoreCluster(t)
+	startBacklog(cluster, 16, 600)
+	for _, silent := range cluster.Nodes[:5] {
+		silent.EditMessage = withholdValues
+	}
+	last := cluster.Trigger
+	cluster.Run(3 * time.Second)
+	cluster.RequireReleased(cluster.Nodes[5:], last)
+}
+
+func TestKeyperThatRestartsInABacklogGetsItsKeysWithoutAStall(t *testing.T) {
+	t.Parallel()
+	cluster := newOneCoreCluster(t)
+	startBacklog(cluster, 11, 600)
+	restarting := cluster.Nodes[0]
+	restarting.EditMessage = func(message *release.Message) *release.Message {
+		message.Shares = slices.DeleteFunc(message.Shares, func(share release.RoundShare) bool {
+			return share.Stage == release.StageSignature
+		})
+		return message
+	}
+	cluster.Run(450 * time.Millisecond)
+	restarting.Stop(true)
+	keyCount := 0
+	restarting.EditMessage, restarting.OnOutput = nil, func(output *release.Output) { keyCount += len(output.Keys) }
+	restarting.Start()
+	cluster.Run(600 * time.Millisecond)
+	require.GreaterOrEqual(t, keyCount, 600)
 }

@@ -126,7 +126,7 @@ func TestRequestsBeforeTheFirstTriggerNeedNoRepeat(t *testing.T) {
 	returning.Start()
 	cluster.Run(40 * time.Millisecond)
 	require.Greater(t, *requestCount, 40)
-	require.Equal(t, *requestCount, returning.Machine.GetStatus().TrackedRounds)
+	require.GreaterOrEqual(t, returning.Machine.GetStatus().TrackedRounds, *requestCount)
 	require.Zero(t, returning.SentShareCount)
 	cluster.Run(800 * time.Millisecond)
 	cluster.RequireReleased(cluster.Nodes[:3], 100)

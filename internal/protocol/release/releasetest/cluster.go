@@ -25,6 +25,8 @@ type Options struct {
 	EpochRounds  network.Round
 	Period       time.Duration
 	Seed         uint64
+	// WorkerCount is that of each machine; 0 means two.
+	WorkerCount int
 	// External is nil unless the caller supplies the rest of the network.
 	External *External
 }

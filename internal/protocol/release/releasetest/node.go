@@ -1,6 +1,7 @@
 package releasetest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,8 +69,8 @@ func (n *Node) StartMachine(backend release.Backend, getEntry func(network.Round
 	c := n.cluster
 	n.trigger, n.knownKeys, n.deadline = 0, nil, time.Time{}
 	n.Machine = release.New(release.Config{
-		Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk, WorkerCount: 2,
-		Seed: c.Random.Uint64(),
+		Self: n.Identity, Genesis: c.genesis, Backend: backend, GetEntry: getEntry, Held: n.Disk,
+		WorkerCount: cmp.Or(c.options.WorkerCount, 2), Seed: c.Random.Uint64(),
 		IsGateway: func(identity network.Identity) bool {
 			end := len(c.Nodes) - c.options.MarketGatewayCount
 			return slices.Contains(c.Nodes[end-c.options.GatewayCount:end], c.nodesByIdentity[identity])
