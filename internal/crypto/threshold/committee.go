@@ -85,6 +85,9 @@ func (c *Committee) CombineAll(indexes []network.KeyperIndex, shareLists [][]Sha
 	return signatures, nil
 }
 
+// Prepare makes a later Verify of message faster.
+func (c *Committee) Prepare(message *Message) { message.Prepare(&c.publicKey) }
+
 // Verify reports whether signature is the epoch's signature on message.
 func (c *Committee) Verify(message *Message, signature Signature) bool {
 	return VerifyPoint(&c.publicKey, message, &signature.point)
@@ -146,6 +149,11 @@ func (c *Committee) VerifyBatchWithShares(secret *SecretShare, shares []*Share, 
 // VerifyPoint reports whether e(key, message) = e(G1, signature), for subgroup points.
 func VerifyPoint(key *bls12381.G1Affine, message *Message, signature *bls12381.G2Affine) bool {
 	_, _, generator, _ := bls12381.Generators()
-	valid, err := bls12381.PairingCheck([]bls12381.G1Affine{*key, *generator.Neg(&generator)}, []bls12381.G2Affine{message.GetPoint(), *signature})
+	generator.Neg(&generator)
+	if prepared := message.millerLoop.Load(); prepared != nil && prepared.key == *key {
+		product := bls12381.FinalExponentiation(new(runMillerLoop(&generator, signature)), &prepared.value)
+		return product.IsOne()
+	}
+	valid, err := bls12381.PairingCheck([]bls12381.G1Affine{*key, generator}, []bls12381.G2Affine{message.GetPoint(), *signature})
 	return err == nil && valid
 }

@@ -3,8 +3,7 @@
 //
 // Any threshold of valid shares combines to the same bytes. Shares travel
 // uncompressed and are only checked to be on the curve; the subgroup check and
-// the pairing run once, on the combined value. The package performs no I/O and
-// starts no goroutine.
+// the pairing run once, on the combined value. The package performs no I/O.
 package threshold
 
 import (
@@ -39,6 +38,25 @@ type Message struct {
 	// mapped is the hash before its cofactor is cleared, which is all that VerifyBatch needs.
 	mapped bls12381.G2Affine
 	point  atomic.Pointer[bls12381.G2Affine]
+	// millerLoop is nil until Prepare has run.
+	millerLoop atomic.Pointer[millerLoop]
+}
+
+// millerLoop is the pairing of key with a message, before its final exponentiation.
+type millerLoop struct {
+	key   bls12381.G1Affine
+	value bls12381.GT
+}
+
+// Prepare does the part of a verification under key that needs no signature, which is about a third of it.
+func (m *Message) Prepare(key *bls12381.G1Affine) {
+	m.millerLoop.Store(&millerLoop{*key, runMillerLoop(key, new(m.GetPoint()))})
+}
+
+func runMillerLoop(left *bls12381.G1Affine, right *bls12381.G2Affine) bls12381.GT {
+	// MillerLoop fails only for lists that are empty or differ in length.
+	value, _ := bls12381.MillerLoop([]bls12381.G1Affine{*left}, []bls12381.G2Affine{*right})
+	return value
 }
 
 // Preimage is a message before it is hashed.

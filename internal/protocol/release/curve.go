@@ -154,8 +154,10 @@ func (b *CurveBackend) verifyWithOwnShares(committee *threshold.Committee, state
 
 // Prepare implements Backend.
 func (b *CurveBackend) Prepare(statement Statement) {
-	b.hashStatements(statement)[0].GetPoint()
-	_, _ = statement.(*curveStatement).getCommittee() // The methods that need the committee report its error.
+	// The methods that need the committee report its error.
+	if committee, err := statement.(*curveStatement).getCommittee(); err == nil {
+		committee.Prepare(b.hashStatements(statement)[0])
+	}
 }
 
 // Sign implements Backend.

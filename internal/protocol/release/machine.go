@@ -256,6 +256,7 @@ func (m *Machine) Flush(now time.Time) Output {
 		if !state.isOwnBacklogRound() {
 			m.combineShares(now, state)
 		}
+		m.prepareRelease(state)
 		m.pushToSkipped(now, state)
 		m.requestShares(now, state, queue.addRound(state))
 	}

@@ -16,6 +16,8 @@ type roundState struct {
 	stages    [stageCount]stageState
 	// key is nil until it has been verified.
 	key *network.G2
+	// isReleasePrepared is set once a job has been started for Backend.Prepare of the release.
+	isReleasePrepared bool
 	// finished tells a job's result that the round has left Machine.rounds.
 	finished bool
 
@@ -165,9 +167,20 @@ func (m *Machine) prepareNextRound(now time.Time) {
 	}
 	m.preparedRound = m.trigger + 1
 	if state := m.createRound(m.preparedRound); state != nil {
-		statement := state.stages[StageKey].statement
-		m.startJob(func() { m.config.Backend.Prepare(statement) }, func(time.Time) {})
+		m.startPrepare(state.stages[StageKey].statement)
 	}
+}
+
+// prepareRelease lets an observer hash a live round's release while the members sign it.
+func (m *Machine) prepareRelease(state *roundState) {
+	if state.key != nil && !state.isReleasePrepared && !state.divided && !state.committee.isMember && m.hasIdleWorker() {
+		state.isReleasePrepared = true
+		m.startPrepare(state.stages[StageSignature].statement)
+	}
+}
+
+func (m *Machine) startPrepare(statement Statement) {
+	m.startJob(func() { m.config.Backend.Prepare(statement) }, func(time.Time) {})
 }
 
 // admitRound is createRound on behalf of a peer, within the memory bounds.
