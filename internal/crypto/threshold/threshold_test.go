@@ -80,6 +80,18 @@ func (s *sharing) signRounds(count int) (messages []*Message, signatures []Signa
 	return messages, signatures
 }
 
+func TestPreparedMessageAcceptsOnlyItsSignature(t *testing.T) {
+	s, other := newSharing(t, 4, 3), newSharing(t, 4, 3)
+	messages, signatures := s.signRounds(2)
+	s.committee.Prepare(messages[0])
+	require.True(t, s.committee.Verify(messages[0], signatures[0]))
+	require.False(t, s.committee.Verify(messages[0], signatures[1]))
+	require.False(t, s.committee.Verify(messages[0], Signature{}))
+	// The prepared value belongs to one key.
+	require.False(t, other.committee.Verify(messages[0], signatures[0]))
+	require.True(t, s.committee.VerifyShare(messages[0], 1, s.shares[1].Sign(messages[0])))
+}
+
 func TestOneShareBelowTheThresholdFails(t *testing.T) {
 	s, message := newSharing(t, 64, 43), HashRound(1)
 	indexes, shares := s.signSubset(newRandom(), message, 42)

@@ -94,11 +94,25 @@ func TestKeyperThatRestartsInABacklogGetsItsKeysWithoutAStall(t *testing.T) {
 		})
 		return message
 	}
-	cluster.Run(450 * time.Millisecond)
+	cluster.Run(1200 * time.Millisecond)
 	restarting.Stop(true)
-	keyCount := 0
-	restarting.EditMessage, restarting.OnOutput = nil, func(output *release.Output) { keyCount += len(output.Keys) }
+	restarting.EditMessage = nil
+	sentKeys := map[network.Round]bool{}
+	for _, peer := range cluster.Nodes[1:11] {
+		peer.OnOutput = func(output *release.Output) {
+			for _, envelope := range output.Messages {
+				for _, value := range envelope.Message.Values {
+					if envelope.To == restarting.Identity {
+						sentKeys[value.Round] = true
+					}
+				}
+			}
+		}
+	}
 	restarting.Start()
-	cluster.Run(600 * time.Millisecond)
-	require.GreaterOrEqual(t, keyCount, 600)
+	last := cluster.Trigger
+	cluster.Run(100 * time.Millisecond)
+	require.GreaterOrEqual(t, len(sentKeys), 600)
+	cluster.Run(2900 * time.Millisecond)
+	cluster.RequireReleased(cluster.Nodes[:11], last)
 }

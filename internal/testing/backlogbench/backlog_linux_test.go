@@ -5,6 +5,7 @@ package backlogbench_test
 
 import (
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ var (
 	nodeBinary    = flag.String("node-binary", "", "the absolute path of the tuvalo-bench that runs the nodes")
 	directory     = flag.String("directory", "", "keep the devnet in this directory")
 	roundCount    = flag.Int("rounds", 600, "the rounds that the outage lasts")
+	marketCount   = flag.Int("markets", 1, "the markets, with five gateways each; the times are those of the default market")
 	stepRounds    = flag.Int("step-rounds", 3600, "the clocks advance by this many rounds at a time; 2 suits epochs of 20s")
 	epochDuration = flag.Duration("epoch-duration", time.Hour, "")
 	warmUp        = flag.Duration("warm-up", 40*time.Second, "the time in which the keypers save key shares ahead; an hour of them needs 75s")
@@ -68,8 +70,12 @@ func BenchmarkBacklog(b *testing.B) {
 		b.Skip("needs -node-binary")
 	}
 	ctx := devnettest.NewContext(b)
+	var markets []string
+	for index := 1; index < *marketCount; index++ {
+		markets = append(markets, fmt.Sprint("m", index))
+	}
 	cluster := devnettest.Open(b, devnet.Options{
-		Directory: *directory, KeyperCount: 64, RegistryCount: 5, GatewayCount: 5,
+		Directory: *directory, KeyperCount: 64, RegistryCount: 5, GatewayCount: 5, Markets: markets,
 		Period: time.Second, EpochDuration: *epochDuration, Command: []string{*nodeBinary},
 	})
 	keypers := cluster.GetNodes(network.RoleKeyper)[:cluster.Genesis.Roster.Threshold]
@@ -113,7 +119,9 @@ func BenchmarkBacklog(b *testing.B) {
 		b.ReportMetric(float64(time.Since(start).Milliseconds()), stage+"-ms")
 		b.ReportMetric(readCPUMillis(b, returning)[0], stage+"-returning-keyper-cpu-ms")
 		b.ReportMetric(readKeypers()[len(keypers)/2], stage+"-median-keyper-cpu-ms")
-		b.ReportMetric(slices.Max(readGateways()), stage+"-busiest-gateway-cpu-ms")
+		gatewayTimes := readGateways()
+		b.ReportMetric(gatewayTimes[len(gatewayTimes)/2], stage+"-median-gateway-cpu-ms")
+		b.ReportMetric(slices.Max(gatewayTimes), stage+"-busiest-gateway-cpu-ms")
 	}
 	require.NoError(b, returning.Start())
 	require.NoError(b, <-watchResult)
