@@ -116,7 +116,7 @@ func (m *Machine) announceValue(state *roundState, value Value) {
 	}
 	for _, target := range recipients {
 		// A backlog's bids open only after its releases, so hundreds of gateways need not get each key twice.
-		if target.connected && !(target.isInNamedMarket && value.Stage == StageKey) {
+		if target.connected && (value.Stage == StageSignature || !target.isInNamedMarket) {
 			target.sendValue(value)
 		}
 	}
