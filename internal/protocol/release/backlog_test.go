@@ -112,7 +112,8 @@ func TestKeyperThatRestartsInABacklogGetsItsKeysWithoutAStall(t *testing.T) {
 	restarting.Start()
 	last := cluster.Trigger
 	cluster.Run(100 * time.Millisecond)
-	require.GreaterOrEqual(t, len(sentKeys), 600)
+	// The keyper had finished the rounds that it combines itself.
+	require.Len(t, sentKeys, int(uint64(last)-restarting.Disk.Count()))
 	cluster.Run(2900 * time.Millisecond)
 	cluster.RequireReleased(cluster.Nodes[:11], last)
 }
