@@ -7,6 +7,22 @@
 // Invariants, which hold while the registry nodes that lie or have a wrong clock are together a minority:
 //   - A correct registry node countersigns at most one bid set per market name and round, also across restarts.
 //   - It does so only before the round's trigger time.
+//
+// With n registry nodes and a majority of m, an anchor takes n − m + ⌊m/2⌋ + 1 signatures. These attacks fail:
+//   - Suspending a node, so that its clock samples look fresh. Samples overrule its wall clock only by as much as
+//     that clock was already ahead when they were requested. A node never signs after its own tick.
+//   - Restarting a node, so that it signs again. It signs at most 1.25 s ahead, and abstains for longer after a start.
+//   - Using a roster change. Only the nodes in the round's epoch record count, and a removed node countersigns
+//     until it is retired.
+//   - Anchoring an alternative in another market. The signature covers the market ID, which a verifier takes from
+//     its caller, and a reused market name gets no second set.
+//   - Hiding the anchor. Both SDKs fetch the countersignatures for an inclusion proof that has none. Those of a
+//     majority for other bids invalidate the proof, even if they are too few for an anchor.
+//   - Marking the round incomplete. A client that accepts such rounds first asks every gateway for the
+//     countersigned bids. If none has them, the evidence keeps the signatures as lost_anchor.
+//
+// Registry nodes see no bids, so only an export shows that a set is well formed. An unsorted tree could prove one
+// bid both present and absent.
 package anchor
 
 import (
