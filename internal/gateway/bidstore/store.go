@@ -16,6 +16,15 @@
 //   - GetInventory claims only what is synced.
 //   - FindBids answers only while the ID index covers every retained bid.
 //   - Only expiry deletes a segment.
+//
+// A record's checksum also covers the segment's name and the offset. Segments are synced before the state is flushed,
+// so the Raft log holds whatever a power loss can take. The files, and what replaces a lost one:
+//
+//	history/bids/ROUND      one round's bids; fetched from a peer
+//	history/archive/ROUND   an archive segment; fetched from a peer
+//	history/ids/            the ID index; rebuilt from the segments
+//	history/inventory       what this disk has synced; every segment is verified and written again
+//	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; never read, and expired as usual
 package bidstore
 
 import (
