@@ -8,6 +8,15 @@
 //     probes and offers of older generations, and no bid is acknowledged without a majority's answers to a probe.
 //   - A starting gateway hears a majority before it votes or answers, and so learns of every such generation.
 //   - No node lowers a record. A wiped or restored one relearns it (catchup.go), also from the gateways.
+//
+// For each market a registry node keeps on disk the generation, the first round that each recovery marked, the last
+// committed entry, the last entry that each voter synced, and the revocations. It accepts the keypers' copy only if
+// more of them return it than may be lying. A crash between a claim and its rebuild leaves the group stopped, and the
+// next recovery claims a higher generation.
+//
+// A recovery's survivor may have been a deposed leader, whose log has other bids under the same sequence numbers.
+// A disk of the generation before therefore shares only the settled rounds with the new one, and a disk of any
+// other generation verifies all of its history.
 package witness
 
 import (
