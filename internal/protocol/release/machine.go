@@ -14,6 +14,10 @@
 //     committee reports as unfinished.
 //   - Memory is bounded by the windows below, and curve work by one check per
 //     round, stage and committee member or gateway.
+//
+// Every message advertises its sender's finished rounds. While fewer than a threshold are up, no request is sent, but
+// key shares still go out on each trigger. A share or request that arrives early is kept until its trigger. The
+// gateways of a named market get their shares after the combiners, and send the keypers no key or signature.
 package release
 
 import (
