@@ -100,7 +100,8 @@ type Outcome struct {
 // request is one call of SubmitBids.
 type request struct {
 	// done is closed once every bid has a verdict, or err is set.
-	done chan struct{}
+	done      chan struct{}
+	arrivedAt time.Time
 
 	mutex          sync.Mutex
 	undecidedCount int
@@ -170,8 +171,8 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 			groups[key] = append(groups[key], outcome)
 		}
 	}
-	arrivedAt := time.Now()
-	a.queue.addGroups(groups, arrivedAt)
+	call.arrivedAt = time.Now()
+	a.queue.addGroups(groups, call.arrivedAt)
 	select {
 	case <-call.done:
 	case <-ctx.Done():
@@ -186,7 +187,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		ctx, cancel = context.WithTimeout(ctx, maxCatchUpWait)
 		defer cancel()
 	}
-	if err := a.reviewShedBids(ctx, outcomes, arrivedAt); err != nil {
+	if err := a.reviewShedBids(ctx, outcomes, call.arrivedAt); err != nil {
 		if call.proposedCount == 0 {
 			err = fmt.Errorf("%w: %w", ErrNothingStored, err)
 		}

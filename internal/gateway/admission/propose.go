@@ -13,6 +13,9 @@ import (
 const (
 	// maxWindowWait bounds the time in which a batch passes through the window. Its rest is shed.
 	maxWindowWait = 2 * time.Second
+	// maxOverloadAge ends that wait earlier during an overload, counted from a request's arrival. A refusal is answered
+	// with the admitted bids of its request, so this and one slow commit must stay below a second.
+	maxOverloadAge = 400 * time.Millisecond
 	// A proposal takes at most 1/minProposalsPerWindow of the window, which is about what stays open at a cutoff.
 	minProposalsPerWindow = 2
 )
@@ -38,7 +41,10 @@ func splitAtBytes(outcomes []*Outcome, maxBytes int) (prefix, rest []*Outcome) {
 // storeBids takes over outcomes, whose budgets are reserved. A batch that is too large for the
 // window is proposed in parts, one after the other, which keeps a trader's bids in order.
 func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
-	windowContext, cancel := context.WithTimeout(ctx, maxWindowWait)
+	if len(outcomes) == 0 {
+		return
+	}
+	windowContext, cancel := context.WithTimeout(ctx, b.getWindowTimeout(outcomes))
 	defer cancel()
 	for len(outcomes) > 0 {
 		part, rest := splitAtBytes(outcomes, b.window.getSize()/minProposalsPerWindow)
@@ -61,6 +67,14 @@ func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
 		}
 		outcomes = rest
 	}
+}
+
+func (b *batch) getWindowTimeout(outcomes []*Outcome) time.Duration {
+	if !b.GetIntake().IsShedding {
+		return maxWindowWait
+	}
+	// The bids of a batch have arrived within maxOverloadDelay of each other. A slow probe alone must shed none.
+	return max(maxOverloadAge-time.Since(outcomes[0].request.arrivedAt), batchSpacing)
 }
 
 // refuseLate takes over the bids for rounds up to lastLateRound, and returns the others.

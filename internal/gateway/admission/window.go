@@ -159,6 +159,9 @@ func (w *window) isStalled() bool {
 // acquireBytes waits until byteCount more bytes may be proposed. The caller passes the charge to
 // releaseCharge once the log has decided them, or their leader is gone.
 func (w *window) acquireBytes(ctx context.Context, byteCount int) (charge, error) {
+	if ctx.Err() != nil {
+		return charge{}, ctx.Err()
+	}
 	select {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()

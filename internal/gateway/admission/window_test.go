@@ -165,6 +165,18 @@ func TestSlowLinkCostsPromptRefusals(t *testing.T) {
 	})
 }
 
+func TestOverloadShortensTheWaitForTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, _, bids := newRegionalAdmitter(t, nil, 1)
+		_, err := admitter.window.acquireBytes(t.Context(), minWindowBytes)
+		require.NoError(t, err)
+		start := time.Now()
+		admitter.limitedAt.Store(&start)
+		requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictOverloaded)
+		require.Less(t, time.Since(start), 600*time.Millisecond)
+	})
+}
+
 func TestLargeRequestEntersASlowLinkInPartsAndInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link := newTestLink(100_000)
