@@ -4,6 +4,20 @@
 // It shares only data types with the system under test. Digests, signature
 // checks and trigger times are written here a second time, on purpose, so that
 // a bug in the product cannot hide itself.
+//
+// These are the checks of each promise. Clients see no shares, so invalid_share comes from a devnet's counters.
+// Those from not_idempotent to root_changed need a scenario with follow-ups.
+//
+//	1  invalid_share
+//	2  early_release, invalid_release, conflicting_release, wrong_round, release_denied,
+//	   release_below_threshold, assignment_changed
+//	3  late_release, missing_release, out_of_order
+//	4  lost_bid, wrong_plaintext, phantom_bid, missing_opening, opening_changed, early_expiry,
+//	   bid_after_key, wrong_refusal, refused_bid_opened, not_idempotent, conflict_not_refused,
+//	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed
+//	6  missing_proof, invalid_proof, proof_changed, missing_attestation, early_opened_at, late_opened_at
+//	7  invalid_anchor, conflicting_anchor, anchor_mismatch, late_anchor, lost_anchor
+//	8  late_opening, missing_opening, out_of_order
 package checker
 
 import (

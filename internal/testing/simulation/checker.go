@@ -15,6 +15,14 @@ import (
 )
 
 // The names of the checks. Each has a mutation in testdata/mutations.toml that violates it.
+// By promise of docs/promises.md:
+//
+//	1  one-share, saved-first
+//	2  not-early, one-release
+//	3  deadline, in-order, progress
+//	5  secrecy, erasure
+//	6  attestation, opening-time
+//	7  anchor
 const (
 	// A keyper sends one share per round and stage, and its secret share matches its verification key.
 	checkOneShare = "one-share"
