@@ -111,3 +111,18 @@ runs on a shared machine, in ms. The proof's time is from the trigger to `GetPro
 |---|---|---|---|---|
 | Before | 2,876, 2,914, 2,870 | 7,533, 6,595, 7,226 | not taken, 2,354, 2,184 | 1,084, 1,096, 1,106 |
 | After | 66, 146, 32 | 244, 286, 187 | 883, 1,016, 979 | 3, 1, 1 |
+
+### At full load
+
+One shared machine with a load average of 25 to 245, 5,000 bids/s, each trader on its own connection, and the leader's disk full for 10 or 15 s.
+Single runs, in ms. None had a violation.
+
+| Keypers | Load from | Acknowledgement p99 | Worst second's p99 during the fault | Slowest proof |
+|---|---|---|---|---|
+| 64 | The scenario's own process | 4,122 | 5,270 | not taken |
+| 4 | The same, four runs | 760, 3,577, 2,759, 1,685 | 1,239, 2,820, 1,365, 2,254 | not taken, 964, 852, 359 |
+| 4 | Four `generate` processes | 280 | 383 | 431 |
+| 64 | Four `generate` processes; `peak-connections`, 9,600 traders with a bid | 250 | 354 | 478 |
+
+The slow runs were as slow before the fault. The wrong guess was the admission window. In the one run that was sampled, all gateways together mostly held
+under 350 waiting bids while the median bid took 440 ms, so the queue was in the one process that held every connection. No product code changed.
