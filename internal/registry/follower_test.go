@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -36,8 +37,12 @@ func signVotes(nodes []*testNode, message network.Hash) (votes []network.Vote) {
 
 // signEntry returns an entry for the ten rounds from first, with placeholder keys in its record.
 func (c *fixture) signEntry(index uint64, first network.Round) *peerpb.ScheduleEntry {
+	return c.signEntryOfEpoch(index, first, network.Epoch(index+1))
+}
+
+func (c *fixture) signEntryOfEpoch(index uint64, first network.Round, epoch network.Epoch) *peerpb.ScheduleEntry {
 	networkID := c.Genesis.ComputeID()
-	record := network.EpochRecord{Epoch: network.Epoch(index + 1), RosterHash: c.Genesis.Roster.ComputeHash(), VerificationKeys: make([]network.G1, len(c.keypers))}
+	record := network.EpochRecord{Epoch: epoch, RosterHash: c.Genesis.Roster.ComputeHash(), VerificationKeys: make([]network.G1, len(c.keypers))}
 	assignment := network.Assignment{Index: index, FirstRound: first, LastRound: first + 9, Epoch: record.Epoch, EpochHash: record.ComputeHash(networkID)}
 	return &peerpb.ScheduleEntry{
 		Assignment: convert.EncodeAssignment(network.SignedAssignment{Assignment: assignment, Signatures: signVotes(c.registries, assignment.ComputeDigest(networkID))}),
@@ -121,6 +126,33 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 	}
 	if count := openCount.Load(); count != 20 {
 		t.Fatalf("20 consecutive entries opened %d files", count)
+	}
+}
+
+func TestExtensionsOfOneEpochAreFetchedWithOneCopyOfIt(t *testing.T) {
+	t.Parallel()
+	const entryCount, entriesPerEpoch = 12, 6
+	c := newFixture(t, 1, 4, 10)
+	source, target := c.gateways[0], c.keypers[0]
+	target.isPassive = true
+	startNodes(source)
+	for index := range uint64(entryCount) {
+		entry := c.signEntryOfEpoch(index, getFirstRound(index), network.Epoch(1+index/entriesPerEpoch))
+		require.NoError(t, source.follower.Import(&peerpb.ScheduleUpdate{Entries: []*peerpb.ScheduleEntry{entry}}))
+	}
+	startNodes(target)
+	c.waitForEntryFile(target, entryCount-1)
+
+	// A node of the second version does not set the field, and needs every epoch.
+	for omitsEpochs, expectedCount := range map[bool]int{true: entryCount / entriesPerEpoch, false: entryCount} {
+		var update peerpb.ScheduleUpdate
+		request := &peerpb.ScheduleRequest{Selector: &peerpb.ScheduleRequest_FirstIndex{}, OmitRepeatedEpochs: omitsEpochs}
+		require.NoError(t, registrysync.CallAny(t.Context(), target.runtime.Mesh, []network.Identity{source.runtime.Self},
+			transport.KindScheduleFetch, request, registrysync.HedgeDelay,
+			func(_ network.Identity, response []byte) error { return proto.Unmarshal(response, &update) }))
+		require.Len(t, update.GetEntries(), entryCount)
+		lacksEpoch := func(entry *peerpb.ScheduleEntry) bool { return entry.GetEpoch() == nil }
+		require.Len(t, slices.DeleteFunc(update.GetEntries(), lacksEpoch), expectedCount)
 	}
 }
 

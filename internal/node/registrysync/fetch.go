@@ -84,6 +84,7 @@ func (f *Follower) fetchUpdate(
 	request *peerpb.ScheduleRequest,
 	isDone func([]*network.ScheduleEntry) bool,
 ) bool {
+	request.OmitRepeatedEpochs = true
 	err := CallAny(
 		ctx,
 		f.config.Mesh,
@@ -96,6 +97,7 @@ func (f *Follower) fetchUpdate(
 			if err := protolimit.Unmarshal(response, &update); err != nil {
 				return err
 			}
+			restoreRepeatedEpochs(update.GetEntries())
 			entries, err := f.importUpdate(&update)
 			if isDone(entries) {
 				return nil

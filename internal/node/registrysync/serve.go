@@ -54,6 +54,9 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 			update.Erasure = current.erasure.Encode()
 		}
 	}
+	if request.GetOmitRepeatedEpochs() {
+		omitRepeatedEpochs(update.GetEntries())
+	}
 	return proto.Marshal(update)
 }
 

@@ -122,9 +122,11 @@ type ScheduleRequest struct {
 	//
 	//	*ScheduleRequest_FirstIndex
 	//	*ScheduleRequest_Round
-	Selector      isScheduleRequest_Selector `protobuf_oneof:"selector"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Selector isScheduleRequest_Selector `protobuf_oneof:"selector"`
+	// The response may omit an entry's epoch if it equals that of the entry before it.
+	OmitRepeatedEpochs bool `protobuf:"varint,145,opt,name=omit_repeated_epochs,json=omitRepeatedEpochs,proto3" json:"omit_repeated_epochs,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ScheduleRequest) Reset() {
@@ -187,6 +189,13 @@ func (x *ScheduleRequest) GetRound() uint64 {
 		}
 	}
 	return 0
+}
+
+func (x *ScheduleRequest) GetOmitRepeatedEpochs() bool {
+	if x != nil {
+		return x.OmitRepeatedEpochs
+	}
+	return false
 }
 
 type isScheduleRequest_Selector interface {
@@ -464,12 +473,13 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x0ftriggered_round\x18\x04 \x01(\x04R\x0etriggeredRound\x12\x1f\n" +
 	"\vneeds_relay\x18\x05 \x01(\bR\n" +
 	"needsRelay\x12&\n" +
-	"\x03dkg\x18\x06 \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\"\x8a\x01\n" +
+	"\x03dkg\x18\x06 \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\"\xbd\x01\n" +
 	"\x0fScheduleRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12!\n" +
 	"\vfirst_index\x18\x02 \x01(\x04H\x00R\n" +
 	"firstIndex\x12\x16\n" +
-	"\x05round\x18\x03 \x01(\x04H\x00R\x05roundB\n" +
+	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
+	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
 	"\n" +
 	"\bselector\"\xc4\x01\n" +
 	"\x0eScheduleUpdate\x12>\n" +
