@@ -1,6 +1,6 @@
 // Package curve adds to gnark-crypto's BLS12-381 what the protocols share: strict
 // encodings, multiplications by secret scalars, a faster hash of public values,
-// and sums of multiples by short scalars.
+// and a sum of multiples that runs on the calling goroutine.
 //
 // No parser accepts the identity, a point off the curve or a second encoding of
 // a value. The parsers of uncompressed points leave the subgroup check to the caller.

@@ -22,9 +22,6 @@ const (
 
 // SumAllMultiples is SumMultiples for each list of points, all with the same scalars.
 func SumAllMultiples(lists [][]bls12381.G2Affine, scalars []big.Int) []bls12381.G2Affine {
-	if len(lists) == 1 {
-		return convertAllToAffine([]bls12381.G2Jac{sumInParts(lists[0], scalars)})
-	}
 	return sumAllMultiples(selectKernel(len(lists)), lists, scalars)
 }
 
