@@ -42,7 +42,9 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [release-relay](release-relay.md) | Gateways relay the round key between regions | |
 | [mass-restart](mass-restart.md) | Twenty keypers return together | |
 | [release-backlog](release-backlog.md) | Dividing a backlog among the keypers | In part: its batch sizes and times, by [backlog-in-lanes](backlog-in-lanes.md) |
-| [backlog-in-lanes](backlog-in-lanes.md) | Releasing a backlog on the vector kernel | |
+| [backlog-in-lanes](backlog-in-lanes.md) | Releasing a backlog on the vector kernel | In part: its requests and passes, by [backlog-on-one-core](backlog-on-one-core.md) |
+| [backlog-on-one-core](backlog-on-one-core.md) | A backlog with one core per keyper, and with sixteen markets | |
+| [live-release-timeline](live-release-timeline.md) | Where a live release spends its time | |
 
 ## Admission
 
