@@ -117,3 +117,17 @@ func TestKeyperThatRestartsInABacklogGetsItsKeysWithoutAStall(t *testing.T) {
 	cluster.Run(2900 * time.Millisecond)
 	cluster.RequireReleased(cluster.Nodes[:11], last)
 }
+
+// Liars combine several consecutive blocks by chance, which must not pass for a slow member.
+func TestFullCommitteeFinishesATenMinuteBacklogDespiteLiars(t *testing.T) {
+	t.Parallel()
+	const liarCount = 21
+	cluster := newCluster(t, 64, 43, 1)
+	startBacklog(cluster, 64, 600)
+	for _, liar := range cluster.Nodes[:liarCount] {
+		liar.EditMessage = releasetest.Lie
+	}
+	last := cluster.Trigger
+	cluster.Run(3 * time.Second)
+	cluster.RequireReleased(cluster.Nodes[liarCount:], last)
+}

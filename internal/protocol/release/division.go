@@ -23,8 +23,8 @@ const (
 	escalatedRanks  = 8
 	escalationDelay = 500 * time.Millisecond
 	// Members produce their shares oldest first, so a long run of rounds without a value points to a slow
-	// member and not to bad combiners. More requests would only slow it further.
-	maxEscalatedPosition = 16
+	// member and not to bad combiners. More requests would only slow it further. These bound the length of such a run.
+	minEscalatedBlocks, maxEscalatedBlocks = 2, 8
 	// rankDelay is the wait before a combination for each doubling of the rank.
 	rankDelay = 100 * time.Millisecond
 	// Each key or release postpones the stall by progressCredit, to at most
@@ -51,6 +51,12 @@ func (q *queuePositions) addRound(state *roundState) int {
 		}
 	}
 	return q.counts[state.getStage()]
+}
+
+// getMaxEscalatedPosition returns the last queue position at which a stall adds requesters. Each of
+// spareCount live members beyond the threshold may be a bad combiner of one more block in a row.
+func getMaxEscalatedPosition(spareCount int) int {
+	return min(minEscalatedBlocks+spareCount, maxEscalatedBlocks) * blockRounds
 }
 
 // divideRound makes a confirmed round part of a backlog. Its members are ranked

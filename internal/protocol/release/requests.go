@@ -33,11 +33,12 @@ func (m *Machine) requestShares(now time.Time, state *roundState, queuePosition 
 	if state.divided && state.requestCount > 0 && ((state.key != nil && state.round > m.signableThrough) || !m.isStalled(now)) {
 		return
 	}
-	if state.committee.countLive() < state.committee.threshold {
+	spareCount := state.committee.countLive() - state.committee.threshold
+	if spareCount < 0 {
 		state.confirmed = false
 		return
 	}
-	if state.divided && state.requestCount > 0 && !state.requestedAll && queuePosition > maxEscalatedPosition {
+	if state.divided && state.requestCount > 0 && !state.requestedAll && queuePosition > getMaxEscalatedPosition(spareCount) {
 		return
 	}
 	delay := backoff.Policy{Min: minRetransmitDelay, Max: maxRetransmitDelay}.GetDelay(state.requestCount)
