@@ -275,8 +275,8 @@ func TestRoundCannotExpireBeforeItsBidSetIsSettled(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	const kindCount = 19
-	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32, 45, 46}
+	const kindCount = 20
+	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32, 45, 46, 47}
 	cluster := bidlogtest.NewLegacyCluster(f)
 	sealed := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{}, nil)
 	cluster.Submit(sealed)
@@ -287,7 +287,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
 		// A generation's start with one range, trader, credential and lost segment.
 		f.Add(isActivated, byte(17), slices.Concat(make([]byte, 48), slices.Repeat([]byte{0, 0, 0, 1}, 3), make([]byte, 16+32+32+17)))
-		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 60, 9} {
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 60, 9, 16} {
 			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))
@@ -302,8 +302,13 @@ func FuzzApply(f *testing.F) {
 		if isActivated {
 			require.NoError(t, machine.ActivateFormat(batch, bidlog.SegmentFormat))
 		}
-		_, err = machine.Apply(batch, 1, append([]byte{kinds[kind%kindCount]}, body...))
+		command := append([]byte{kinds[kind%kindCount]}, body...)
+		require.NotPanics(t, func() { machine.ListWrites(command) })
+		_, err = machine.Apply(batch, 1, command)
 		require.NoError(t, err, "a command of a known kind stopped the replica")
 		require.NoError(t, machine.Load(batch), "a command left a state that cannot be loaded")
+		if bidlog.ClosesOnlyThrough(command, 100) {
+			require.LessOrEqual(t, bidlog.NewLog(machine, nil).GetProgress().ClosedThrough, network.Round(100))
+		}
 	})
 }

@@ -1,9 +1,13 @@
 package pebbletable
 
 import (
+	"bytes"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
@@ -34,4 +38,26 @@ func TestCloneOpensAtEachFlushedVersion(t *testing.T) {
 			require.True(t, IsIntact(disk, disk.PathJoin("/clone", name)), name)
 		}
 	}
+}
+
+func FuzzAddVersions(f *testing.F) {
+	var seed bytes.Buffer
+	records := record.NewWriter(&seed)
+	// The second record ends in the padding of a 32 KiB block, and the last spans two blocks.
+	for _, size := range []int{10, 32<<10 - 27, 40 << 10} {
+		_, err := records.WriteRecord(make([]byte, size))
+		require.NoError(f, errors.Join(err, records.Flush()))
+		f.Add(slices.Clone(seed.Bytes()))
+	}
+	f.Fuzz(func(t *testing.T, manifest []byte) {
+		clone := &Clone{fileSystem: vfs.NewMem(), manifestPath: "/MANIFEST-000001"}
+		require.NoError(t, clone.SetVersion(manifest))
+		require.NoError(t, clone.addVersions(clone.manifestPath))
+		previousSize := 0
+		for _, version := range clone.Manifests {
+			require.True(t, bytes.HasPrefix(manifest, version))
+			require.Greater(t, len(version), previousSize)
+			previousSize = len(version)
+		}
+	})
 }
