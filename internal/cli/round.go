@@ -2,8 +2,10 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"encoding/hex"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,15 @@ import (
 
 // outputBufferSize is that of a pipe.
 const outputBufferSize = 64 << 10
+
+const (
+	// chunkBidCount ordinary bids are about 200 KB of text, and the largest ones 16 MB.
+	chunkBidCount = 256
+	// pendingChunkCount chunks are formatted at once, which is faster than a pipe or a file takes them.
+	pendingChunkCount = 6
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 type releaseOutput struct {
 	network.Release
@@ -53,20 +64,41 @@ func (b bidOutput) appendJSON(text []byte) []byte {
 	return append(text, `"}`...)
 }
 
-// printBids writes each bid between prefix and suffix, and separator between two. It holds
-// the text of only one, because that of a whole round is several times the round's size.
+// printBids writes each bid between prefix and suffix, and separator between two. Other cores format the next
+// chunks meanwhile. It holds the text of only those, because that of a whole round is several times the round's size.
 func printBids(command *cobra.Command, output *bufio.Writer, bids []client.OpenedBid, prefix, suffix, separator string) {
-	var text []byte
 	asJSON := isJSON(command)
-	for _, opened := range bids {
-		if text = append(text, prefix...); asJSON {
-			text = describeBid(opened).appendJSON(text)
-		} else {
-			text = append(text, describeBid(opened).String()...) // The payload is quoted.
+	formatChunk := func(firstIndex int) printFunc {
+		buffer := chunkBuffers.Get().(*[]byte)
+		text := (*buffer)[:0]
+		for index := firstIndex; index < min(firstIndex+chunkBidCount, len(bids)); index++ {
+			if index > 0 {
+				text = append(text, separator...)
+			}
+			text = append(appendBid(append(text, prefix...), bids[index], asJSON), suffix...)
 		}
-		_, _ = output.Write(append(text, suffix...)) // Flush returns the first error.
-		text = append(text[:0], separator...)
+		*buffer = text
+		return func() error {
+			defer chunkBuffers.Put(buffer)
+			_, err := output.Write(text)
+			return err
+		}
 	}
+	enlargePipe(command.OutOrStdout())
+	// An interrupt must not cut the round short. The only errors are those of output, which its Flush returns again.
+	_ = runInOrder(context.Background(), output, pendingChunkCount, func(_ context.Context, start startFunc) (err error) {
+		for firstIndex := 0; firstIndex < len(bids) && err == nil; firstIndex += chunkBidCount {
+			err = start(func() printFunc { return formatChunk(firstIndex) })
+		}
+		return err
+	})
+}
+
+func appendBid(text []byte, opened client.OpenedBid, asJSON bool) []byte {
+	if asJSON {
+		return describeBid(opened).appendJSON(text)
+	}
+	return append(text, describeBid(opened).String()...) // The payload is quoted.
 }
 
 func describeBid(opened client.OpenedBid) bidOutput {

@@ -147,7 +147,7 @@ func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chai
 		opened := client.OpenedBid{
 			Trader: audited.Sealed.Trader, ID: audited.Sealed.ID, Hash: audited.Hash, Invalid: audited.Invalid, Payload: audited.Payload,
 		}
-		printBids(command, buffer, []client.OpenedBid{opened}, "", "\n", "")
+		_, _ = buffer.Write(append(appendBid(buffer.AvailableBuffer(), opened, isJSON(command)), '\n')) // Flush returns the first error.
 		return nil
 	})
 }
