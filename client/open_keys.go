@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -37,8 +38,9 @@ type deriver struct {
 	// requestedCount of the table's key sources are in parts.
 	requestedCount int
 	// answers wait here until the round has all its bids.
-	answers     []keyAnswer
-	decryptions []*keypool.Job
+	answers          []keyAnswer
+	decryptions      []*keypool.Job
+	smallDecryptions sync.WaitGroup
 }
 
 // keyPart names the bids whose keys one request asks for.
@@ -123,14 +125,18 @@ func (d *deriver) addParts(ctx context.Context, hasAllBids bool) {
 	}
 }
 
-// startDecryptions uses the pool, ahead of its pairings. With a goroutine per part, a large round's
-// decryptions would keep the next answers from being read, and their workers would look slow.
+// startDecryptions gives the full parts of a large round to the pool, ahead of its pairings. With a goroutine each, they
+// would keep the next answers from being read, and their workers would look slow. The smaller parts end a round, so they
+// must not wait behind the program's own work, as the pool's threads do.
 func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 	for _, answer := range d.answers {
+		decrypt := func() { bids.decryptKeySources(answer.indexes, answer.keys, answer.worker) }
+		if len(answer.indexes) < maxPartKeys {
+			d.smallDecryptions.Go(decrypt)
+			continue
+		}
 		priority := keypool.NewPriority(d.opening.target.Round, true, len(answer.indexes), time.Time{})
-		d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) {
-			bids.decryptKeySources(answer.indexes, answer.keys, answer.worker)
-		}))
+		d.decryptions = append(d.decryptions, d.opening.exchange.keyPool.StartJob(ctx, priority, 1, func(int) { decrypt() }))
 	}
 	d.answers = nil
 }

@@ -109,6 +109,7 @@ func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyRound)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer o.tasks.Wait()
+	defer o.deriver.smallDecryptions.Wait()
 	defer cancel()
 	defer o.deriver.job.scheduler.LeaveSharedQueues()
 	o.lastError = timedError{lastError, time.Now()}
@@ -231,6 +232,7 @@ func (o *opening) finishDecryption(ctx context.Context) {
 			return
 		}
 	}
+	o.deriver.smallDecryptions.Wait()
 	failed := o.bids.decryptRemainingBids()
 	// A trader can cause many second checks, so they do not go before the next round's keys.
 	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())
