@@ -20,7 +20,7 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [pairing-limbs](pairing-limbs.md) | The number format of the AVX-512 kernel | In part: AVX2, by [pairing-avx2](pairing-avx2.md) |
-| [pairing-tuning](pairing-tuning.md) | Tuning that kernel, and its roofline | |
+| [pairing-tuning](pairing-tuning.md) | Tuning that kernel, and its roofline | In part: shared inversions, by [opening-timeline](opening-timeline.md) |
 | [pairing-avx2](pairing-avx2.md) | The AVX2 kernel | |
 
 ## Registry
@@ -75,7 +75,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | [opening-scheduler](opening-scheduler.md) | One scheduler for gateways, openers and the client | |
 | [opening-distance-and-backlog](opening-distance-and-backlog.md) | Opening across regions and after an outage | |
 | [early-plaintexts](early-plaintexts.md) | Plaintexts ahead of the signature | |
-| [large-rounds](large-rounds.md) | The client in a large round and in a backlog | |
+| [large-rounds](large-rounds.md) | The client in a large round and in a backlog | In part: printing, by [opening-timeline](opening-timeline.md) |
+| [opening-timeline](opening-timeline.md) | Where a live round spends its time, and what shortened it | |
 | [live-round-isolation](live-round-isolation.md) | Keeping replays and waiting calls from delaying a live round | In part: memory per bid, by [large-rounds](large-rounds.md) |
 | [wrongly-sealed-bids](wrongly-sealed-bids.md) | Invalid bids, and bids that decrypt under two keys | |
 
