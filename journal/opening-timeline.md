@@ -84,4 +84,5 @@ with [mock workers](large-rounds.md), alternately on an idle machine:
 | 300,000 | 148 to 186 | 519, 440, 443 | 270, 279, 310 |
 | 1,000,000 | 419 to 492 | 1,384, 1,264, 1,317 | 1,032, 824, 846 |
 
+The larger pipe is needed: in four alternating runs on a busy machine, printing 300,000 bids took 237 to 367 without it and 113 to 183 with it.
 The remainder is 730 MB through a pipe at 1.8 GB/s. Only printing before the round is complete could hide it, and the SDK delivers whole rounds.
