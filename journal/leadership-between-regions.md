@@ -69,3 +69,7 @@ On one machine, with gateways 80 ms apart, no packet loss and 1,000 bids/s, the 
 The timeout takes 250 ms, and up to 450 after a leader that returned within 4 s. The statuses, the pre-vote and the vote take 210 ms, against a floor of 200. The new leader's first entry
 and the close take a round trip each. A shorter timeout would not outlast one retransmission, and a restarted replica's admission relies on the pre-vote. So no election fits into 200 ms,
 and nothing was changed.
+
+On separate machines, with five keypers and the load of `peak`, the leader's region was cut off for 15 s, once per margin. At 200 ms, 48 of 50 rounds were anchored: one was lost
+at the cut and one 3 s later. At 1 s all 43 were. The later losses were not traced. With three gateways left a close needs both followers, so one lost packet ahead of it would explain
+them, and so would a hand-over.
