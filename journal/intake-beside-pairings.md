@@ -57,6 +57,16 @@ backed yet cost 14 µs on a similar machine, which is 3.7 ms per MiB. A whole co
 The room for garbage now grows by 24 MiB a second, but is never less than the live heap. Touching the whole limit at the start was not built: it would cost
 800 MiB for each idle gateway, and the runtime returns unused memory. The page cache of new files has the same cost, and stays.
 
+Three new gateways on one Zen 3 machine took 40,000 bids/s for 3 s, alternately without and with this change:
+
+| | Peak resident set, MiB | Acknowledgement p99 |
+|---|---|---|
+| Without | 412 to 513 | 209, 54, 60 |
+| With | 244 to 277 | 59, 59, 59 |
+
+Only the first run had a fresh machine, and it took a quarter more CPU time. So the change avoids two fifths of the new memory and costs nothing
+on a used machine, but these runs do not show its latency on a fresh one.
+
 ## Parsing a bid once
 
 The gateway that admitted a bid parsed it again when it applied the command. It now finds its own pending command by its bytes and takes the parsed bids from there.
