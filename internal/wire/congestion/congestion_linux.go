@@ -25,7 +25,7 @@ func SelectForLatency(_, _ string, raw syscall.RawConn) error {
 }
 
 // SelectForThroughput makes what this end of an established connection sends tolerate packet loss.
-// A connection that already has BBR keeps its congestion window, and returns to the start-up phase.
+// A connection that already has BBR keeps its congestion window, and returns to the start-up phase unless its link is full.
 func SelectForThroughput(conn net.Conn) { selectIfDistant(conn, minDistantRoundTrip) }
 
 func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
@@ -43,11 +43,17 @@ func selectIfDistant(conn net.Conn, minRoundTrip time.Duration) {
 		if err != nil || time.Duration(info.Min_rtt)*time.Microsecond < minRoundTrip || setAlgorithm(int(socket), BBR) != nil {
 			return
 		}
+		if hasQueue(info) {
+			return
+		}
 		// The kernel resets an algorithm's state only on a change. Every host allows Reno.
 		_ = setAlgorithm(int(socket), "reno")
 		_ = setAlgorithm(int(socket), BBR)
 	})
 }
+
+// hasQueue reports whether the round trip is a quarter above its minimum. The start-up phase would overflow that queue.
+func hasQueue(info *unix.TCPInfo) bool { return info.Rtt > info.Min_rtt+info.Min_rtt/4 }
 
 // CheckAlgorithm fails if the host does not let this process select algorithm.
 func CheckAlgorithm(algorithm Algorithm) error {
