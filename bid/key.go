@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -42,30 +42,11 @@ func (t *Target) deriveKey(pairingValue *bls12381.GT, trader network.Identity, p
 	secret := pairingValue.Bytes()
 	info := digest.New("tuvalo/bid-key/v1").AddFixed(t.NetworkID[:]).AddFixed(t.EpochHash[:]).AddUint64(uint64(t.Round)).
 		AddFixed(trader[:]).AddFixed(point[:]).Sum()
-	return computeHKDF(&secret, info)
-}
-
-// computeHKDF is HKDF-SHA256 without a salt, for one block of output. crypto/hkdf allocates
-// over 1 KB per call, which made workers collect garbage in the middle of a round.
-func computeHKDF(secret *[bls12381.SizeOfGT]byte, info [sha256.Size]byte) Key {
-	firstBlock := [sha256.Size + 1]byte{sha256.Size: 1}
-	copy(firstBlock[:], info[:])
-	return computeHMAC(computeHMAC([sha256.Size]byte{}, secret[:]), firstBlock[:])
-}
-
-func computeHMAC(key [sha256.Size]byte, message []byte) [sha256.Size]byte {
-	const innerPad, outerPad = 0x36, 0x5c
-	var buffer [sha256.BlockSize + bls12381.SizeOfGT]byte
-	hashWithKey := func(pad byte, data []byte) [sha256.Size]byte {
-		block := buffer[:sha256.BlockSize]
-		for index := range block {
-			block[index] = pad
-		}
-		subtle.XORBytes(block, block, key[:])
-		return sha256.Sum256(append(block, data...))
+	key, err := hkdf.Key(sha256.New, secret[:], nil, string(info[:]), len(Key{}))
+	if err != nil {
+		panic(err) // Key fails only for an output longer than 255 hashes.
 	}
-	inner := hashWithKey(innerPad, message)
-	return hashWithKey(outerPad, inner[:])
+	return Key(key)
 }
 
 func (k *Key) newCipher() cipher.AEAD {

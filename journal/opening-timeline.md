@@ -38,7 +38,7 @@ Points were already decoded and checked before the trigger.
 | Across regions, all other work ended at about 157, and a lost answer was requested again only at 162 to 180. Each later answer had reset its worker's lateness | A distant gateway's part moves once three later answers have passed it, or a near worker is idle. A move to a distant gateway counts both ways | At 1% loss, large rounds: median 175 to 162 (10 and 9 rounds). The slowest did not improve, 177 and 183. Simulated p90 from the key: 95 to 82 for the first rule alone, and to 89 for the second |
 | Between the gateway's key and the client's verified one, both computed lines, and the client then hashed and paired twice | The gateway sends first. The client prepares one pairing at the close, and does the same for the signature | 4.6 to 3.3 (15 rounds each). The release came 2 earlier |
 | AES-GCM's garbage started a collection in the client's large rounds, which stopped its threads for 2 to 5 | An imminent collection runs at the close | Large rounds with a collection: 14 of 16, and then 0 of 39 |
-| A key allocated 3.5 KB, and HKDF was a large part | HKDF on the stack, and no map: 0.6 KB with the next row | None in CPU time. It makes a worker's collections rarer |
+| A key allocated 3.5 KB, and HKDF was a large part | Our own HKDF on the stack (6907acb), and no map: 0.6 KB with the next row | None measured, which does not justify a primitive of our own. `crypto/hkdf` is back, at 2.9 KB a key |
 | Scalar inversions were 8% of a key | The 16 pairings of a task share them | 74.3 to 70.7 µs at best, 100 to 97 at the median. Tasks are no longer than before, unlike in [the first attempt](pairing-tuning.md#building-the-last-two-ideas) |
 | In a busy client, the last decryption waited up to 22 on a thread of low priority | Small parts are decrypted at normal priority | Last key to delivery, p90: 4.1 to 1.3 (17 and 15 rounds) |
 
