@@ -192,6 +192,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [second-security-review](second-security-review.md) | Coverage proofs, anchors, credentials and recovery | |
 | [bid-path-review](bid-path-review.md) | Segments, backfill, repair and the changed tests | |
 | [review-of-generations-and-markets](review-of-generations-and-markets.md) | Generations, markets and the admission window | |
+| [review-of-slow-links-and-anchors](review-of-slow-links-and-anchors.md) | Lost anchors, the append gate, backlogs and the changed tests | |
 | [maintainer-review](maintainer-review.md) | Repeated and dead code | In part: the test clusters, by [test-clusters](test-clusters.md) |
 | [library-assumptions](library-assumptions.md) | What the code assumes of Raft, Pebble and fsync | |
 | [independent-fault-check](independent-fault-check.md) | The promises under faults on separate machines | |
