@@ -102,7 +102,6 @@ func (a *Admitter) Run(ctx context.Context) error {
 		}
 		maxWeight, _ := a.getDispatchLimits()
 		outcomes := a.queue.takeBatch(time.Now(), maxWeight)
-		budget.headroom.recordBids(len(outcomes), int(a.queue.shedCount.Swap(0)))
 		if len(outcomes) == 0 {
 			releaseCore(0)
 			continue

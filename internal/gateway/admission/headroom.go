@@ -11,9 +11,6 @@ const (
 	// Pairings run at a low priority, so a gateway without idle time admits bids faster than it opens them.
 	// It therefore keeps minIdleShare of its cores' time idle on average.
 	minIdleShare = 0.15
-	// A refusal costs about a tenth of an admission. That time comes out of the idle share, down to
-	// minSheddingIdleShare, or the goodput would fall as the load rises.
-	minSheddingIdleShare = 0.05
 	// maxSaturation is how long the cores may be fully busy, as they are while a round opens.
 	maxSaturation = time.Second
 	// The kernel counts idle time in units of 10 ms.
@@ -57,10 +54,8 @@ type headroom struct {
 	readCPU   func() cpuTimes
 	sample    cpuTimes
 	sampledAt time.Time
-	// credit is the idle time per core beyond the required share, in seconds.
+	// credit is the idle time per core beyond minIdleShare, in seconds.
 	credit float64
-	// These count bids since the last sample.
-	dispatchedCount, shedCount int
 }
 
 const maxCredit = minIdleShare * float64(maxSaturation) / float64(time.Second)
@@ -69,23 +64,13 @@ func newHeadroom(coreCount int, readCPU func() cpuTimes, now time.Time) *headroo
 	return &headroom{coreCount: coreCount, readCPU: readCPU, sample: readCPU(), sampledAt: now, credit: maxCredit}
 }
 
-func (h *headroom) recordBids(dispatchedCount, shedCount int) {
-	h.dispatchedCount += dispatchedCount
-	h.shedCount += shedCount
-}
-
-func (h *headroom) getRequiredIdleShare() float64 {
-	shedShare := float64(h.shedCount) / float64(max(h.dispatchedCount+h.shedCount, 1))
-	return max(minIdleShare*(1-shedShare), minSheddingIdleShare)
-}
-
 func (h *headroom) isExhausted(now time.Time) bool {
 	if elapsed := now.Sub(h.sampledAt); elapsed >= headroomSampleInterval {
 		next, coreCount := h.readCPU(), float64(h.coreCount)
 		// Under a container's CPU quota, the host has idle time that the process cannot use.
 		idle := min(next.idle-h.sample.idle, coreCount*elapsed.Seconds()-(next.process-h.sample.process))
-		h.credit = min(max(h.credit+idle/coreCount-h.getRequiredIdleShare()*elapsed.Seconds(), -maxCredit), maxCredit)
-		h.sample, h.sampledAt, h.dispatchedCount, h.shedCount = next, now, 0, 0
+		h.credit = min(max(h.credit+idle/coreCount-minIdleShare*elapsed.Seconds(), -maxCredit), maxCredit)
+		h.sample, h.sampledAt = next, now
 	}
 	return h.credit < 0
 }

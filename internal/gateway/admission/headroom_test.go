@@ -27,18 +27,3 @@ func TestOnlyLastingSaturationExhaustsTheHeadroom(t *testing.T) {
 		require.False(t, advance(500*time.Millisecond, halfIdle), name)
 	}
 }
-
-func TestRefusalsUseThePartOfTheIdleShareAboveItsMinimum(t *testing.T) {
-	for _, test := range []struct {
-		idleShare   float64
-		shedCount   int
-		isExhausted bool
-	}{{0.1, 0, true}, {0.1, 100, false}, {0.03, 10_000, true}} {
-		var times cpuTimes
-		now := time.Now()
-		h := newHeadroom(1, func() cpuTimes { return times }, now)
-		h.recordBids(100, test.shedCount)
-		times = cpuTimes{idle: 60 * test.idleShare, process: 60 * (1 - test.idleShare)}
-		require.Equal(t, test.isExhausted, h.isExhausted(now.Add(time.Minute)), "%+v", test)
-	}
-}

@@ -55,8 +55,6 @@ type fairQueue struct {
 	ready chan struct{}
 	// isStalled is set while batches fail to reach the registry or the log.
 	isStalled atomic.Bool
-	// shedCount counts the bids shed since the dispatcher last reset it.
-	shedCount atomic.Int64
 
 	mutex            sync.Mutex
 	flows            map[flowKey]*flow
@@ -83,7 +81,6 @@ func countWeight(outcomes []*Outcome) (weight int) {
 // shedGroup refuses the group's bids. If the queue is long only because this gateway is cut off, it fails their
 // request instead, so that the client tries another gateway.
 func (q *fairQueue) shedGroup(g group) {
-	q.shedCount.Add(int64(len(g.outcomes)))
 	isStalled := q.isStalled.Load()
 	for _, outcome := range g.outcomes {
 		if isStalled {
