@@ -114,7 +114,8 @@ of its time. [The design pages](../docs/design/architecture.md) describe today's
 | Page | Subject | Superseded |
 |---|---|---|
 | [mesh-carrier](mesh-carrier.md) | Connect streams or framed TLS | |
-| [slow-links](slow-links.md) | Lanes, congestion control and the admission window | |
+| [slow-links](slow-links.md) | Lanes, congestion control and the admission window | In part, by [sudden-drops](sudden-drops.md) |
+| [sudden-drops](sudden-drops.md) | Holding bids outside a slow log, slow leaders and prompt refusals | |
 
 ## Repair
 
