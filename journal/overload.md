@@ -51,6 +51,25 @@ Three gateways pinned to one core each, on separate machines from the client; 1,
 The third row also holds 15,000 without shedding, where its change does nothing, so part of its gain is noise or other commits. Its lowest goodput above capacity
 is 89.6% of its best. The last row has only one load above capacity.
 
+### Two attempts without a firm gain
+
+Three gateways on one core each of one machine, and the client on another. Thousands of bids acknowledged per second, one run per row.
+A host's speed drifts within a run, so the last three rows interleave the loads in steps of 4 s. The other rows raise the load every 10 s.
+
+| Offered | 19 | 22 | 26 | 32 | 42 | Lowest over best, from 22 on |
+|---|---|---|---|---|---|---|
+| Unchanged | All | 20.6 | 21.5 | 19.7 | 19.2 | 89% |
+| A: in an overload the SDK leaves out no slow gateway | 17.7 | 19.3 | 17.3 | 18.3 | 17.7 | 90% |
+| B: refusals lower the idle share to as little as 5% (74e4b14) | 17.6 | 19.8 | 22.5 | 24.9 | 22.8 | 79% |
+| A and B | 18.1 | 19.9 | 20.6 | 20.0 | 19.5 | 95% |
+| A and B | 18.3 | 19.7 | 19.4 | 19.5 | 18.9 | 96% |
+| Interleaved, B | | 19.6 | 20.0 | 20.0 | 19.8 | 98% |
+| Interleaved, unchanged | | 19.7 | 20.4 | 20.8 | 20.4 | 95% |
+| Interleaved, unchanged | | 18.2 | 19.9 | 20.6 | 18.9 | 88% |
+
+With the client on the gateways' machine, the unchanged code gave 82% twice. The spread between runs exceeds either change's gain, so neither was kept, and 90% is not shown.
+B is the one to measure again. A profile found no single large cost of a refusal: the review of shed bids took about 3% of the samples.
+
 ## Bytes
 
 One trader at the default rate stored 850 GB a day. A byte rate of 1 KiB per bid leaves 88 GB a day with five gateways, which
