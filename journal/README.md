@@ -201,6 +201,7 @@ Models made all of these. No third party has repeated them, and none is an audit
 | [fault-check-with-markets](fault-check-with-markets.md) | The same with several markets, packet loss and recoveries | |
 | [upgrade-check](upgrade-check.md) | A rolling upgrade from the first version to the second | |
 | [second-upgrade-check](second-upgrade-check.md) | The same from the second version, and one run of every fault scenario | |
+| [final-fault-check](final-fault-check.md) | The promises under faults, and the upgrade, on one commit | |
 
 ## Measurements
 
