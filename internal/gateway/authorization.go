@@ -110,7 +110,7 @@ func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 		err = fmt.Errorf("the exchange's key %s has been replaced", grant.Issuer)
 	case grant.IsRoot():
 		return nil
-	case !g.group.GetStatus().CaughtUp || g.log.GetProgress().Format == bidlog.LegacyFormat:
+	case !g.group.GetStatus().CaughtUp || g.group.GetCommitPath().IsLagging || g.log.GetProgress().Format == bidlog.LegacyFormat:
 		return convertError(errors.New("this gateway has not caught up, so it may not know of every revocation"))
 	case !grant.IssuedAt.After(recoveredAt):
 		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
