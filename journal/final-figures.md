@@ -1,0 +1,114 @@
+# Figures and scenarios of 80d1636
+
+A model that wrote none of the measured features took these. [performance.md](../docs/performance.md) has the method and the main tables.
+This page has the other runs, and those that gave no result. Times are ms.
+
+## A changed method
+
+Another machine now seals the bids. [Earlier runs](final-runs-with-markets.md) sealed on the client, which costs about 15 of the open p99
+([opening-timeline](opening-timeline.md)). So c75aba3 ran again on the same machines in one site, by the new method, for 110 rounds:
+
+| Commit | Open p50 / p99 / max | Release p50 / p99 | Acknowledgement p99 |
+|---|---|---|---|
+| c75aba3 | 43 / 93 / 104 | 32 / 44 | 43 |
+| 80d1636 | 35 / 77 / 79 | 27 / 38 | 36 |
+
+The regional run with openers began seconds after its network. Its first 10 s had the one hand-over to the traders' region and all 836 refusals.
+After them the acknowledgement p99 was 208.
+
+## Further runs with 64 keypers
+
+Separate machines, MTU 1,500. None had a violation or an unknown outcome.
+
+| Run | Result |
+|---|---|
+| `burst-before-cutoff` in four regions with 0.1% loss | 155 of 155 rounds anchored, no refusal. The round of 19,343 bids was the slowest, at 172 |
+| Each region cut off for 14 s, with eight registry nodes and a 200 ms margin | No anchor lost for the three remote regions. Two lost for the leader's, where the slowest round took 655 |
+| `peak-connections` in one site, with the leader's disk full for 10 s | Acknowledgement p99 759, and 1,446 in the worst second; 364 refusals; slowest proof 1,165. The script also filled the next leader's disk |
+| A backlog of 600 rounds, with four keypers and no openers | 2,317,950 bids opened within 14,977 of the keypers' start. The client and the sampled gateway were over 90% busy for most of it |
+
+That backlog should have had 3 million bids, but its client could not seal them fast enough.
+
+## Capacity
+
+[Leaving cores to the intake](intake-beside-pairings.md) had not run on separate machines before. At 75,000 bids/s per market, the acknowledgement p99 was 80 to 91,
+against 99 to 106 at 890cb20. But 5 of 105 rounds opened after more than 300, where the p99 had been 228 to 232. The machines differed, so this does not show that
+the throttle is the cause. It needs alternating runs, and should go if it is.
+
+One market beside another's faults, on separate machines with 12 keypers and 250 ms rounds. The other market was offered ten times what it acknowledged.
+
+| The other market | Rounds | Open p50 | Open p99 |
+|---|---|---|---|
+| No fault, three phases | 302 | 22.7 | 37.5 (33 to 45 by phase) |
+| Overloaded | 100 | 24.8 | 39.1 |
+| Without a majority | 100 | 21.6 | 40.2 |
+| Being recovered | 100 | 21.6 | 33.3 |
+
+## Runs without a result
+
+- **Four markets, 300,000 bids/s for 3 minutes.** All 36 generators finished. A timeout around the run then killed the four clients, a minute after the load,
+  before they had written their reports. The time that a check of 13 million bids takes had not been allowed for.
+- **One market, 90,000 bids/s for 10 minutes.** It was stopped after 403 s, when the machine time ran out. The gateways had counted 114,535 refusals for load and
+  76,004 as too late, which is 0.5% of the bids. Those counts include repeated submissions, and do not say whether they came at the start.
+- **Sixteen markets** were not run, for the same reason.
+- **Four regions without BBR.** See [below](#a-lagging-gateway).
+
+## A lagging gateway
+
+Without BBR, one connection between regions carried 1.2 MB/s, and the load is 3.6. Two minutes after 310 s of `peak`, one remote gateway had applied 24,462 of 29,321
+entries, and gained 50 a second. The run was still waiting for it when a timeout ended it, so there is no report. The 10 s before that run had 61% acknowledged and a refusal p99 of 1,035.
+
+A model reproduced a like lag on one machine, by capping each of a follower's inbound connections. After one slowdown, the lag grew until the load ended. The follower received
+4.8 MB/s and applied 1.2: relayed commands expire before their appends arrive, so everything comes again from the leader. The SDK's openings and lookups stayed under 200.
+**This is not fixed.** A lagging follower should fetch committed entries from all peers, and get no relayed ones.
+
+That gateway also served a round to a credential that had been revoked 32 s earlier. A gateway that lags now refuses every delegated credential
+(`TestLaggingGatewayServesNoRevokedCredential`). That one condition is the only product change after 80d1636.
+
+## A stall
+
+One of 12 runs of `peak` on one Zen 3 machine had a release of 28,509 and 11 violations, with no injected fault. Its logs were not kept. A model tried causes on another machine:
+
+| Injected | Slowest release | Otherwise |
+|---|---|---|
+| Every fsync takes 30 s, which was the first guess | 72 | Openings wait, as on c75aba3 |
+| All processes get two cores for 4 s | 1,254 | 11,791 bids too late and none refused. The stalled run had 11,859 and none |
+| `tuvalo-bench` is paused for 28.5 s | 28,444 | Exactly 11 violations, all `late_release` |
+
+So a host that starved and then paused the machine would fit. **That is not proven.** It does not explain why the keypers' CPU time doubled, and a loss of triggers
+would look alike. The bench should record its own pauses, and a failed run's logs must be kept.
+
+## Simulation and scenarios
+
+Seeds 1 to 10,000 pass, and all 92 mutations are found. One mutation no longer compiled, although its edit still applied, and was corrected.
+The mutation "a recovery starts from any replica" was found only by the last of its four seeds.
+
+Each scenario ran once on one 32-core machine, which was at least 97% idle just before, except for `slow-links` (37%) and `slow-links-saturated` (86%).
+Light diagnostic runs overlapped `mass-restart-10m`. None had a violation. `scale-backlog` missed its one expectation, with 16.5 s to the last bid against 12.
+
+| Scenario | Acknowledged | Too late | Refused | `backlog_ms` |
+|---|---|---|---|---|
+| `bad-dealers` | 45,442 | 1 | 0 | 0 |
+| `clock-skew` | 350,926 | 20 | 0 | 0 |
+| `disk-loss` | 493,208 | 7,314 | 0 | 924 |
+| `full-leader` | 10,110 | 0 | 0 | 0 |
+| `mass-restart` | 530,004 | 215 | 0 | 0 |
+| `mass-restart-10m` | 3,351,680 | 298 | 0 | 0 |
+| `opener-faults` | 40,004 | 138 | 0 | 0 |
+| `partitions` | 349,771 | 183 | 0 | 451 |
+| `peak` | 299,948 | 26 | 0 | 0 |
+| `peak-faults` | 448,810 | 54 | 0 | 0 |
+| `quorum-outage` | 473,699 | 1,396 | 0 | 765 |
+| `quorum-outage-10m` | 3,173,211 | 874 | 0 | 924 |
+| `quorum-outage-extensions` | 459,054 | 16,041 | 0 | 1,319 |
+| `rolling-restart` | 279,904 | 6 | 0 | 0 |
+| `scale-backlog` | 3,142,343 | 6,613 | 0 | 352 |
+| `slow-disk-key-change` | 299,049 | 43 | 0 | 0 |
+| `slow-link-minority` | 247,842 | 650 | 1,478 | 0 |
+| `slow-links` | 252,263 | 4,209 | 93,062 | 0 |
+| `slow-links-saturated` | 73,146 | 3,614 | 113,423 | 0 |
+| `smoke-faults` | 1,566 | 17 | 0 | 110 |
+| `smoke-markets` | 1,066 | 314 | 0 | 0 |
+| `smoke-slow-link` | 2,889 | 242 | 1,028 | 0 |
+| `threshold` | 48,787 | 1,180 | 0 | 729 |
+| `trigger-replay` | 375,596 | 33 | 0 | 0 |
