@@ -60,11 +60,21 @@ func (g *gateway) closesTriggeredRounds(command []byte) bool {
 func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
-	err := g.log.CloseRounds(ctx, last, g.releaser.GetReleasedThrough())
+	err := g.log.CloseRounds(ctx, last, g.findOpenedThrough())
 	if err == nil {
 		err = g.log.WaitClosed(ctx, last)
 	}
 	if err != nil {
 		g.runtime.Log.Debug("close not applied yet", "round", last, "error", err)
 	}
+}
+
+// findOpenedThrough returns the round up to which every round can be opened now. A close may commit
+// long after its proposal, so it must not start the retention of a round that only it closes.
+func (g *gateway) findOpenedThrough() network.Round {
+	progress := g.log.GetProgress()
+	firstScheduled, _ := g.follower.GetScheduledRange()
+	// An erasure proves that its rounds were released.
+	known := max(progress.OpenedThrough, max(firstScheduled, 1)-1, g.follower.GetErasure().LastRound)
+	return min(progress.ClosedThrough, g.releaser.FindServedThrough(known))
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -41,6 +42,16 @@ func (g *gateway) getCloseLead() time.Duration {
 // A deletion cannot be undone, so nothing expires while a voter's value is unknown.
 func (g *gateway) runRetention(ctx context.Context) error {
 	logSchedule := rate.Sometimes{Interval: expiryLogInterval}
+	period := g.runtime.Chain.Genesis.GetPeriod()
+	clock := bidlog.NewRetentionClock(g.log, period)
+	expireNext := func(retention time.Duration) (bool, error) {
+		last, err := clock.FindLastDueRound(uint64(retention/period) + 1)
+		if err != nil {
+			return false, err
+		}
+		// Both limits apply, because the clock runs ahead while a backlog opens.
+		return g.trees.ExpireNext(ctx, uint64((retention+g.getCloseLead())/period)+1, last)
+	}
 	for wakeup.Sleep(ctx, expiryInterval) {
 		for more := true; more && g.group.IsLeader(); {
 			values := g.retention.GetRange()
@@ -49,8 +60,7 @@ func (g *gateway) runRetention(ctx context.Context) error {
 			}
 			retention := time.Duration(values.Highest)
 			var err error
-			more, err = g.trees.ExpireNext(ctx, uint64((retention+g.getCloseLead())/g.runtime.Chain.Genesis.GetPeriod())+1)
-			if err != nil && ctx.Err() == nil {
+			if more, err = expireNext(retention); err != nil && ctx.Err() == nil {
 				g.runtime.Log.Warn("expired bids not deleted yet", "error", err)
 			} else if more {
 				logSchedule.Do(func() {

@@ -1,11 +1,20 @@
 package gateway_test
 
 import (
+	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -24,4 +33,74 @@ func TestBriefLongMarginDoesNotShortenTheRetention(t *testing.T) {
 	require.NoError(t, n.exchange.SetCutoffMargin(n.ctx, network.DefaultCutoffMargin))
 	waitForRounds(3 * time.Second) // The leader looks for expired rounds every second.
 	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, round))(t).Bids, 1)
+}
+
+func (n *fixture) getCurrentRound() network.Round {
+	return requireValue(n.client.FindRoundAt(time.Now()))(n.t)
+}
+
+func (n *fixture) waitForExpiry(round network.Round) {
+	token := requireValue(n.exchange.IssueToken(time.Hour))(n.t)
+	wait.UntilEvery(n.t, 50*time.Millisecond, func() error {
+		if _, err := n.openRound(n.gateways[0], round, token); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			return fmt.Errorf("round %d has not expired: %w", round, err)
+		}
+		return nil
+	})
+}
+
+func (n *fixture) isLeader(member *devnettest.InProcessNode) bool {
+	nodeClient := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
+	response := requireValue(nodeClient.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{})))(n.t)
+	return response.Msg.GetStatus().GetRaftState() == "leader"
+}
+
+func TestOutageDoesNotCountTowardTheRetention(t *testing.T) {
+	const retentionRoundCount, outageRoundCount, toleranceRoundCount = 30, 45, 10
+	// Each function stores a bid, starts an outage, and returns the bid's round and the function that ends the outage.
+	for name, startOutage := range map[string]func(*fixture) (network.Round, func()){
+		"all gateways stop after the opening": func(n *fixture) (network.Round, func()) {
+			round := n.storeBid(nil).Round
+			requireValue(n.client.GetRelease(n.ctx, round+3))(n.t)
+			devnettest.StopNodes(n.gateways...)
+			return round, func() {
+				for _, member := range n.gateways {
+					member.Start()
+				}
+			}
+		},
+		"the followers cannot store the close": func(n *fixture) (network.Round, func()) {
+			disks := map[*devnettest.InProcessNode]*faultfs.FS{}
+			for _, member := range n.gateways {
+				member.Stop()
+				disks[member] = requireValue(faultfs.NewFS(member.Config.DataDirectory))(n.t)
+				member.Environment.FS = disks[member]
+				member.Start()
+			}
+			round := n.storeBid(nil).Round
+			leaderIndex := slices.IndexFunc(n.gateways, n.isLeader)
+			for index, member := range n.gateways {
+				disks[member].SetDiskFull(index != leaderIndex)
+			}
+			return round, func() {
+				for _, disk := range disks {
+					disk.SetDiskFull(false)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, retentionRoundCount*100*time.Millisecond)
+			round, endOutage := startOutage(n)
+			usedRoundCount := max(n.getCurrentRound(), round) - round
+			lastOutageRound := round + usedRoundCount + outageRoundCount
+			wait.UntilEvery(t, 50*time.Millisecond, wait.NewCheck("the outage's last round", func() bool {
+				return n.getCurrentRound() >= lastOutageRound
+			}))
+			endOutage()
+			n.waitForExpiry(round)
+			require.GreaterOrEqual(t, usedRoundCount+n.getCurrentRound()-lastOutageRound, network.Round(retentionRoundCount-toleranceRoundCount))
+		})
+	}
 }

@@ -155,17 +155,18 @@ func TestCopyInTheLogOfAPeerIsNotLost(t *testing.T) {
 	require.Equal(t, roundset.New(5, 5), lost.Bids)
 }
 
+func openReplica(t *testing.T, directory *datadir.Directory) *bidlogtest.Replica {
+	store, err := bidstore.Open(directory, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	return &bidlogtest.Replica{History: store}
+}
+
 func TestGatewayWithAFullDiskLearnsTheExpiryFromItsPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		openStore := func(directory *datadir.Directory) *bidlogtest.Replica {
-			store, err := bidstore.Open(directory, slog.New(slog.DiscardHandler))
-			require.NoError(t, err)
-			return &bidlogtest.Replica{History: store}
-		}
 		disk := faultfs.NewQuotaFS(vfs.NewMem())
 		directory := datadirtest.Open(t, disk)
-		current, _ := newConnectedService(openStore(datadirtest.Open(t, vfs.NewMem())), nil)
-		full, _ := newConnectedService(openStore(directory), current)
+		current, _ := newConnectedService(openReplica(t, datadirtest.Open(t, vfs.NewMem())), nil)
+		full, _ := newConnectedService(openReplica(t, directory), current)
 		require.NoError(t, directory.WriteFile(bidstore.GetBidsID(5).String(), make([]byte, 100)))
 		current.store.Expire(5)
 
@@ -178,5 +179,28 @@ func TestGatewayWithAFullDiskLearnsTheExpiryFromItsPeers(t *testing.T) {
 		err := directory.WriteFile("log", nil)
 		cancel()
 		require.NoError(t, errors.Join(err, tasks.Wait()))
+	})
+}
+
+func TestGatewayWithAFullDiskIgnoresTheExpiryOfAnEarlierGeneration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		directory := datadirtest.Open(t, disk)
+		obsolete, _ := newConnectedService(openReplica(t, datadirtest.Open(t, vfs.NewMem())), nil)
+		full, _ := newConnectedService(openReplica(t, directory), obsolete)
+		full.store.LearnExpiry(0, 3)
+		full.store.StartFork(2, 0)
+		require.NoError(t, directory.WriteFile(bidstore.GetBidsID(5).String(), make([]byte, 100)))
+		obsolete.store.Expire(5)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var tasks errgroup.Group
+		tasks.Go(func() error { return full.runExpiryPolls(ctx) })
+		directory.RetryWhileFull(ctx)
+		disk.SetFree(0, 0)
+		require.Error(t, directory.WriteFile("log", nil))
+		require.NoError(t, tasks.Wait())
+		require.Zero(t, full.store.GetExpiredThrough())
 	})
 }

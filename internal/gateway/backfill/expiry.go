@@ -5,28 +5,30 @@ import (
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
-	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func (s *Service) serveExpiry([]byte) ([]byte, error) {
-	return proto.Marshal(wrapperspb.UInt64(uint64(s.store.GetExpiredThrough())))
+	forkID, expiredThrough := s.store.GetAppliedExpiry()
+	return proto.Marshal(&peerpb.BidExpiry{ExpiredThrough: uint64(expiredThrough), ForkId: forkID})
 }
 
 // runExpiryPolls lets a gateway with a full disk delete what the others have expired.
 // It can store neither the log nor a snapshot, so it would not learn of that otherwise.
 func (s *Service) runExpiryPolls(ctx context.Context) error {
-	fetchExpiry := transport.NewCall[wrapperspb.UInt64Value](s.config.Mesh, transport.KindFetchExpiry, &emptypb.Empty{})
+	fetchExpiry := transport.NewCall[peerpb.BidExpiry](s.config.Mesh, transport.KindFetchExpiry, &emptypb.Empty{})
 	for wakeup.Sleep(ctx, retryInterval) {
 		if !s.store.IsDiskFull() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		for result := range transport.CallAll(ctx, s.group.ListReplicas()[1:], fetchExpiry) {
-			s.store.LearnExpiry(network.Round(result.Value.GetValue())) // A failed call yields round 0.
+			// A failed call yields round 0.
+			s.store.LearnExpiry(result.Value.GetForkId(), network.Round(result.Value.GetExpiredThrough()))
 		}
 		cancel()
 	}

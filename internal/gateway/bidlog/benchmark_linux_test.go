@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -145,7 +146,7 @@ func (r *soleReplica) fillRound(b *testing.B) (round network.Round, byteCount in
 	require.NoError(b, r.CloseRounds(b.Context(), round, round))
 	_, err := r.trees.SettleNext(b.Context())
 	require.NoError(b, err)
-	_, err = r.trees.ExpireNext(b.Context(), *retentionRounds)
+	_, err = r.trees.ExpireNext(b.Context(), *retentionRounds, math.MaxUint64)
 	require.NoError(b, err)
 	return round, sealedBytes.Load()
 }

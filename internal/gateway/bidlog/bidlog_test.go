@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -152,7 +153,7 @@ func expireAll(t *testing.T, cluster *bidlogtest.Cluster, retentionRounds uint64
 	for more := true; more; {
 		_, err := trees.SettleNext(t.Context())
 		require.NoError(t, err)
-		more, err = trees.ExpireNext(t.Context(), retentionRounds)
+		more, err = trees.ExpireNext(t.Context(), retentionRounds, math.MaxUint64)
 		require.NoError(t, err)
 	}
 	if progress := log.GetProgress(); progress.ExpiredThrough > progress.OpenedThrough {

@@ -33,8 +33,8 @@ type ExpiryStep struct {
 }
 
 // PlanExpiry returns at most maxSteps steps, in order. They finish the deletion of the expired
-// rounds, and then expire those that opened more than retentionRounds ago.
-func (l *Log) PlanExpiry(retentionRounds uint64, maxSteps int) (steps []ExpiryStep, err error) {
+// rounds, and then expire those up to last that opened more than retentionRounds ago.
+func (l *Log) PlanExpiry(retentionRounds uint64, last network.Round, maxSteps int) (steps []ExpiryStep, err error) {
 	err = l.viewWithProgress(func(state pebble.Reader, progress *Progress) error {
 		// The rounds before first are deleted or planned, and those up to through may be.
 		first, through := max(1, progress.PurgeRound), progress.ExpiredThrough
@@ -48,7 +48,7 @@ func (l *Log) PlanExpiry(retentionRounds uint64, maxSteps int) (steps []ExpirySt
 		for len(steps) < maxSteps {
 			if first > through {
 				due, err := findDueRounds(state, progress, first, retentionRounds)
-				if through = min(due, limit); err != nil || through < first {
+				if through = min(due, limit, last); err != nil || through < first {
 					return err
 				}
 			}

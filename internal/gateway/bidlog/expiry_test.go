@@ -1,6 +1,7 @@
 package bidlog_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -60,7 +61,7 @@ func TestExpiryResumesInOnePass(t *testing.T) {
 			require.NoError(t, log.ExpireRounds(t.Context(), round, root.Root))
 		}
 		for _, expected := range []bool{true, false} {
-			if more, err := trees.ExpireNext(t.Context(), 10); err != nil || more != expected {
+			if more, err := trees.ExpireNext(t.Context(), 10, math.MaxUint64); err != nil || more != expected {
 				t.Fatalf("ExpireNext returned %t, %v, expected %t", more, err, expected)
 			}
 			requireNoBids(t, cluster)

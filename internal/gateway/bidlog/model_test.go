@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -104,7 +105,7 @@ func (m *model) commitCommand() {
 	case 2:
 		_, err = trees.SettleNext(ctx)
 	case 3:
-		_, err = trees.ExpireNext(ctx, modelRetentionRounds)
+		_, err = trees.ExpireNext(ctx, modelRetentionRounds, math.MaxUint64)
 	case 4:
 		err = m.Leader.Migrate(ctx, m.random.IntN(2) == 0)
 	case 5, 6, 7:

@@ -8,6 +8,7 @@ import (
 	"path"
 	"regexp"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -34,6 +35,9 @@ func (s *Store) StartFork(generation uint64, lastRound network.Round) Fork {
 		id = max(view.Fork.ID+1, uint64(lastRound)<<16|uint64(uint16(view.Sequence)))
 	}
 	view.Fork = Fork{id, view.Fork.ID, view.Sequence, view.SettledThrough}
+	if s.held.ForkID < id {
+		s.resetExpiry(view.ExpiredThrough)
+	}
 	// This replica has applied the survivor's log itself, so all of that is common.
 	for _, n := range []*Inventory{&s.held, &s.indexed} {
 		if n.ForkID != id {
@@ -41,6 +45,16 @@ func (s *Store) StartFork(generation uint64, lastRound network.Round) Fork {
 		}
 	}
 	return view.Fork
+}
+
+// resetExpiry forgets the expiry of an earlier generation, whose rounds above expiredThrough the new one retains.
+// Their files may be gone, so they are verified again. It requires the store's mutex.
+func (s *Store) resetExpiry(expiredThrough network.Round) {
+	if retained := roundset.New(expiredThrough+1, max(s.view.ExpiredThrough, s.knownExpiredThrough)); len(retained) > 0 {
+		s.held.Missing.Bids, s.synced.Missing.Bids = s.held.Missing.Bids.Union(retained), s.synced.Missing.Bids.Union(retained)
+		s.missingChanged.Notify()
+	}
+	s.knownExpiredThrough = 0
 }
 
 // followFork limits the inventory to the records that it has in common with the history of fork.
@@ -67,6 +81,7 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 	// An inventory without a sequence may be a lost one, beside the files of the current generation.
 	hasDiverged := s.held.ForkID < fork.ID && s.held.Sequence > 0
 	if hasDiverged {
+		s.resetExpiry(view.ExpiredThrough)
 		s.held.followFork(fork)
 		s.synced.followFork(fork)
 	}

@@ -24,12 +24,21 @@ func (s *Store) GetExpiredThrough() network.Round {
 	return max(s.view.ExpiredThrough, s.knownExpiredThrough)
 }
 
+// GetAppliedExpiry returns the fork ID and the last expired round of the applied state.
+func (s *Store) GetAppliedExpiry() (forkID uint64, expiredThrough network.Round) {
+	view := s.getSegmentView(SegmentID{})
+	return view.Fork.ID, view.ExpiredThrough
+}
+
 // LearnExpiry records an expiry that another gateway has applied. A gateway
 // with a full disk cannot store the log up to that command until it deletes files.
-func (s *Store) LearnExpiry(through network.Round) {
+// It ignores an earlier generation, in which the same rounds can have other bids and open earlier.
+func (s *Store) LearnExpiry(forkID uint64, through network.Round) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.knownExpiredThrough = max(s.knownExpiredThrough, through)
+	if forkID >= max(s.view.Fork.ID, s.held.ForkID) {
+		s.knownExpiredThrough = max(s.knownExpiredThrough, through)
+	}
 }
 
 // IsDiskFull reports whether writes lack space.

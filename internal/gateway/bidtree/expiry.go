@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -23,10 +24,10 @@ const (
 	maxPassRounds = 256
 )
 
-// ExpireNext runs one pass of replacing the bids of rounds that opened more than
+// ExpireNext runs one pass of replacing the bids of the rounds up to last that opened more than
 // retentionRounds ago by their roots. It reports whether it found such a round.
-func (c *Cache) ExpireNext(ctx context.Context, retentionRounds uint64) (bool, error) {
-	steps, err := c.log.PlanExpiry(retentionRounds, maxPassRounds)
+func (c *Cache) ExpireNext(ctx context.Context, retentionRounds uint64, last network.Round) (bool, error) {
+	steps, err := c.log.PlanExpiry(retentionRounds, last, maxPassRounds)
 	if err != nil {
 		return false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -166,7 +167,7 @@ func TestBidLogKeepsItsCursorsOpeningTimesAndReservedCounts(t *testing.T) {
 		}
 		// Only a round that opened before the flush is this old.
 		age := uint64(log.GetProgress().ClosedThrough-recorded.OpenedRound) / 2
-		if steps, err := log.PlanExpiry(age, 1); err != nil || len(steps) == 0 || steps[0].Round > recorded.OpenedRound {
+		if steps, err := log.PlanExpiry(age, math.MaxUint64, 1); err != nil || len(steps) == 0 || steps[0].Round > recorded.OpenedRound {
 			t.Errorf("the first expiry step is %v, %v, expected a round up to %d", steps, err, recorded.OpenedRound)
 		}
 		if recorded.SurplusBid == nil {
