@@ -123,6 +123,7 @@ func (d *Directory) ProtectFile(name string) error {
 }
 
 // writeParity does not sync the directory: after a power loss the previous parity file, or none, is as valid.
+// It also keeps the previous one if the file is not wholly readable.
 func (d *Directory) writeParity(name string, size int64) error {
 	file, err := d.fileSystem.Open(d.getPath(name))
 	if err != nil {
@@ -136,7 +137,9 @@ func (d *Directory) writeParity(name string, size int64) error {
 	if err = encodeFile(parityFile, file, size); err == nil {
 		err = parityFile.Sync()
 	}
-	if err = errors.Join(err, parityFile.Close()); err != nil {
+	if err = errors.Join(err, parityFile.Close()); errors.Is(err, errUnreadable) {
+		return d.fileSystem.Remove(d.getPath(temporaryName))
+	} else if err != nil {
 		return err
 	}
 	delete(d.coveredSizes, name)
@@ -148,7 +151,7 @@ func encodeFile(parityFile io.Writer, file io.ReaderAt, size int64) error {
 	s := newStripe()
 	for offset := int64(0); offset < size && err == nil; offset += stripeSize {
 		var record []byte
-		if err = s.readData(file, offset, size); err == nil {
+		if err = s.readData(file, offset, size, readExactly); err == nil {
 			record, err = s.encodeRecord()
 		}
 		if err == nil {
@@ -207,7 +210,7 @@ func (d *Directory) restoreFile(name string, coveredSize int64) (pageCount int, 
 	}
 	s, isParityIntact := newStripe(), true
 	for offset := int64(0); offset < coveredSize; offset += stripeSize {
-		if err := s.readData(data, offset, coveredSize); err != nil {
+		if err := s.readData(data, offset, coveredSize, readAvailable); err != nil {
 			return pageCount, false, err
 		}
 		restored, isRecordIntact, err := s.restorePages(parityFile, size)

@@ -11,7 +11,10 @@
 // It survives the loss of that many pages, so any extent of 64 KiB can be restored,
 // and the whole of a file of up to 80 KiB.
 //
-// Invariant: a page is written only if it was rebuilt from pages whose checksums match.
+// Invariants:
+//   - A page is written only if it was rebuilt from pages whose checksums match.
+//   - Parity is computed only from bytes that were read. Parity of a substitute for an
+//     unreadable page would make a later repair overwrite that page, which may be intact.
 package parity
 
 import (
@@ -84,6 +87,20 @@ func readAvailable(file io.ReaderAt, buffer []byte, offset int64) error {
 		readAvailable(file, buffer[pageSize:], offset+pageSize))
 }
 
+// errUnreadable means that a file has ended early, or that a sector of it is unreadable.
+var errUnreadable = errors.New("the file is not wholly readable")
+
+func readExactly(file io.ReaderAt, buffer []byte, offset int64) error {
+	count, err := file.ReadAt(buffer, offset)
+	switch {
+	case count == len(buffer):
+		return nil
+	case errors.Is(err, io.EOF) || errors.Is(datadir.ClassifyReadError(err), datadir.ErrCorrupt):
+		return errUnreadable
+	}
+	return err
+}
+
 // stripe holds one stripe in memory. A short one is padded with zeros.
 type stripe struct {
 	buffer []byte
@@ -98,13 +115,14 @@ func newStripe() *stripe {
 	return &stripe{buffer: make([]byte, pageCount*pageSize), pages: make([][]byte, pageCount)}
 }
 
-func (s *stripe) readData(file io.ReaderAt, offset, coveredSize int64) error {
+// readData fills the data pages with read, which is readAvailable or readExactly.
+func (s *stripe) readData(file io.ReaderAt, offset, coveredSize int64, read func(io.ReaderAt, []byte, int64) error) error {
 	s.offset, s.size = offset, min(stripeSize, coveredSize-offset)
 	for index := range s.pages {
 		s.pages[index] = s.buffer[index*pageSize:][:pageSize:pageSize]
 	}
 	clear(s.buffer[s.size:])
-	return readAvailable(file, s.buffer[:s.size], offset)
+	return read(file, s.buffer[:s.size], offset)
 }
 
 // countPages returns the number of pages that are stored.

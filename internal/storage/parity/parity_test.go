@@ -168,3 +168,28 @@ func TestUnreadableLastBlockIsRewritten(t *testing.T) {
 	require.Equal(t, expected, readFile(t, disk, path))
 	require.True(t, disk.IsDurable())
 }
+
+// Parity of the zeros that stand for an unreadable page would make the next repair overwrite that page.
+func TestTransientReadErrorChangesNoByte(t *testing.T) {
+	for firstFailure := range 12 {
+		disk, expected := createProtectedFile(t, pageSize+100)
+		expected = append(expected, "appended"...)
+		writeFile(t, disk, "/file", expected)
+		readCount := 0
+		failing := NewDirectory(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileReadAt || operation.Path != "/file" {
+				return nil
+			}
+			if readCount++; readCount > firstFailure {
+				return syscall.EIO
+			}
+			return nil
+		})), "/")
+		require.NoError(t, failing.ProtectFile("file"))
+		_, err := failing.RepairFile("file")
+		require.NoError(t, err)
+		_, err = NewDirectory(disk, "/").RepairFile("file")
+		require.NoError(t, err)
+		require.True(t, slices.Equal(expected, readFile(t, disk, "/file")), "reads fail after %d", firstFailure)
+	}
+}
