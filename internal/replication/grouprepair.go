@@ -61,14 +61,15 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 			return false, false
 		case <-timeout:
 			voters := listVoters(newest)
-			voterCount := len(voters)
-			isAnyDown := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
-				return !runningNodes[getIdentity(voter)]
-			})
+			voterCount, identities := len(voters), listVoterIdentities(newest, 0)
+			if newest == nil {
+				identities = g.listExpectedVoters()
+			}
+			isAnyDown := slices.ContainsFunc(identities, func(voter network.Identity) bool { return !runningNodes[voter] })
 			running := slices.DeleteFunc(voters, func(voter *peerpb.ReplicationMember) bool {
 				return !runningIDs[voter.GetRaftId()]
 			})
-			return len(running) > voterCount/2, voterCount > 1 && !isAnyDown
+			return len(running) > voterCount/2, len(runningNodes) > 1 && len(identities) > 1 && !isAnyDown
 		case message := <-g.inbox:
 			runningIDs[message.status.GetRaftId()], runningNodes[message.from] = true, true
 			if message.status.GetMembership().GetVersion() > newest.GetVersion() {
@@ -76,6 +77,18 @@ func (g *Group) observeVoters(ctx context.Context) (hasMajority, areAllUp bool) 
 			}
 		}
 	}
+}
+
+// listExpectedVoters returns the voters of the stored state and the desired ones. It may repeat an identity.
+func (g *Group) listExpectedVoters() []network.Identity {
+	voters := listVoterIdentities(g.store.readApplied().GetMembership(), 0)
+	desired, _ := g.getDesiredMembers()
+	for _, member := range desired {
+		if !member.NonVoting {
+			voters = append(voters, member.Identity)
+		}
+	}
+	return voters
 }
 
 func (r *replica) isAnyStateUnchecked() bool {

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 // Invariant: a replica gives up a Raft ID or a state that it can partly read only if the
 // repair has failed and either a majority of the voters runs without it, which holds every
 // committed entry, or all other voters run, so that no further copy can appear.
+// The same holds for files whose reads fail, because they may be intact. Each attempt reads those again.
 
 const (
 	repairCallTimeout = pinTimeout + 3*time.Second
@@ -29,6 +31,7 @@ const (
 	// minRepairAttempts outlasts a peer's restart of its own replica.
 	minRepairAttempts = 3
 	// A log entry has no copy left if none is found for this long with all voters up.
+	// A read error is taken for permanent after the same time.
 	lossTimeout = 30 * time.Second
 )
 
@@ -101,8 +104,9 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 	if damage == nil && r.store.hasJustRepairedFiles() {
 		return nil
 	}
+	startedAt := time.Now()
 	for attemptCount := 1; damage == nil || isDamage(damage); attemptCount++ {
-		err := r.tryRepair(ctx, attemptCount >= minRepairAttempts)
+		err := r.tryRepair(ctx, attemptCount >= minRepairAttempts, time.Since(startedAt) > lossTimeout)
 		switch {
 		case err == nil:
 			if damage = r.store.reopenFiles(maxCheckedFileSize); damage == nil {
@@ -113,19 +117,25 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 		case damage == nil && attemptCount >= minRepairAttempts:
 			return nil // The store opens, and the replica may not meet the damage again.
 		case attemptCount&(attemptCount-1) == 0:
-			r.log.Warn("repair the replica's files", "attempt_count", attemptCount, "error", err)
+			r.log.Warn("repair the replica's files", "attempt_count", attemptCount, "damage", damage, "error", err)
 		}
 		if !wakeup.Sleep(ctx, min(time.Duration(attemptCount)*maintenanceInterval, maxRepairDelay)) {
 			return errShutdown
+		}
+		// Without a read error an open state stays open, because a peer may be fetching it.
+		if s := r.store; s.state == nil || s.hasReadError {
+			if damage = s.reopenFiles(maxCheckedFileSize); damage == nil {
+				return nil
+			}
 		}
 	}
 	return damage
 }
 
 // tryRepair changes the files and returns nil, or changes nothing.
-func (r *repairer) tryRepair(ctx context.Context, mayGiveUp bool) error {
+func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanent bool) error {
 	s := r.store
-	if s.log == nil && len(s.logRuns) == 0 {
+	if s.log == nil && len(s.logRuns) == 0 && !s.hasReadError {
 		return r.store.replaceRaftID() // Nothing is left of the log.
 	}
 	// This comes before the attempt, so that the attempt can reach the voters that it has seen.
@@ -137,7 +147,11 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp bool) error {
 		r.lastAbsenceAt = time.Now()
 	}
 	if s.log == nil {
-		err := r.repairLog(ctx, s.logRuns[len(s.logRuns)-1])
+		err := fmt.Errorf("%w: reads of the files fail", errNotRepaired)
+		// A rewrite drops the end of the log if that was unreadable.
+		if len(s.logRuns) > 0 && (!s.hasReadError || isReadErrorPermanent || isDispensable) {
+			err = r.repairLog(ctx, s.logRuns[len(s.logRuns)-1])
+		}
 		// Only a running replica can take part in the rebuild that the group then needs.
 		isLost := time.Since(r.lastAbsenceAt) > lossTimeout && areAllUp
 		if errors.Is(err, errNotRepaired) && (isDispensable || isLost) && ctx.Err() == nil {

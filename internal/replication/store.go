@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,6 +62,8 @@ type store struct {
 	isOpen bool
 	// hasQuarantine is true while damaged files are kept.
 	hasQuarantine bool
+	// hasReadError is true if the disk failed a read in the last attempt to open the files. The error may be transient.
+	hasReadError bool
 	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
 	isTrusted bool
 	// markedFormat is the format that the data directory is known to require.
@@ -166,7 +169,10 @@ func (s *store) openFiles(maxRepairedFileSize int64) (*peerpb.ReplicationApplied
 	s.state, err = openState(path, generation, &pebble.Options{FS: fileSystem, Cache: s.cache, ErrorIfNotExists: true},
 		s.history, s.logger)
 	if err != nil {
-		return nil, markDamage(err)
+		if err = markDamage(err); isDamage(err) {
+			err = errors.Join(err, logDamage)
+		}
+		return nil, err
 	}
 	if s.setState(s.state); logDamage != nil {
 		return nil, logDamage
@@ -191,7 +197,8 @@ func (s *store) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err 
 }
 
 // openAndLoad opens the files and loads the state machine. After damage, it leaves open what it can.
-func (s *store) openAndLoad(maxRepairedFileSize int64) error {
+func (s *store) openAndLoad(maxRepairedFileSize int64) (err error) {
+	defer func() { s.hasReadError = errors.Is(err, syscall.EIO) }()
 	directory := s.directory
 	if err := directory.MakeDirectory(rootName); err != nil {
 		return err

@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+)
+
+// failReads makes each node that starts from now on fail the reads for which shouldFail is true.
+// readCount counts that node's reads below its replication directory.
+func (c *cluster) failReads(shouldFail func(path string, readCount int64) bool) {
+	c.wrapDisk = func(_ int, disk vfs.FS) vfs.FS {
+		var readCount atomic.Int64
+		return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+			if isRead && strings.HasPrefix(operation.Path, "/data/replication/") && shouldFail(operation.Path, readCount.Add(1)) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	}
+}
+
+// restartWithReadErrors restarts every member with errors that last for duration, and then restarts those that have exited.
+func (c *cluster) restartWithReadErrors(duration time.Duration, shouldFail func(path string, readCount int64) bool) {
+	c.kill(c.listDesired()...)
+	endsAt := time.Now().Add(duration)
+	c.failReads(func(path string, readCount int64) bool {
+		return time.Now().Before(endsAt) && shouldFail(path, readCount)
+	})
+	for _, index := range c.listDesired() {
+		if err := c.tryStart(index); err != nil {
+			require.ErrorIs(c.t, err, syscall.EIO)
+		}
+	}
+	<-time.After(duration)
+	for _, index := range c.listDesired() {
+		select {
+		case <-c.nodes[index].stopped:
+			_ = c.shutDown(index) // It repeats the read error.
+			c.start(index)
+		default:
+		}
+	}
+}
+
+func TestTransientReadErrorsAtAStartDiscardNothing(t *testing.T) {
+	run := func(name string, duration time.Duration, shouldFail func(path string, readCount int64) bool) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3, func(c *cluster) {
+				c.propose(c.waitHealthy(), 10)
+				<-time.After(2 * flushInterval)
+				c.propose(c.waitHealthy(), 20)
+				c.restartWithReadErrors(duration, shouldFail)
+				c.checkConverged()
+				require.Zero(c.t, c.countRejoins(0, 1, 2))
+			})
+		})
+	}
+	run("all files", 3*lossTimeout, func(string, int64) bool { return true })
+	run("the log", 3*lossTimeout, func(path string, _ int64) bool { return isLogFile(path) })
+	run("the state", 3*lossTimeout, func(path string, _ int64) bool { return !isLogFile(path) })
+	for limit := int64(1); limit < 64; limit += 6 {
+		run(fmt.Sprint("after read ", limit), time.Second, func(_ string, readCount int64) bool { return readCount > limit })
+		run(fmt.Sprint("until read ", limit), time.Second, func(_ string, readCount int64) bool { return readCount <= limit })
+	}
+	for period := int64(2); period < 6; period++ {
+		run(fmt.Sprint("one read in ", period), lossTimeout/2, func(_ string, readCount int64) bool { return readCount%period == 0 })
+	}
+}
+
+func TestUnreadableLogIsGivenUpWhileAMajorityRuns(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(0, 5)
+		c.kill(0)
+		c.failReads(func(path string, _ int64) bool {
+			return isLogFile(path) && !c.hasDamagedFiles(0) && c.getStatus(0).AppliedIndex == 0
+		})
+		c.start(0)
+		c.checkConverged()
+		require.Equal(c.t, 1, c.countRejoins(0))
+	})
+}
+
+// Wiped peers have no membership from which the survivor could learn that all voters are up.
+func TestSoleSurvivorGivesUpADamagedEntry(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 10)
+		c.kill(0, 1, 2)
+		c.overwriteText(0, ".segment", c.acknowledged[6])
+		c.wipeAndStart(1, 2)
+		c.start(0)
+		require.True(c.t, c.surveyReplicas(1).IsPending)
+		c.WaitUntil("a new Raft ID", func() bool { return c.countRejoins(0) == 1 })
+		<-time.After(maxRepairDelay)
+		require.Equal(c.t, getTestIdentity(0), c.surveyReplicas(1).Newest)
+	})
+}
