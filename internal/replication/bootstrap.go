@@ -46,7 +46,7 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 		return nil
 	}
 	genesis := &peerpb.ReplicationMembership{GroupId: newRandomID(), Version: 1}
-	for _, member := range config.InitialMembers {
+	for _, member := range r.group.listFounders() {
 		raftID := r.id
 		if p := r.peers.FindByIdentity(member.Identity); member.Identity != config.Self {
 			if !r.peers.IsLive(p) || p.Status.GetMayBootstrap() && bytes.Compare(member.Identity[:], config.Self[:]) < 0 {
@@ -61,6 +61,20 @@ func (r *replica) proposeGenesis() *peerpb.ReplicationMembership {
 	}
 	r.recordReports(genesis)
 	return genesis
+}
+
+// listFounders returns the initial members, or the desired ones once an initial member is removed and may never start.
+// Only the founding guard can then tell that the initial members have not founded the group.
+func (g *Group) listFounders() []Member {
+	desired, _ := g.getDesiredMembers()
+	isRemoved := func(initial Member) bool {
+		_, isDesired := findMember(desired, initial.Identity)
+		return !isDesired
+	}
+	if g.mayFound != nil && slices.ContainsFunc(g.config.InitialMembers, isRemoved) {
+		return desired
+	}
+	return g.config.InitialMembers
 }
 
 func (g *Group) storeGenesis(genesis *peerpb.ReplicationMembership) error {

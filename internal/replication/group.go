@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -73,6 +74,8 @@ type Config struct {
 	// IsReproducible reports whether any later generation would commit command too, so that its loss
 	// is harmless. Only such commands are accepted while IsRebuilding. It may be nil, and must not block.
 	IsReproducible func(command []byte) bool
+	// RebuildsFromCommit makes Rebuild drop the entries that this replica does not know to be committed.
+	RebuildsFromCommit bool
 	// IsBackground reports whether command is left out of the traffic that leadership follows. It may be nil.
 	IsBackground func(command []byte) bool
 	// History is nil if Machine keeps everything in the state database.
@@ -143,6 +146,10 @@ type Group struct {
 	// rosterVersion is the version of desired.
 	rosterVersion uint64
 	memberships   knownMemberships
+	// peerMemberships holds those of the live peers while the replica is empty. Its survey must cover the same nodes as theirs.
+	peerMemberships []*peerpb.ReplicationMembership
+	// excluded holds the removed members that the operator has declared lost.
+	excluded      map[network.Identity]bool
 	memberReports []MemberReport
 	commitPath    CommitPath
 	subscribers   wakeup.Subscribers
@@ -167,6 +174,7 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 		reads:     make(chan *request, maxRequestCount),
 		stopped:   make(chan struct{}),
 		desired:   slices.Clone(config.InitialMembers),
+		excluded:  map[network.Identity]bool{},
 		changed:   make(chan struct{}),
 	}
 	g.metrics = newMetrics(g)
@@ -268,13 +276,20 @@ func (g *Group) SetMembers(rosterVersion uint64, members []Member) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.rosterVersion, g.desired = rosterVersion, slices.Clone(members)
+	for _, member := range members {
+		delete(g.excluded, member.Identity)
+	}
 }
 
 // DeclareLost states that an unreachable member's data is gone. Restarted
 // replicas stop waiting for its log and the leader removes it. The node joins
 // again if it returns. The declaration lasts until then, or until this node stops.
+// A member that is no longer desired may be running: this replica then refuses its messages.
 func (g *Group) DeclareLost(ctx context.Context, identity network.Identity) error {
-	return g.callReplica(ctx, func(r *replica) error { return r.declareLost(identity) })
+	return g.callReplica(ctx, func(r *replica) error {
+		r.excludeRemovedMember(identity)
+		return r.declareLost(identity)
+	})
 }
 
 func (g *Group) getReplica() *replica {

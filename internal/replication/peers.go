@@ -122,30 +122,23 @@ func (r *replica) sendStatuses() {
 	}
 }
 
-// listRecipients returns everyone who may need this replica's status. Two
-// non-voting members do not need each other's.
+// listRecipients returns everyone who may need this replica's status. That includes
+// the non-voting members, because any of them may have the newest log in a survey.
 func (r *replica) listRecipients() map[network.Identity]bool {
-	self := r.group.config.Self
 	desired, _ := r.group.getDesiredMembers()
-	own, _ := findMember(desired, self)
 	recipients := make(map[network.Identity]bool)
 	for _, member := range desired {
-		if !own.NonVoting || !member.NonVoting || r.membership == nil {
-			recipients[member.Identity] = true
-		}
+		recipients[member.Identity] = true
 	}
 	for _, member := range r.getNewestMembership().GetMembers() {
-		if !own.NonVoting || member.GetIsVoter() {
-			recipients[getIdentity(member)] = true
-		}
+		recipients[getIdentity(member)] = true
 	}
 	for p := range r.peers.All() {
-		isRecent := p.GetSilence() < peerTimeout
-		if isRecent && (!own.NonVoting || p.Status.GetMembership() == nil || isVoter(r.membership, r.id)) {
+		if p.GetSilence() < peerTimeout {
 			recipients[p.Identity] = true
 		}
 	}
-	delete(recipients, self)
+	delete(recipients, r.group.config.Self)
 	return recipients
 }
 

@@ -14,7 +14,7 @@ import (
 
 // An operator can rebuild a group that has lost a majority from its newest surviving replica.
 //
-// That replica commits its whole log, because it cannot know which entries were acknowledged, and
+// That replica commits its whole log (but see Config.RebuildsFromCommit), because it cannot know which entries were acknowledged, and
 // appends changes that leave it as the only voter of a new generation. The others see its status,
 // set their own files aside and join as empty nodes do. Invariants:
 //
@@ -66,6 +66,13 @@ func (g *Group) RestartReplica() {
 
 func (r *replica) restart() { r.stop(&restartError{change: func() error { return nil }}) }
 
+// GetGeneration returns the generation of the applied state.
+func (g *Group) GetGeneration() Generation {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return getGeneration(g.memberships[0])
+}
+
 // IsRebuilding reports whether a rebuilt group still waits for a majority of the desired voters.
 func (g *Group) IsRebuilding() bool {
 	g.mutex.Lock()
@@ -90,11 +97,14 @@ func (r *replica) refuseWhileRebuilding(batch []*request) []*request {
 	return accepted
 }
 
-// readLastMembership returns the membership that results from applying the whole log.
-func (s *storeFiles) readLastMembership() (*peerpb.ReplicationMembership, error) {
+// readRebuildBase returns the end of the part of the log that a rebuild keeps, and the membership that results from applying it.
+func (s *storeFiles) readRebuildBase(isFromCommit bool) (lastIndex uint64, membership *peerpb.ReplicationMembership, err error) {
 	applied, err := readAppliedState(s.state.db)
-	membership := applied.GetMembership()
+	membership = applied.GetMembership()
 	_, last := s.log.GetBounds()
+	if isFromCommit {
+		last.Index = min(last.Index, max(applied.GetIndex(), s.log.GetMetadata().Commit))
+	}
 	for index := applied.GetIndex() + 1; index <= last.Index && err == nil; {
 		var entries []*raftpb.Entry
 		entries, err = s.log.Entries(index, last.Index+1, maxApplyBytes)
@@ -105,20 +115,19 @@ func (s *storeFiles) readLastMembership() (*peerpb.ReplicationMembership, error)
 		}
 		index += uint64(len(entries))
 	}
-	return membership, err
+	return last.Index, membership, err
 }
 
 func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
-	previous, err := g.store.readLastMembership()
+	lastIndex, previous, err := g.store.readRebuildBase(g.config.RebuildsFromCommit)
 	if err != nil {
 		return fmt.Errorf("rebuild the group: %w", err)
 	}
 	metadata := g.store.log.GetMetadata()
 	metadata.Term, metadata.Vote = max(metadata.Term, metadata.Horizon)+1, 0
-	_, last := g.store.log.GetBounds()
 	var entries []*raftpb.Entry
 	appendEntry := func(kind raftpb.EntryType, data []byte) {
-		metadata.Commit = last.Index + uint64(len(entries)) + 1
+		metadata.Commit = lastIndex + uint64(len(entries)) + 1
 		entries = append(
 			entries,
 			&raftpb.Entry{Term: new(metadata.Term), Index: new(metadata.Commit), Type: kind.Enum(), Data: data},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -54,6 +55,29 @@ func TestRebuildKeepsEveryCommandOfTheSurvivor(t *testing.T) {
 		require.ErrorIs(c.t, c.getGroup(survivor).Rebuild(c.t.Context(), NewGeneration(0), nil, func(Survey) error { return refusal }), refusal)
 		c.rebuildFrom(survivor)
 		require.Equal(c.t, rebuildCommand, c.checkConverged()[100])
+	})
+}
+
+// The survivor is a deposed leader, whose last entry the others have replaced.
+func TestRebuildFromCommitDropsAnUncommittedEntry(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.configure = func(_ int, config *Config) { config.RebuildsFromCommit = true }
+		c.kill(0, 1, 2)
+		c.start(0, 1, 2)
+		leader := c.waitHealthy()
+		c.propose(leader, 10)
+		c.network.isolate(dropMessage, leader)
+		uncommitted, _, err := c.tryPropose(leader)
+		require.Error(c.t, err)
+		c.wipeAndStart(c.listOthers(leader)...)
+		c.network.heal()
+		c.rebuildFrom(leader)
+		list := c.checkConverged()
+		require.NotContains(c.t, list, uncommitted)
+		require.Equal(c.t, rebuildCommand, list[10])
+		c.kill(0, 1, 2)
+		c.start(0, 1, 2)
+		c.checkConverged()
 	})
 }
 
@@ -113,5 +137,29 @@ func TestReplicaThatReturnsAfterRebuildKeepsItsFilesAndJoins(t *testing.T) {
 		names, err := c.nodes[1].disk.List(c.getGroup(1).store.getPath())
 		require.NoError(c.t, err)
 		require.True(c.t, slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, supersededPrefix) }))
+	})
+}
+
+// A recovery that has prepared its commands at node 1 must notice that node 0's has replaced that replica.
+func TestSurveyShowsThatAConcurrentRebuildHasReplacedTheReplica(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.checkConverged()
+		c.kill(0, 1)
+		c.wipeAndStart(2, 3, 4)
+		c.start(0, 1)
+		prepared := c.surveyReplicas(1)
+		c.dropSnapshots()
+		c.rebuildFrom(0)
+		c.WaitUntil("an empty replica", func() bool { return c.surveyReplicas(1).Replica != prepared.Replica })
+		require.False(c.t, c.surveyReplicas(1).IsNewest)
+	})
+}
+
+func (c *cluster) dropSnapshots() {
+	c.network.setFilter(func(_, _ int, kind transport.Kind, _ []byte) verdict {
+		if kind == transport.KindSnapshotChunk {
+			return dropMessage
+		}
+		return deliverMessage
 	})
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -8,7 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The mesh keeps a removed node connected until its roster's epochs are erased.
+// The mesh keeps a removed node connected at least until its roster's epochs are erased.
 // Raft trusts every sender, so the group itself refuses that node from its removal on.
 
 // knownMemberships holds the applied, the pending and the newest membership. Each may be nil.
@@ -16,9 +17,15 @@ type knownMemberships [3]*peerpb.ReplicationMembership
 
 func (r *replica) publishMemberships() {
 	current := knownMemberships{r.membership, r.pendingMembership, r.getNewestMembership()}
+	var peerMemberships []*peerpb.ReplicationMembership
+	if r.membership == nil {
+		for _, p := range r.peers.ListLive() {
+			peerMemberships = append(peerMemberships, p.Status.GetMembership())
+		}
+	}
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
-	r.group.memberships = current
+	r.group.memberships, r.group.peerMemberships = current, peerMemberships
 }
 
 // checkSender accepts a desired member and a member of a known membership. A
@@ -26,13 +33,57 @@ func (r *replica) publishMemberships() {
 // of the group's data may be a voter that it is about to replace.
 func (g *Group) checkSender(from network.Identity) error {
 	g.mutex.Lock()
-	desired, memberships := g.desired, g.memberships
+	desired, memberships, peerMemberships, isExcluded := g.desired, g.memberships, g.peerMemberships, g.excluded[from]
 	g.mutex.Unlock()
-	if _, isDesired := findMember(desired, from); isDesired || memberships == (knownMemberships{}) ||
-		slices.ContainsFunc(memberships[:], func(membership *peerpb.ReplicationMembership) bool { return hasIdentity(membership, from) }) {
+	listsSender := func(membership *peerpb.ReplicationMembership) bool { return hasIdentity(membership, from) }
+	isKnown := memberships == (knownMemberships{}) ||
+		slices.ContainsFunc(memberships[:], listsSender) || slices.ContainsFunc(peerMemberships, listsSender)
+	if _, isDesired := findMember(desired, from); isDesired || isKnown && !isExcluded {
 		return nil
 	}
 	return fmt.Errorf("%s is not a member of the %s group", from, g.config.Name)
+}
+
+// excludeRemovedMember makes the replica refuse a member that is not desired, so that it can be declared lost while it runs.
+func (r *replica) excludeRemovedMember(identity network.Identity) {
+	g := r.group
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if _, isDesired := findMember(g.desired, identity); !isDesired && identity != g.config.Self {
+		g.excluded[identity] = true
+		r.peers.Forget(identity)
+	}
+}
+
+// ListMembers returns the members of every membership that may be in effect.
+func (g *Group) ListMembers(ctx context.Context) (members []network.Identity, err error) {
+	err = g.callReplica(ctx, func(r *replica) error {
+		for _, membership := range r.listPossibleMemberships() {
+			for _, member := range membership.GetMembers() {
+				members = append(members, getIdentity(member))
+			}
+		}
+		return nil
+	})
+	return members, err
+}
+
+// ListPossibleVoters returns the nodes that the group may need as voters: those of the stored memberships or, for an
+// empty replica, those that the witness knows. It omits excluded ones. Only with isComplete is every other node no voter.
+func (g *Group) ListPossibleVoters() (voters []network.Identity, isComplete bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	applied, pending := g.memberships[0], g.memberships[1]
+	voters = slices.Concat(listVoterIdentities(applied, 0), listVoterIdentities(pending, 0))
+	isComplete = g.status.CaughtUp && g.status.Leader != network.Identity{}
+	if applied == nil && g.replica != nil {
+		for text := range g.witnessed.get().Synced {
+			if voter := (network.Identity{}); voter.UnmarshalText([]byte(text)) == nil {
+				voters, isComplete = append(voters, voter), true
+			}
+		}
+	}
+	return slices.DeleteFunc(voters, func(voter network.Identity) bool { return g.excluded[voter] }), isComplete
 }
 
 // CheckMember fails unless from may take part in the group, and so may read its data.

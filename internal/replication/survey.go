@@ -33,7 +33,7 @@ type Survey struct {
 	Wiped []network.Identity
 	// Unreachable lists the voters and desired members that do not answer.
 	Unreachable []network.Identity
-	// IsPending is true if one of Unreachable is connected, so its status is probably on its way.
+	// IsPending is true if one of Unreachable is connected, so it is starting or repairing its files, and may have data.
 	IsPending bool
 	// Outdated lists the reachable replicas whose version lacks this one's format.
 	Outdated []network.Identity
@@ -45,8 +45,14 @@ type Survey struct {
 	NewestIndex uint64
 	// IsNewest is true if this replica's log is as new as Newest's.
 	IsNewest bool
-	// LacksCommands is true if a newer replica is more than a concurrent rebuild with only reproducible commands.
-	LacksCommands bool
+	// Replica is the one that has made the survey.
+	Replica ReplicaID
+}
+
+// ReplicaID changes whenever a replica gives up files or joins another generation.
+type ReplicaID struct {
+	Generation Generation
+	RaftID     uint64
 }
 
 // HasIntactMajority reports whether a majority of the voters runs with its data.
@@ -103,15 +109,10 @@ func compareLogs(p, other *peertable.Peer) int {
 	return cmp.Or(getPeerGeneration(p).Compare(getPeerGeneration(other)), p.GetLast().Compare(other.GetLast()))
 }
 
-// isRebuilding reports whether the peer's log ends before its generation began to accept every command.
-func isRebuilding(p *peertable.Peer) bool {
-	return cmp.Or(p.Status.GetPendingMembership(), p.Status.GetMembership()).GetIsRebuilding()
-}
-
 func (r *replica) surveyReplicas() Survey {
 	running, membership := r.listRunningReplicas(), r.getNewestMembership()
 	self := running[r.group.config.Self]
-	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0}, self
+	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0, Replica: ReplicaID{getPeerGeneration(self), r.id}}, self
 	for _, p := range running {
 		if p.Status.GetLeaderId() != raft.None && !r.isObsolete(p.Status.GetMembership()) {
 			survey.HasLeader = true
@@ -125,7 +126,6 @@ func (r *replica) surveyReplicas() Survey {
 		if compareLogs(p, newest) > 0 {
 			newest = p
 		}
-		survey.LacksCommands = survey.LacksCommands || compareLogs(p, self) > 0 && !isRebuilding(p)
 	}
 	desired, _ := r.group.getDesiredMembers()
 	for _, member := range slices.Backward(desired) {
@@ -161,7 +161,9 @@ func (r *replica) surveyReplicas() Survey {
 			}
 		}
 	}
-	survey.IsPending = slices.ContainsFunc(survey.Unreachable, r.group.config.Mesh.IsConnected)
+	survey.IsPending = slices.ContainsFunc(survey.Unreachable, func(member network.Identity) bool {
+		return r.group.config.Mesh.IsConnected(member) && r.group.checkSender(member) == nil
+	})
 	return survey
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -19,6 +20,8 @@ const (
 	resurveyTimeout  = 5 * time.Second
 	resurveyInterval = 20 * time.Millisecond
 )
+
+var errReplicaReplaced = errors.New("this node's replica was replaced during the recovery")
 
 // ClaimFunc commits a new generation at the witness, after which no earlier one acknowledges a bid.
 // firstOpen is the first round whose close the replica does not know to be committed.
@@ -45,6 +48,8 @@ func (s *recoveryService) checkSource(survey replication.Survey, ignoreUnreachab
 	case !survey.HasDesiredMajority:
 		return fmt.Errorf("fewer than a majority of the voters run; start %s, if necessary with an empty data directory",
 			s.formatNames(survey.Unreachable...))
+	case survey.IsPending:
+		return errors.New(s.describePending(survey))
 	case len(survey.Unreachable) > 0 && !ignoreUnreachable:
 		return s.newUnreachableError(survey)
 	case len(survey.Outdated) > 0:
@@ -60,6 +65,21 @@ func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
 		s.formatNames(survey.Unreachable...))
 }
 
+// describePending names the members that run without reporting a replica.
+func (s *recoveryService) describePending(survey replication.Survey) string {
+	isDown := func(member network.Identity) bool { return !s.runtime.Mesh.IsConnected(member) }
+	return fmt.Sprintf("wait for %s, which may hold newer data and is starting or repairing its replica; its /readyz says what it needs",
+		s.formatNames(slices.DeleteFunc(slices.Clone(survey.Unreachable), isDown)...))
+}
+
+// checkSameReplica refuses to apply commands that were prepared from the replica of one survey to another replica.
+func checkSameReplica(prepared, current replication.Survey) error {
+	if current.Replica != prepared.Replica {
+		return errReplicaReplaced
+	}
+	return nil
+}
+
 // waitForSurvey waits for the statuses of the connected members, so that no running one is called unreachable.
 func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.Survey, error) {
 	for deadline := time.Now().Add(resurveyTimeout); ; {
@@ -70,25 +90,26 @@ func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.Survey
 	}
 }
 
+// rebuildGroup returns the generation in which the recovery takes effect.
 func (s *recoveryService) rebuildGroup(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest,
-) (survivingEntryCount uint64, err error) {
+) (generation replication.Generation, survivingEntryCount uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	check := func(survey replication.Survey) error {
-		survivingEntryCount = survey.NewestIndex
-		return s.checkRebuild(survey, request.GetIgnoreUnreachable())
-	}
 	// The preparation can take long, so the survey is checked before it and again after it.
 	survey, err := s.waitForSurvey(ctx)
+	check := func(latest replication.Survey) error {
+		survivingEntryCount = latest.NewestIndex
+		return cmp.Or(s.checkRebuild(latest, request.GetIgnoreUnreachable()), checkSameReplica(survey, latest))
+	}
 	if discarder, isDiscarder := s.rebuilder.(Discarder); isDiscarder && survey.HasLeader && request.GetDiscardLostRounds() {
 		if len(survey.Unreachable) > 0 && !request.GetIgnoreUnreachable() {
-			return 0, s.newUnreachableError(survey)
+			return generation, 0, s.newUnreachableError(survey)
 		}
-		return survey.NewestIndex, discarder.DiscardLost(ctx, request.GetIgnoreUnreachable())
+		return survey.Replica.Generation, survey.NewestIndex, discarder.DiscardLost(ctx, request.GetIgnoreUnreachable())
 	}
 	if err = cmp.Or(err, check(survey)); err != nil {
-		return 0, err
+		return generation, 0, err
 	}
 	var claim *witness.Claim
 	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
@@ -106,27 +127,31 @@ func (s *recoveryService) rebuildGroup(
 	switch {
 	case err != nil:
 	case claim == nil:
-		err = s.group.Rebuild(ctx, replication.NewGeneration(survey.GenerationNumber), commands, check)
+		generation = replication.NewGeneration(survey.GenerationNumber)
+		err = s.group.Rebuild(ctx, generation, commands, check)
 	default:
-		err = s.rebuildClaimed(ctx, *claim, commands, request.GetIgnoreUnreachable())
+		generation = claim.Generation
+		err = s.rebuildClaimed(ctx, *claim, commands, func(latest replication.Survey) error {
+			return cmp.Or(checkSameReplica(survey, latest), s.checkSource(latest, request.GetIgnoreUnreachable(), latest.IsNewest))
+		})
 	}
 	if err != nil && claim != nil && !errors.Is(err, witness.ErrSuperseded) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
-	return survivingEntryCount, err
+	return generation, survivingEntryCount, err
 }
 
 // rebuildClaimed surveys the members once more, because a generation may have acknowledged bids until the claim.
-func (s *recoveryService) rebuildClaimed(ctx context.Context, claim witness.Claim, commands [][]byte, ignoreUnreachable bool) error {
+func (s *recoveryService) rebuildClaimed(
+	ctx context.Context, claim witness.Claim, commands [][]byte, check func(replication.Survey) error,
+) error {
 	s.group.RestartReplica()
 	for deadline := time.Now().Add(resurveyTimeout); wakeup.Sleep(ctx, pollInterval); {
 		if err := s.witness.ConfirmClaim(ctx, claim); err != nil {
 			return err
 		}
-		err := s.group.Rebuild(ctx, claim.Generation, commands, func(survey replication.Survey) error {
-			return s.checkSource(survey, ignoreUnreachable, !survey.LacksCommands)
-		})
-		if err == nil || time.Now().After(deadline) {
+		err := s.group.Rebuild(ctx, claim.Generation, commands, check)
+		if err == nil || errors.Is(err, errReplicaReplaced) || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -92,7 +92,7 @@ func (s *recoveryService) monitorLoss(ctx context.Context) error {
 		if survey.IsRolledBack() && len(survey.Unreachable) == 0 && survey.Newest == s.runtime.Self &&
 			time.Since(attemptedAt) >= lossReportDelay {
 			s.runtime.Log.Error("the group is rolled back; recovering it from this replica")
-			_, err := s.rebuildGroup(ctx, &tuvalov1.RecoverGroupRequest{})
+			_, _, err := s.rebuildGroup(ctx, &tuvalov1.RecoverGroupRequest{})
 			if attemptedAt = time.Now(); err == nil {
 				continue
 			}
@@ -139,6 +139,9 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 	default:
 		return ""
 	}
+	if survey.IsPending {
+		return situation + "; " + s.describePending(survey)
+	}
 	if len(survey.Unreachable) > 0 {
 		return fmt.Sprintf(`%s; start %s or, if that is impossible, run "tuvalo admin recover --ignore-unreachable" at %s`,
 			situation, s.formatNames(survey.Unreachable...), target)
@@ -147,12 +150,16 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 }
 
 func (s *recoveryService) formatNames(identities ...network.Identity) string {
-	roster := s.follower.GetChain().GetLatestRoster()
+	chain := s.follower.GetChain()
 	names := convert.Map(identities, func(identity network.Identity) string {
-		if member, found := s.follower.GetChain().FindMember(roster, s.runtime.Role, identity); found {
+		switch member, roster := findLastListing(chain, s.runtime.Role, identity); {
+		case roster == nil:
+			return identity.String()
+		case roster.Version < chain.GetLatestRoster().Version:
+			return member.Name + " (removed)"
+		default:
 			return member.Name
 		}
-		return identity.String()
 	})
 	slices.Sort(names)
 	return strings.Join(names, ", ")
@@ -161,7 +168,7 @@ func (s *recoveryService) formatNames(identities ...network.Identity) string {
 func (s *recoveryService) RecoverGroup(
 	ctx context.Context, request *connect.Request[tuvalov1.RecoverGroupRequest],
 ) (*connect.Response[tuvalov1.RecoverGroupResponse], error) {
-	entryCount, err := s.rebuildGroup(ctx, request.Msg)
+	generation, entryCount, err := s.rebuildGroup(ctx, request.Msg)
 	if errors.Is(err, ErrOutcomeUnknown) {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	} else if err != nil {
@@ -172,6 +179,9 @@ func (s *recoveryService) RecoverGroup(
 	for wakeup.Sleep(ctx, pollInterval) {
 		if status := s.group.GetStatus(); s.group.IsRebuilding() || !status.CaughtUp || status.Leader == (network.Identity{}) {
 			continue
+		}
+		if s.group.GetGeneration() != generation {
+			return nil, connect.NewError(connect.CodeUnavailable, witness.ErrSuperseded)
 		}
 		if report := s.rebuilder.ReportRebuild(); report != nil {
 			report.Role, report.SurvivingEntryCount = string(s.runtime.Role), entryCount

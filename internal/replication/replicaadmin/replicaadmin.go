@@ -32,7 +32,7 @@ func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role
 func Register(runtime *node.Runtime, source *registrysync.Follower, group *replication.Group) {
 	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions))
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) { fillStatus(group.GetStatus(), status) })
-	// A removed replica hears from no leader, and is retired only once its roster's last epoch is erased.
+	// A removed replica hears from no leader, and is retired no sooner than its roster's last epoch is erased.
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_replica_removed", Help: "1 if this registry node or gateway has a replica, but the latest roster does not list it.",
 	}, func() float64 {
@@ -90,14 +90,47 @@ type service struct {
 	group    *replication.Group
 }
 
-func (s *service) DeclareReplicaLost(ctx context.Context, request *connect.Request[tuvalov1.DeclareReplicaLostRequest]) (*connect.Response[tuvalov1.DeclareReplicaLostResponse], error) {
-	name, roster := request.Msg.GetName(), s.follower.GetChain().GetLatestRoster()
-	members := s.follower.GetChain().GetMembers(roster, s.runtime.Role)
-	index := slices.IndexFunc(members, func(member network.Member) bool { return member.Name == name })
-	if index < 0 {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("roster version %d has no %s named %q", roster.Version, s.runtime.Role, name))
+// findLastListing returns the newest roster that lists identity, or nil.
+func findLastListing(chain *network.Chain, role network.Role, identity network.Identity) (network.Member, *network.Roster) {
+	for roster, err := chain.GetLatestRoster(), error(nil); err == nil; roster, err = chain.GetRoster(roster.Version - 1) {
+		if member, found := chain.FindMember(roster, role, identity); found {
+			return member, roster
+		}
 	}
-	if err := s.group.DeclareLost(ctx, members[index].Identity); err != nil {
+	return network.Member{}, nil
+}
+
+// resolveMember returns the Raft member that has name, or name as its identity. A group without
+// a leader still has the members that the roster has replaced, whose successors may have their names.
+func (s *service) resolveMember(ctx context.Context, name string) (network.Identity, error) {
+	members, err := s.group.ListMembers(ctx)
+	if err != nil {
+		return network.Identity{}, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("declare %s lost: %w", name, err))
+	}
+	var matches []network.Identity
+	for _, identity := range members {
+		member, _ := findLastListing(s.follower.GetChain(), s.runtime.Role, identity)
+		if (member.Name == name || identity.String() == name) && !slices.Contains(matches, identity) {
+			matches = append(matches, identity)
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return network.Identity{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("the group has no %s named %q", s.runtime.Role, name))
+	case 1:
+		return matches[0], nil
+	}
+	return network.Identity{}, connect.NewError(connect.CodeFailedPrecondition,
+		fmt.Errorf("the group has %d members named %q; pass one of their identities: %s", len(matches), name, matches))
+}
+
+func (s *service) DeclareReplicaLost(ctx context.Context, request *connect.Request[tuvalov1.DeclareReplicaLostRequest]) (*connect.Response[tuvalov1.DeclareReplicaLostResponse], error) {
+	name := request.Msg.GetName()
+	identity, err := s.resolveMember(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.group.DeclareLost(ctx, identity); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("declare %s lost: %w", name, err))
 	}
 	s.runtime.Log.Warn("an operator declared a replica lost", "name", name)

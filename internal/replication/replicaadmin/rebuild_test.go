@@ -1,0 +1,21 @@
+package replicaadmin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+)
+
+// The winner of a concurrent recovery may have died, so that the emptied replica is the newest one again.
+func TestCommandsOfARecoveryAreRefusedForAnotherReplica(t *testing.T) {
+	generation := replication.Generation{GroupID: 1}
+	prepared := replication.Survey{Replica: replication.ReplicaID{Generation: generation, RaftID: 1}}
+	require.NoError(t, checkSameReplica(prepared, prepared))
+	for _, replica := range []replication.ReplicaID{
+		{RaftID: 2}, {Generation: generation, RaftID: 2}, {Generation: replication.Generation{Number: 1, GroupID: 2}, RaftID: 1},
+	} {
+		require.ErrorIs(t, checkSameReplica(prepared, replication.Survey{Replica: replica, IsNewest: true}), errReplicaReplaced)
+	}
+}

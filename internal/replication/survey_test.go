@@ -1,0 +1,81 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestNonVotingMembersSurveyEachOther(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.setMembers(append(listMembers(0, 1, 2), Member{getTestIdentity(3), true}, Member{getTestIdentity(4), true}))
+		c.start(3, 4)
+		c.checkConverged()
+		c.kill(3)
+		c.propose(0, 5)
+		_, err := c.readLinearizable(4)
+		require.NoError(c.t, err)
+		c.wipeAndStart(0, 1, 2)
+		c.start(3)
+		c.requireNoLeader()
+		for _, index := range c.listDesired() {
+			survey := c.surveyReplicas(index)
+			require.Empty(c.t, survey.Unreachable, "node %d", index)
+			require.Equal(c.t, getTestIdentity(4), survey.Newest, "node %d", index)
+		}
+	})
+}
+
+// The removed member has the newest log, whose membership no longer lists it.
+func TestEmptySuccessorSurveysTheMemberThatItHasReplaced(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.checkConverged()
+		first, second := c.backUp(0), c.backUp(1)
+		c.setMembers(listMembers(0, 1, 3))
+		c.start(3)
+		c.witnessLeader()
+		c.WaitUntil("the removal", func() bool { voters, _ := c.getGroup(2).ListVoters(); return len(voters) == 3 && voters[2] == 3 })
+		c.kill(0, 1, 3)
+		c.restore(0, first)
+		c.restore(1, second)
+		c.wipe(3)
+		c.start(0, 1, 3)
+		c.requireNoLeader()
+		for index := range 4 {
+			survey := c.surveyReplicas(index)
+			require.Equal(c.t, []network.Identity(nil), survey.Unreachable, "node %d", index)
+			require.Equal(c.t, getTestIdentity(2), survey.Newest, "node %d", index)
+		}
+	})
+}
+
+func TestGroupIsFoundedAfterAnInitialMemberWasReplaced(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		c.beforeRun = func(_ int, group *Group) { group.SetFoundingGuard(func(uint64) bool { return true }) }
+		c.start(1, 2)
+		c.setMembers(listMembers(1, 2, 3))
+		c.requireNoLeader()
+		c.start(3)
+		c.checkConverged()
+	})
+}
+
+func TestRemovedVoterIsDeclaredLostWhileItRuns(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		removed := c.listOthers(leader)[0]
+		c.setMembers(listMembers(append(c.listOthers(removed), 3)...))
+		isVoter := func() bool {
+			voters, _ := c.getGroup(leader).ListVoters()
+			return slices.Contains(voters, removed)
+		}
+		c.requireNever("a removal without a successor", func() bool { return !isVoter() })
+		require.NoError(c.t, c.getGroup(leader).DeclareLost(c.t.Context(), getTestIdentity(removed)))
+		voters, _ := c.getGroup(leader).ListPossibleVoters()
+		require.NotContains(c.t, voters, getTestIdentity(removed))
+		c.WaitUntil("the removal", func() bool { return !isVoter() })
+	})
+}
