@@ -86,6 +86,7 @@ func New(config Config) (*Releaser, error) {
 		Seed:        rand.Uint64(),
 	})
 	r.machine.HandleSchedule(source.GetScheduledRange())
+	r.machine.HandleErasure(source.GetErasure().LastRound)
 	for _, share := range loggedShares {
 		r.machine.HandleLoggedShare(share)
 	}

@@ -147,7 +147,6 @@ func New(config Config) *Machine {
 		random:          random,
 		committees:      map[uint64]*committee{},
 		held:            config.Held,
-		releasedThrough: config.Held.GetHighest(),
 		recent:          make([]network.Release, backlogWindow),
 		peersByIdentity: map[network.Identity]*peer{},
 		distance:        distance{remainingNearRounds: initialNearRounds},
@@ -160,6 +159,7 @@ func New(config Config) *Machine {
 func (m *Machine) HandleSchedule(first, last network.Round) {
 	if scheduled := roundset.New(first, last); m.missedEntry || !slices.Equal(scheduled, m.scheduled) {
 		m.scheduled, m.missedEntry = scheduled, false
+		m.advanceReleasedThrough()
 		m.requestScan()
 		m.answerDeferredRequests()
 	}
@@ -178,6 +178,7 @@ func (m *Machine) HandleErasure(lastRound network.Round) {
 		state.finished = true
 	}
 	m.rounds = slices.Delete(m.rounds, 0, count)
+	m.advanceReleasedThrough()
 	m.requestScan()
 }
 
@@ -303,18 +304,40 @@ func (m *Machine) finishRound(release network.Release) {
 	m.requestScan()
 }
 
-// advanceReleasedThrough passes over holes that range sync will fill, but stops
-// before a round that the network is still working on.
+// advanceReleasedThrough passes over holes that range sync will fill, but stops before a round that the
+// network is still working on, or is not known to have released. An interrupted backlog leaves such gaps.
 func (m *Machine) advanceReleasedThrough() {
-	if m.releasedThrough >= m.held.GetHighest() {
+	limit := m.held.GetHighest()
+	if m.releasedThrough >= limit || len(m.scheduled) == 0 {
 		return
 	}
-	limit := roundset.MaxRound
 	index, _ := m.findRound(m.releasedThrough + 1)
 	if offset := slices.IndexFunc(m.rounds[index:], func(state *roundState) bool { return state.active }); offset >= 0 {
-		limit = m.rounds[index+offset].round
+		limit = min(limit, m.rounds[index+offset].round-1)
+	}
+	holes := roundset.New(max(m.releasedThrough+1, m.erasedThrough+1, m.scheduled[0].First), limit).Subtract(m.held)
+	if gaps := holes.Subtract(m.findReleasedElsewhere(holes)); len(gaps) > 0 {
+		limit = gaps[0].First
 	}
 	m.releasedThrough = max(m.releasedThrough, m.held.Intersect(roundset.New(1, limit)).GetHighest())
+}
+
+// findReleasedElsewhere returns the candidates that more keypers advertise than may lie.
+// It asks the committee of the newest held round, because an earlier one may be gone.
+func (m *Machine) findReleasedElsewhere(candidates roundset.Set) roundset.Set {
+	if len(candidates) == 0 {
+		return nil
+	}
+	entry := m.getEntry(m.held.GetHighest())
+	if entry == nil {
+		return nil
+	}
+	committee := m.getCommittee(entry)
+	var advertised []roundset.Set
+	for _, member := range committee.members {
+		advertised = append(advertised, candidates.Intersect(member.advertised))
+	}
+	return roundset.FindCovered(advertised, len(committee.members)-committee.threshold+1)
 }
 
 // GetReleasedThrough returns the highest round that may be shown to clients. It
