@@ -59,5 +59,6 @@ func (t takeover) String() string {
 	if t.Scheduled {
 		when = "at " + describeRound(t.Round, t.TriggerTime)
 	}
-	return fmt.Sprintf("the new keypers take over %s\nthe keypers of version %d signed the latest release; keep each running until its /readyz says that it is retired", when, t.ServingVersion)
+	return fmt.Sprintf("the new keypers take over %s\nthe keypers of version %d signed the latest release; keep each running until its /readyz says that it is retired\n"+
+		"a keyper that keeps its keys is not retired: move it to its new address before the takeover", when, t.ServingVersion)
 }

@@ -84,8 +84,8 @@ func (r *Runtime) LogDamage(message string, findings ...datadir.Damage) {
 // GetStatus returns the node's current status.
 func (r *Runtime) GetStatus() *tuvalov1.NodeStatus { return r.status.collect() }
 
-// SetRosters makes the members of rosters the node's peers. A later roster's
-// address for a member overrides an earlier one's.
+// SetRosters makes the members of rosters the node's peers. A member is dialled
+// at each address that one of them lists.
 func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 	var peers []transport.Peer
 	addPeers := func(members []network.Member, role network.Role, marketID network.Hash) {

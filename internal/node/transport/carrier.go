@@ -23,13 +23,13 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-func (m *Mesh) dial(ctx context.Context, target Peer, lane Lane) (connection, error) {
+func (m *Mesh) dial(ctx context.Context, target Peer, address string, lane Lane) (connection, error) {
 	if m.IsDuplicate() {
 		return nil, ErrDuplicate
 	}
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()
-	socket, err := m.config.Dial(dialContext, target.Address)
+	socket, err := m.config.Dial(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
@@ -122,6 +122,9 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	}
 	if source == nil || level == 0 {
 		return fmt.Errorf("identity %s left the roster or named no lane", identity)
+	}
+	if m.IsDuplicate() {
+		return ErrDuplicate // Peers that know this process's address as a former one move on to the other.
 	}
 	lease.Release()
 	var frames io.ReadWriter = stream

@@ -71,16 +71,20 @@ func (m *Mesh) isOwnCertificate(state *tls.ConnectionState) bool {
 }
 
 // CheckDuplicate dials the node's own peer address. While another process proves there that it has
-// this node's key, this one dials no peer: the two would keep replacing each other's connections.
+// this node's key, this one dials and accepts no peer: the two would keep replacing each other's connections.
 func (m *Mesh) CheckDuplicate(ctx context.Context) {
 	isDuplicate := m.findDuplicate(ctx)
 	if m.isDuplicate.Store(isDuplicate); !isDuplicate {
 		return
 	}
 	for _, p := range *m.peers.Load() {
-		if current := p.session.Load(); current != nil && p.Identity != m.self {
+		if p.Identity == m.self {
+			continue
+		}
+		if current := p.session.Load(); current != nil {
 			current.cancel()
 		}
+		p.closeLiveInbound()
 	}
 }
 
@@ -89,18 +93,24 @@ func (m *Mesh) findDuplicate(ctx context.Context) bool {
 	if address == "" {
 		return false
 	}
+	// A failure says nothing: many networks do not route a host's public address back to it.
+	state, err := m.probeAddress(ctx, m.self, address)
+	return err == nil && !m.isOwnCertificate(state)
+}
+
+// probeAddress completes a handshake with the holder of expected's key at address. It names no lane, so it replaces no connection.
+func (m *Mesh) probeAddress(ctx context.Context, expected network.Identity, address string) (*tls.ConnectionState, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	// A failure says nothing: many networks do not route a host's public address back to it.
 	socket, err := m.config.Dial(ctx, address)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	defer socket.Close()
-	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == m.self })
+	config := m.createTLSConfig(func(identity network.Identity) bool { return identity == expected })
 	config.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	stream, err := m.runHandshake(ctx, socket, tls.Client, config)
-	return err == nil && !m.isOwnCertificate(new(stream.ConnectionState()))
+	return new(stream.ConnectionState()), err
 }
 
 // IsDuplicate returns the result of the last CheckDuplicate.
@@ -121,7 +131,7 @@ func (m *Mesh) ListWarnings() (warnings []string) {
 		if cause, found := p.symptoms.oneWay.findRecent(minOneWayCount); found && p.session.Load() == nil {
 			warnings = append(
 				warnings,
-				fmt.Sprintf("%s is running, but cannot be dialled at its peer address %s: %s", p.Name, p.Address, cause),
+				fmt.Sprintf("%s is running, but cannot be dialled at its peer address %s: %s", p.Name, (*p.addresses.Load())[0], cause),
 			)
 		}
 	}

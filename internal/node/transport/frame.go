@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
@@ -55,10 +56,12 @@ const (
 type frameQueue struct {
 	limit int
 	ready chan struct{}
+	// pushedBytes counts what was queued since linkCheck last took it, apart from pings.
+	pushedBytes atomic.Int64
 
 	mutex  sync.Mutex
 	frames []frame
-	// size counts the bytes of payload frames, and endingSize those of frames that end a call.
+	// size counts the bytes of payload frames, and endingSize those of all others.
 	size, endingSize int
 }
 
@@ -70,11 +73,11 @@ func newFrameQueue(lane Lane) *frameQueue {
 	return queue
 }
 
-// push reports false if the queue is full. Frames that end a call are counted
-// apart, so that a refusal for overload can still be delivered.
+// push reports false if the queue is full. Frames without a request, response or message are counted
+// apart, so that a ping and a refusal for overload can still be delivered.
 func (q *frameQueue) push(item frame) bool {
 	size := &q.size
-	if item.frameType == frameError || item.frameType == frameCancel {
+	if item.frameType >= frameError {
 		size = &q.endingSize
 	}
 	q.mutex.Lock()
@@ -84,6 +87,9 @@ func (q *frameQueue) push(item frame) bool {
 		*size += len(item.payload) + frameOverhead
 	}
 	q.mutex.Unlock()
+	if accepted && item.frameType != framePing {
+		q.pushedBytes.Add(int64(len(item.payload) + frameHeaderSize))
+	}
 	wakeup.Signal(q.ready)
 	return accepted
 }

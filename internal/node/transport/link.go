@@ -10,6 +10,7 @@ import (
 type link struct {
 	session *session
 	queue   *frameQueue
+	check   linkCheck
 
 	mutex      sync.Mutex
 	lastCallID uint32
@@ -26,8 +27,10 @@ func newLink(owner *session, lane Lane) *link {
 }
 
 func (l *link) run(conn connection) {
+	l.check.isConnected.Store(true)
 	exchangeFrames(l.session.ctx, l.session.cancel, conn, l.queue, l.admitFrame, func(received frame) {
 		l.session.peer.silentIntervals.Store(0)
+		l.check.incomingBytes.Store(0)
 		if l == l.session.links[Live] {
 			l.session.unansweredIntervals.Store(0)
 		}
@@ -41,6 +44,7 @@ func (l *link) run(conn connection) {
 
 // admitFrame admits a payload only in response to a call in progress.
 func (l *link) admitFrame(header frame, size int) error {
+	l.check.recordHeader(header, size)
 	l.mutex.Lock()
 	call, isPending := l.calls[header.callID]
 	l.mutex.Unlock()

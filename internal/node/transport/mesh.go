@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -168,17 +169,22 @@ func (m *Mesh) notify(handlers *[]peerHandler, identity network.Identity) {
 }
 
 // SetPeers replaces the set of peers and closes the connections of removed
-// ones. If an identity occurs twice, its last entry counts. A gateway ignores those of other markets.
+// ones. If an identity occurs twice, its last entry counts, but the peer is dialled at each of its addresses:
+// it may not have moved yet. A gateway ignores those of other markets.
 func (m *Mesh) SetPeers(peers []Peer) {
-	expected := map[network.Identity]Peer{}
+	expected, addresses := map[network.Identity]Peer{}, map[network.Identity][]string{}
 	for _, description := range peers {
 		// Nothing spans markets. Without a connection, no kind of message can reach another market's group.
 		if description.Role != network.RoleGateway || m.config.Role != network.RoleGateway ||
 			description.MarketID == m.config.MarketID {
-			expected[description.Identity] = description
+			identity, address := description.Identity, description.Address
+			former := slices.DeleteFunc(addresses[identity], func(other string) bool { return other == address })
+			description.Address = ""
+			expected[identity], addresses[identity] = description, slices.Insert(former, 0, address)
 		}
 	}
-	m.ownAddress.Store(new(expected[m.self].Address))
+	addresses[m.self] = append(addresses[m.self], "")
+	m.ownAddress.Store(&addresses[m.self][0])
 	expected[m.self] = Peer{Identity: m.self, Role: m.config.Role, MarketID: m.config.MarketID}
 
 	m.mutex.Lock()
@@ -192,11 +198,13 @@ func (m *Mesh) SetPeers(peers []Peer) {
 		}
 	}
 	for identity, description := range expected {
-		if next[identity] == nil {
+		isNew := next[identity] == nil
+		if isNew {
 			next[identity] = newPeer(m, description)
-			if m.running {
-				m.goroutines.Go(next[identity].maintain)
-			}
+		}
+		next[identity].addresses.Store(new(addresses[identity]))
+		if isNew && m.running {
+			m.goroutines.Go(next[identity].maintain)
 		}
 	}
 	m.peers.Store(&next)

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,18 +19,19 @@ const (
 	monitorInterval = 500 * time.Millisecond
 	pingAfter       = 3
 	silenceTimeout  = 6
-	// Frames on the peer's own connections do not show that ours delivers. It is
-	// checked apart, and less often, because nothing but a ping is answered on it.
-	outboundPingAfter = 20
-	outboundTimeout   = 30
+	// outboundTimeout ends a live connection without a frame also if no new one can be opened; see outbound.go.
+	outboundTimeout = 30
 )
 
 var redialBackoff = backoff.Policy{Min: 20 * time.Millisecond, Max: time.Second}
 
 // peer holds the connections to and from one node.
 type peer struct {
+	// Peer has no Address.
 	Peer
-	mesh *Mesh
+	// addresses are those of the rosters in use, the newest first.
+	addresses atomic.Pointer[[]string]
+	mesh      *Mesh
 	// ctx ends when the peer is removed or the mesh stops.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -54,17 +56,21 @@ func newPeer(mesh *Mesh, description Peer) *peer {
 
 // maintain keeps a session with the peer open until the peer is removed.
 func (p *peer) maintain() {
+	addressIndex := 0
 	for failureCount := 0; p.ctx.Err() == nil; failureCount++ {
-		conn, err := p.dial(p.ctx, Live)
+		addresses := *p.addresses.Load()
+		address := addresses[addressIndex%len(addresses)]
+		conn, err := p.dial(p.ctx, address, Live)
 		if err == nil {
 			p.symptoms.oneWay.reset()
 			start := time.Now()
-			p.runSession(conn)
+			p.runSession(conn, address)
 			if time.Since(start) > redialBackoff.Max {
 				failureCount = 0
 			}
 		} else {
-			p.mesh.config.Log.Debug("dial peer", "address", p.Address, "error", err)
+			addressIndex++
+			p.mesh.config.Log.Debug("dial peer", "address", address, "error", err)
 			// Each frame from the peer resets the count.
 			if p.silentIntervals.Swap(1) == 0 && !p.mesh.IsDuplicate() {
 				p.symptoms.oneWay.record(err.Error())
@@ -74,9 +80,9 @@ func (p *peer) maintain() {
 	}
 }
 
-func (p *peer) dial(ctx context.Context, lane Lane) (connection, error) {
+func (p *peer) dial(ctx context.Context, address string, lane Lane) (connection, error) {
 	if p.Identity != p.mesh.self {
-		return p.mesh.dial(ctx, p.Peer, lane)
+		return p.mesh.dial(ctx, p.Peer, address, lane)
 	}
 	local, remote := newLoopback()
 	p.mesh.goroutines.Go(func() { p.serve(remote, lane) })
@@ -87,21 +93,22 @@ func (p *peer) dial(ctx context.Context, lane Lane) (connection, error) {
 // dialled meanwhile. A failure of any lane ends all of them, so that the
 // connect handlers run after every possible loss.
 type session struct {
-	peer   *peer
-	level  int
-	ctx    context.Context
-	cancel context.CancelFunc
-	links  [laneCount]*link
-	used   [laneCount]atomic.Bool
+	peer    *peer
+	address string
+	level   int
+	ctx     context.Context
+	cancel  context.CancelFunc
+	links   [laneCount]*link
+	used    [laneCount]atomic.Bool
 	// unansweredIntervals counts monitor intervals since the last frame on links[Live].
 	unansweredIntervals atomic.Int32
 	// firstUse receives each lane other than Live at most once.
 	firstUse chan Lane
 }
 
-func (p *peer) runSession(live connection) {
+func (p *peer) runSession(live connection, address string) {
 	ctx, cancel := context.WithCancel(p.ctx)
-	current := &session{peer: p, level: live.getLevel(), ctx: ctx, cancel: cancel, firstUse: make(chan Lane, laneCount)}
+	current := &session{peer: p, address: address, level: live.getLevel(), ctx: ctx, cancel: cancel, firstUse: make(chan Lane, laneCount)}
 	for lane := range laneCount {
 		current.links[lane] = newLink(current, lane)
 	}
@@ -118,7 +125,7 @@ func (p *peer) runSession(live connection) {
 		case lane := <-current.firstUse:
 			lanes.Go(func() {
 				defer cancel()
-				if conn, err := p.dial(ctx, lane); err == nil {
+				if conn, err := p.dial(ctx, address, lane); err == nil {
 					current.links[lane].run(conn)
 				}
 			})
@@ -152,10 +159,12 @@ func (p *peer) checkSilence() {
 	if current == nil || p.Identity == p.mesh.self {
 		return
 	}
+	current.links[Live].checkDelivery()
+	current.links[Bulk].checkDelivery()
 	switch silent, unanswered := p.silentIntervals.Add(1), current.unansweredIntervals.Add(1); {
-	case silent > silenceTimeout || unanswered > outboundTimeout:
+	case silent > silenceTimeout || unanswered > outboundTimeout || !slices.Contains(*p.addresses.Load(), current.address):
 		current.cancel()
-	case silent > p.getPingDelay() || unanswered > outboundPingAfter:
+	case silent > p.getPingDelay():
 		current.links[Live].queue.push(frame{frameType: framePing})
 	}
 }

@@ -63,11 +63,15 @@ func (p *peer) checkRaftLane() {
 	current.getLink(Raft).queue.push(frame{frameType: framePing})
 	if silentIntervals%raftLaneTimeout == 0 {
 		// The peer cannot see that its lane is dead. Without its live connection it dials all lanes again.
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if closeLive := p.closeInbound[Live]; closeLive != nil {
-			closeLive()
-		}
+		p.closeLiveInbound()
+	}
+}
+
+func (p *peer) closeLiveInbound() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if closeLive := p.closeInbound[Live]; closeLive != nil {
+		closeLive()
 	}
 }
 
