@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -21,15 +22,28 @@ func (s *server) checkMarketSupport(current, next *network.Roster) error {
 		return nil
 	}
 	var outdatedNames []string
-	keyperCount := 0
-	for _, role := range network.Roles {
-		for _, member := range current.GetMembers(role) {
-			switch level := s.runtime.Mesh.GetWireLevel(member.Identity); {
-			case level > 0 && level < marketsWireLevel:
-				outdatedNames = append(outdatedNames, member.Name)
-			case level > 0 && role == network.RoleKeyper:
-				keyperCount++
+	var keyperErr error
+	// The members of an earlier roster release and anchor rounds until its last epoch is erased.
+	chain := s.follower.GetChain()
+	for version := s.follower.GetOldestRosterVersion(); version <= current.Version; version++ {
+		roster, err := chain.GetRoster(version)
+		if err != nil {
+			return err
+		}
+		keyperCount := 0
+		for _, role := range network.Roles {
+			for _, member := range roster.GetMembers(role) {
+				switch level := s.runtime.Mesh.GetWireLevel(member.Identity); {
+				case level > 0 && level < marketsWireLevel && !slices.Contains(outdatedNames, member.Name):
+					outdatedNames = append(outdatedNames, member.Name)
+				case level >= marketsWireLevel && role == network.RoleKeyper:
+					keyperCount++
+				}
 			}
+		}
+		if keyperCount < roster.Threshold {
+			keyperErr = fmt.Errorf("a named market needs %d upgraded keypers of roster version %d, but %d are connected",
+				roster.Threshold, version, keyperCount)
 		}
 	}
 	switch format := s.group.GetStatus().ActiveFormat; {
@@ -37,8 +51,6 @@ func (s *server) checkMarketSupport(current, next *network.Roster) error {
 		return fmt.Errorf("a named market needs upgraded nodes, but %q run an older version", outdatedNames)
 	case format < marketsFormat:
 		return fmt.Errorf("a named market needs every registry node upgraded: the format is %d, expected %d", format, marketsFormat)
-	case keyperCount < current.Threshold:
-		return fmt.Errorf("a named market needs %d upgraded keypers, but %d are connected", current.Threshold, keyperCount)
 	}
-	return nil
+	return keyperErr
 }

@@ -41,6 +41,8 @@ type server struct {
 	machine  *machine
 	group    *replication.Group
 	clock    *clock
+	// confirmed is closed once the node holds what was published before its start, or when it stops.
+	confirmed chan struct{}
 	// boardHead is the last head that was announced, or nil.
 	boardHead atomic.Pointer[peerpb.BoardHead]
 	// postBudgets maps a keyper's network.Identity to its *rate.Limiter.
@@ -62,6 +64,7 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s := &server{runtime: runtime, follower: source, boardPacer: newPacer(), coverageQueue: newCoverageQueue()}
+	s.confirmed = make(chan struct{})
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
 		return err
@@ -105,6 +108,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
+	runtime.Go("schedule confirmation", s.runConfirmation)
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
@@ -147,6 +151,9 @@ func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, ve
 }
 
 func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
+	if err := s.follower.CheckConfirmed(); err != nil {
+		status.Problems = append(status.Problems, err.Error())
+	}
 	if readState(s.machine, (*schedule.State).IsRestoring) {
 		status.Problems = append(status.Problems, schedule.ErrRestoring.Error())
 	}

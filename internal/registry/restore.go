@@ -3,41 +3,60 @@ package registry
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Every node keeps a verified copy of what the registry has published. The leader plans nothing
-// while its log lacks any of that: after a recovery, or because every disk is an old copy.
-
-// surveyTimeout is how long a paused node can hold up a survey.
-const surveyTimeout = 2 * time.Second
+// Every node keeps a verified copy of what the registry has published. The log can lack some of that: after a
+// recovery, or because every disk is an old copy. So a node plans nothing, signs no assignment and accepts no
+// approval until it has seen those copies since its start, and while its state lacks anything that they hold.
 
 func (s *server) surveyCopies(ctx context.Context) (silentNames []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, registrysync.SurveyTimeout)
 	defer cancel()
 	return s.follower.FetchFromAll(ctx)
 }
 
-// surveyAfterStart keeps a registry whose disks are all old from planning before it has heard of its
-// newer assignments. It is bounded, because the schedule must also be extended while the keypers are down.
-func (s *server) surveyAfterStart(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	for {
-		if _, err := s.surveyCopies(ctx); err == nil || !wakeup.Sleep(ctx, retryDelay) {
-			return
+func (s *server) runConfirmation(ctx context.Context) error {
+	s.follower.ConfirmSchedule(ctx)
+	close(s.confirmed)
+	s.machine.wakeTasks()
+	return nil
+}
+
+// waitForConfirmation lets a call outlast the survey of a node that has just started.
+func (s *server) waitForConfirmation(ctx context.Context) error {
+	wakeup.Wait(ctx, s.confirmed, registrysync.SurveyTimeout)
+	return s.follower.CheckConfirmed()
+}
+
+// changesOnlyAddresses reports whether next differs from current only in where its members listen. Such a change
+// needs no confirmation, which may be impossible without it.
+func changesOnlyAddresses(current, next *network.Roster) bool {
+	computeHash := func(roster network.Roster) network.Hash {
+		clearAddresses := func(member network.Member) network.Member {
+			member.PeerAddress, member.URL = "", ""
+			return member
 		}
+		roster.Version, roster.Previous = 0, network.Hash{}
+		for _, members := range []*[]network.Member{&roster.Keypers, &roster.Registries} {
+			*members = convert.Map(*members, clearAddresses)
+			slices.SortFunc(*members, func(a, b network.Member) int { return strings.Compare(a.Name, b.Name) })
+		}
+		return roster.ComputeHash()
 	}
+	return computeHash(*current) == computeHash(*next)
 }
 
 func (s *server) needsRestore() bool {

@@ -27,28 +27,48 @@ func convertError(err error) error {
 		return connect.NewError(connect.CodeNotFound, err)
 	case errors.Is(err, schedule.ErrUnauthorized):
 		return connect.NewError(connect.CodePermissionDenied, err)
-	case errors.Is(err, errRefused):
+	case errors.Is(err, errRefused) && !errors.Is(err, schedule.ErrRestoring):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-// execute checks command against the current state, commits it and waits until this node has applied it.
-func (s *server) execute(ctx context.Context, command *peerpb.RegistryCommand) error {
+// execute checks a command about a roster against the current state, commits it and waits until this node has applied it.
+func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb.RegistryCommand) error {
+	unconfirmedErr := s.waitForConfirmation(ctx)
+	// The head is read before the barrier, so what this node merely has not applied yet does not count.
+	head := s.follower.GetHead()
 	if err := s.waitReadIndex(ctx); err != nil {
 		return err
 	}
-	if err := s.submit(ctx, command, func() error { return s.checkProposal(command) }); err != nil {
+	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
+	var current *network.Roster
+	err := readState(s.machine, func(state *schedule.State) error {
+		current = state.GetChain().GetLatestRoster()
+		if proposal, err := state.FindProposal(hash); err == nil {
+			next = proposal.Change.Roster
+		}
+		if state.IsBehind(head) {
+			return schedule.ErrRestoring
+		}
+		return nil
+	})
+	if err == nil && unconfirmedErr != nil && next.Version != current.Version && !changesOnlyAddresses(current, &next) {
+		err = unconfirmedErr
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.submit(ctx, command, func() error { return s.checkProposal(current, &next) }); err != nil {
 		return err
 	}
 	return s.waitReadIndex(ctx)
 }
 
 // checkProposal is no rule of the state machine, whose log may hold proposals from before this check.
-func (s *server) checkProposal(command *peerpb.RegistryCommand) error {
-	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
-	current := readState(s.machine, (*schedule.State).GetChain).GetLatestRoster()
-	return cmp.Or(descriptor.CheckAddresses(current, &next), s.checkMarketSupport(current, &next))
+// It runs for every approval, because nodes can be downgraded between the first and the last.
+func (s *server) checkProposal(current, next *network.Roster) error {
+	return cmp.Or(descriptor.CheckAddresses(current, next), s.checkMarketSupport(current, next))
 }
 
 func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuvalov1.RosterProposal, error) {
@@ -69,7 +89,7 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	if reader.Err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
 	}
-	if err = s.execute(ctx, command); err == nil {
+	if err = s.execute(ctx, hash, command); err == nil {
 		err = readState(s.machine, func(state *schedule.State) error {
 			proposal, err := state.FindProposal(hash)
 			if err == nil {

@@ -30,7 +30,7 @@ const (
 func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) error {
 	planner := schedule.Planner{}
 	roleChanges := s.group.Subscribe()
-	s.surveyAfterStart(ctx)
+	<-s.confirmed
 	for wait := planInterval; wakeup.Wait(ctx, s.machine.wakePlanner, wait); {
 		for !s.group.IsLeader() {
 			planner = schedule.Planner{}
@@ -64,7 +64,12 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 }
 
 func (s *server) runSigner(ctx context.Context) error {
+	<-s.confirmed
 	for wakeup.Wait(ctx, s.machine.wakeSigner, idleInterval) {
+		// An old log may end with a pending assignment, in whose place another was published.
+		if s.needsRestore() {
+			continue
+		}
 		if vote := readState(s.machine, func(state *schedule.State) *peerpb.RegistryCommand { return state.SignPending(s.runtime.Keys.Identity) }); vote != nil {
 			// A follower applies its vote after Propose has returned; the barrier keeps it from voting twice.
 			if err := s.proposeAndWait(ctx, vote); err != nil {

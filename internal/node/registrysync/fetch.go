@@ -85,6 +85,7 @@ func (f *Follower) fetchUpdate(
 	isDone func([]*network.ScheduleEntry) bool,
 ) bool {
 	request.OmitRepeatedEpochs = true
+	f.addHashes(request.GetHead())
 	err := CallAny(
 		ctx,
 		f.config.Mesh,
@@ -92,13 +93,12 @@ func (f *Follower) fetchUpdate(
 		transport.KindScheduleFetch,
 		request,
 		HedgeDelay,
-		func(_ network.Identity, response []byte) error {
-			var update peerpb.ScheduleUpdate
-			if err := protolimit.Unmarshal(response, &update); err != nil {
+		func(peer network.Identity, response []byte) error {
+			update, err := f.parseUpdate(peer, response)
+			if err != nil {
 				return err
 			}
-			restoreRepeatedEpochs(update.GetEntries())
-			entries, err := f.importUpdate(&update)
+			entries, err := f.importUpdate(update)
 			if isDone(entries) {
 				return nil
 			}
@@ -109,6 +109,21 @@ func (f *Follower) fetchUpdate(
 		f.config.Log.Debug("fetch the schedule", "error", err)
 	}
 	return err == nil
+}
+
+// parseUpdate decodes the response of peer, and refuses it if their histories conflict.
+func (f *Follower) parseUpdate(peer network.Identity, response []byte) (*peerpb.ScheduleUpdate, error) {
+	update := &peerpb.ScheduleUpdate{}
+	if err := protolimit.Unmarshal(response, update); err != nil {
+		return nil, err
+	}
+	isConflicting := update.GetIsConflicting() || f.contradictsHead(update.GetHead(), true)
+	f.heads.setConflict(peer, isConflicting)
+	if isConflicting {
+		return nil, errConflict
+	}
+	restoreRepeatedEpochs(update.GetEntries())
+	return update, nil
 }
 
 // runFetch fetches from the peers that have announced a newer head.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -29,6 +30,11 @@ type heads struct {
 	follower *Follower
 	// changed is signalled when the own head has changed, received when a peer's is ahead.
 	changed, received chan struct{}
+	// conflicts has the network.Identity of each peer whose history contradicts this node's as a key.
+	conflicts sync.Map
+	// isConfirmed is set by ConfirmSchedule. Until then surveyError says what it waits for.
+	isConfirmed atomic.Bool
+	surveyError atomic.Pointer[error]
 
 	mutex  sync.Mutex
 	claims map[network.Identity]*peerpb.ScheduleHead
@@ -46,6 +52,7 @@ func newHeads(f *Follower) *heads {
 	f.config.Mesh.Handle(transport.KindScheduleHead, h.handleHead)
 	f.config.Mesh.HandleConnect(func(peer network.Identity) { h.sendHead(false, peer) })
 	f.config.Go("schedule heads", h.run)
+	f.config.OnStatus(h.fillStatus)
 	return h
 }
 
@@ -65,7 +72,7 @@ func isAhead(head, other *peerpb.ScheduleHead) bool {
 
 func (h *heads) sendHead(needsRelay bool, peers ...network.Identity) {
 	f := h.follower
-	head := f.GetHead()
+	head := f.addHashes(f.GetHead())
 	head.NeedsRelay = needsRelay
 	if f.config.Role == network.RoleRegistry {
 		head.Dkg = f.GetDKGStatus()
@@ -78,6 +85,12 @@ func (h *heads) handleHead(from network.Identity, payload []byte) {
 	head, own := &peerpb.ScheduleHead{}, f.GetHead()
 	if from == f.config.Self || protolimit.Unmarshal(payload, head) != nil {
 		return
+	}
+	// A longer history is compared by the fetch that follows.
+	if f.isRegistry(from) {
+		if isConflicting := f.contradictsHead(head, false); isConflicting || !isAhead(head, own) {
+			h.setConflict(from, isConflicting)
+		}
 	}
 	h.mutex.Lock()
 	if isAhead(head, own) {

@@ -140,7 +140,7 @@ func (p *probes) runSender(ctx context.Context) error {
 }
 
 func (p *probes) handleAnswer(from network.Identity, payload []byte) {
-	if answer, err := trigger.ParseAnswer(payload); err == nil {
+	if answer, err := trigger.ParseAnswer(payload); err == nil && !p.follower.heads.hasConflict(from) {
 		p.mutex.Lock()
 		p.prober.AddAnswer(from, answer)
 		p.mutex.Unlock()

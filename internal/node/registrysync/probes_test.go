@@ -32,6 +32,7 @@ func TestCallerNeverJoinsAProbeThatWasAlreadySent(t *testing.T) {
 	mesh := transporttest.NewCluster(t, transporttest.Node{Key: fixture.Gateways[0].Key, Role: network.RoleGateway}).Meshes[0]
 	follower := &Follower{config: NewConfig(&node.Runtime{Mesh: mesh, Metrics: prometheus.NewRegistry()})}
 	follower.view.Store(&view{chain: fixture.Chain})
+	follower.heads = &heads{}
 	probes := newProbes(follower)
 
 	startCaller := func() <-chan network.Round {

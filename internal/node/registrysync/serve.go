@@ -30,8 +30,14 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 	if err := protolimit.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
+	// The flag and the head are read before the view, which therefore has everything that they stand for.
+	update := &peerpb.ScheduleUpdate{IsConfirmed: f.heads.isConfirmed.Load()}
+	update.Head = f.addHashes(f.GetHead())
 	current, head := f.view.Load(), request.GetHead()
-	update := &peerpb.ScheduleUpdate{RosterChanges: encodeChangesAfter(current.chain, head.GetRosterVersion())}
+	if f.contradictsHead(head, true) {
+		return proto.Marshal(&peerpb.ScheduleUpdate{IsConflicting: true})
+	}
+	update.RosterChanges = encodeChangesAfter(current.chain, head.GetRosterVersion())
 	switch selector := request.GetSelector().(type) {
 	case *peerpb.ScheduleRequest_Round:
 		if entry, err := f.lookUpThrottled(ctx, network.Round(selector.Round), f.lookUpEntry); err == nil {

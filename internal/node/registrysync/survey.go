@@ -2,56 +2,151 @@ package registrysync
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// FetchFromAll imports the rosters, the newest entries and the erasure of every peer. It returns
-// the names of the latest roster's nodes that did not answer before ctx ended. It fails unless a
-// threshold of the keypers did, which shares a correct keyper with any threshold that released a round.
+const (
+	// SurveyTimeout is how long a paused node can hold up one pass of a survey.
+	SurveyTimeout = 2 * time.Second
+	// connectDelay lets every running peer connect to a node that has started.
+	connectDelay = time.Second
+)
+
+// ErrUnconfirmed marks a registry node that cannot tell yet whether its disk is an old copy.
+var ErrUnconfirmed = errors.New("the node has not confirmed since its start that its schedule is current")
+
+// survey maps each peer whose copy is imported, and does not contradict this node's, to its last response.
+type survey map[network.Identity]*peerpb.ScheduleUpdate
+
+// FetchFromAll imports the rosters, the newest entries and the erasure of every peer. It returns the names of the
+// nodes that did not answer before ctx ended, or that contradict this one. It fails unless a threshold of the
+// newest epoch's committee answered, which shares a correct keyper with any threshold that released a round.
 func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err error) {
-	hasAnswered := map[network.Identity]bool{f.config.Self: true}
-	fetch := func(ctx context.Context, peer network.Identity) (bool, error) {
-		return f.fetchUntilCurrent(ctx, peer), nil
-	}
-	for result := range transport.CallAll(ctx, f.ListPeers(network.Roles...), fetch) {
-		hasAnswered[result.Peer] = result.Value
-	}
-	return checkAnswers(f.GetChain(), hasAnswered)
+	answers := survey{}
+	f.extendSurvey(ctx, answers)
+	return f.checkAnswers(answers)
 }
 
-func checkAnswers(chain *network.Chain, hasAnswered map[network.Identity]bool) (silentNames []string, err error) {
-	roster, keyperCount := chain.GetLatestRoster(), 0
-	for _, role := range network.Roles {
-		for _, member := range chain.GetMembers(roster, role) {
-			if !hasAnswered[member.Identity] {
-				silentNames = append(silentNames, member.Name)
-			} else if role == network.RoleKeyper {
-				keyperCount++
-			}
+// extendSurvey asks the peers that have not answered, and the registry nodes that were not confirmed.
+func (f *Follower) extendSurvey(ctx context.Context, answers survey) {
+	peers := slices.DeleteFunc(f.ListPeers(network.Roles...), func(peer network.Identity) bool {
+		return answers[peer] != nil && (!f.isRegistry(peer) || answers[peer].GetIsConfirmed())
+	})
+	for result := range transport.CallAll(ctx, peers, f.fetchUntilCurrent) {
+		if result.Err == nil {
+			answers[result.Peer] = result.Value
 		}
 	}
-	if keyperCount < roster.Threshold {
+}
+
+func (f *Follower) checkAnswers(answers survey) (silentNames []string, err error) {
+	current := f.view.Load()
+	// The keypers of a later roster hold nothing before their first DKG, and may not run yet.
+	roster := current.chain.GetLatestRoster()
+	committee := roster
+	if len(current.recent) > 0 {
+		committee = current.recent[len(current.recent)-1].Epoch.Roster
+	}
+	keyperCount := 0
+	for _, member := range committee.Keypers {
+		if answers[member.Identity] != nil {
+			keyperCount++
+		}
+	}
+	members := slices.Concat(roster.Registries, committee.Keypers, roster.Keypers, f.listPeerMembers(roster, network.RoleGateway))
+	for _, member := range members {
+		name := member.Name
+		if f.heads.hasConflict(member.Identity) {
+			name += " (its copy contradicts this node's)"
+		}
+		if member.Identity != f.config.Self && answers[member.Identity] == nil && !slices.Contains(silentNames, name) {
+			silentNames = append(silentNames, name)
+		}
+	}
+	if keyperCount < committee.Threshold {
 		err = fmt.Errorf("%d keypers supplied their copy of the schedule, expected at least %d; no answer from %s",
-			keyperCount, roster.Threshold, strings.Join(silentNames, ", "))
+			keyperCount, committee.Threshold, strings.Join(silentNames, ", "))
 	}
 	return silentNames, err
 }
 
-func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity) bool {
-	acceptAny := func([]*network.ScheduleEntry) bool { return true }
+// isVouchedFor reports whether the confirmed registry nodes among answers share one with every majority.
+// One is not enough: it may have been cut off while the others published more and then lost it.
+func (f *Follower) isVouchedFor(answers survey) bool {
+	roster, otherCount := f.GetChain().GetLatestRoster(), 0
+	for _, member := range roster.Registries {
+		if !answers[member.Identity].GetIsConfirmed() {
+			otherCount++
+		}
+	}
+	return otherCount < roster.GetRegistryMajority()
+}
+
+// ConfirmSchedule returns once this registry node holds what the registry has published before the node's start,
+// or when ctx ends. It needs a threshold of the keypers, or enough registry nodes that are confirmed themselves.
+// So a registry that keeps running extends the schedule in an outage of the keypers, and one that has restarted waits.
+func (f *Follower) ConfirmSchedule(ctx context.Context) {
+	for answers, startedAt := (survey{}), time.Now(); ; {
+		isAfterDelay := time.Since(startedAt) >= connectDelay
+		passContext, cancel := context.WithTimeout(ctx, SurveyTimeout)
+		f.extendSurvey(passContext, answers)
+		cancel()
+		// What was signed in an outage of the keypers may exist only at gateways. But no release may depend on one.
+		silentNames, err := f.checkAnswers(answers)
+		if f.isVouchedFor(answers) || err == nil && (len(silentNames) == 0 || isAfterDelay) {
+			f.heads.isConfirmed.Store(true)
+			return
+		}
+		f.heads.surveyError.Store(&err)
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// CheckConfirmed returns ErrUnconfirmed until ConfirmSchedule has succeeded.
+func (f *Follower) CheckConfirmed() error {
+	if f.heads.isConfirmed.Load() {
+		return nil
+	}
+	if cause := f.heads.surveyError.Load(); cause != nil && *cause != nil {
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, *cause)
+	}
+	return ErrUnconfirmed
+}
+
+// fetchUntilCurrent returns the last response of peer once this node has its newest roster and entry.
+func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity) (*peerpb.ScheduleUpdate, error) {
 	for {
-		head := f.GetHead()
-		if !f.fetchUpdate(ctx, []network.Identity{peer}, &peerpb.ScheduleRequest{Head: head}, acceptAny) {
-			return false
+		head := f.addHashes(f.GetHead())
+		request := &peerpb.ScheduleRequest{Head: head, OmitRepeatedEpochs: true}
+		var update *peerpb.ScheduleUpdate
+		var importErr error
+		accept := func(_ network.Identity, response []byte) (err error) {
+			if update, err = f.parseUpdate(peer, response); err == nil {
+				importErr = f.Import(update)
+			}
+			return err
+		}
+		if err := CallAny(ctx, f.config.Mesh, []network.Identity{peer}, transport.KindScheduleFetch, request, HedgeDelay, accept); err != nil {
+			return nil, err
 		}
 		// Only verified data advances the head, so a lying peer cannot prolong this loop.
-		if !isAhead(f.GetHead(), head) {
-			return true
+		if isAhead(f.GetHead(), head) {
+			continue
 		}
+		if claimed := update.GetHead(); claimed.GetRosterVersion() > head.GetRosterVersion() || claimed.GetEntryCount() > head.GetEntryCount() {
+			return nil, errors.Join(errors.New("the peer has not supplied its newest roster or entry"), importErr)
+		}
+		return update, nil
 	}
 }

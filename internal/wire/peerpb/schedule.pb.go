@@ -25,7 +25,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What the sender holds. The receiver uses it only to choose whom to ask.
+// What the sender holds. The receiver uses it to choose whom to ask, and to detect a conflicting history.
 type ScheduleHead struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RosterVersion  uint64                 `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
@@ -35,9 +35,12 @@ type ScheduleHead struct {
 	// The sender does not hear a registry majority and asks for triggers and heads.
 	NeedsRelay bool `protobuf:"varint,5,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
 	// Set by registry nodes only.
-	Dkg           *v1.DkgStatus `protobuf:"bytes,6,opt,name=dkg,proto3" json:"dkg,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dkg *v1.DkgStatus `protobuf:"bytes,6,opt,name=dkg,proto3" json:"dkg,omitempty"`
+	// The hashes of that roster and of the last of those assignments. Earlier versions send neither.
+	RosterHash     []byte `protobuf:"bytes,7,opt,name=roster_hash,json=rosterHash,proto3" json:"roster_hash,omitempty"`
+	AssignmentHash []byte `protobuf:"bytes,8,opt,name=assignment_hash,json=assignmentHash,proto3" json:"assignment_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ScheduleHead) Reset() {
@@ -108,6 +111,20 @@ func (x *ScheduleHead) GetNeedsRelay() bool {
 func (x *ScheduleHead) GetDkg() *v1.DkgStatus {
 	if x != nil {
 		return x.Dkg
+	}
+	return nil
+}
+
+func (x *ScheduleHead) GetRosterHash() []byte {
+	if x != nil {
+		return x.RosterHash
+	}
+	return nil
+}
+
+func (x *ScheduleHead) GetAssignmentHash() []byte {
+	if x != nil {
+		return x.AssignmentHash
 	}
 	return nil
 }
@@ -221,6 +238,12 @@ type ScheduleUpdate struct {
 	RosterChanges []*v1.RosterChange     `protobuf:"bytes,1,rep,name=roster_changes,json=rosterChanges,proto3" json:"roster_changes,omitempty"`
 	Entries       []*ScheduleEntry       `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	Erasure       *ScheduleErasure       `protobuf:"bytes,3,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// Only a peer's response has the remaining fields, which are not signed.
+	Head *ScheduleHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	// The sender holds another roster or assignment than the head of the request.
+	IsConflicting bool `protobuf:"varint,5,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
+	// The sender is a registry node that has confirmed since its start that it lacks nothing published.
+	IsConfirmed   bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -274,6 +297,27 @@ func (x *ScheduleUpdate) GetErasure() *ScheduleErasure {
 		return x.Erasure
 	}
 	return nil
+}
+
+func (x *ScheduleUpdate) GetHead() *ScheduleHead {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *ScheduleUpdate) GetIsConflicting() bool {
+	if x != nil {
+		return x.IsConflicting
+	}
+	return false
+}
+
+func (x *ScheduleUpdate) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
 }
 
 type ScheduleEntry struct {
@@ -464,7 +508,7 @@ var File_tuvalo_peer_v1_schedule_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtuvalo/peer/v1/schedule.proto\x12\x0etuvalo.peer.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"\xeb\x01\n" +
+	"\x1dtuvalo/peer/v1/schedule.proto\x12\x0etuvalo.peer.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"\xb5\x02\n" +
 	"\fScheduleHead\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
@@ -473,7 +517,10 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x0ftriggered_round\x18\x04 \x01(\x04R\x0etriggeredRound\x12\x1f\n" +
 	"\vneeds_relay\x18\x05 \x01(\bR\n" +
 	"needsRelay\x12&\n" +
-	"\x03dkg\x18\x06 \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\"\xbd\x01\n" +
+	"\x03dkg\x18\x06 \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1f\n" +
+	"\vroster_hash\x18\a \x01(\fR\n" +
+	"rosterHash\x12'\n" +
+	"\x0fassignment_hash\x18\b \x01(\fR\x0eassignmentHash\"\xbd\x01\n" +
 	"\x0fScheduleRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12!\n" +
 	"\vfirst_index\x18\x02 \x01(\x04H\x00R\n" +
@@ -481,11 +528,14 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
 	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
 	"\n" +
-	"\bselector\"\xc4\x01\n" +
+	"\bselector\"\xc0\x02\n" +
 	"\x0eScheduleUpdate\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\aentries\x129\n" +
-	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\"|\n" +
+	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x120\n" +
+	"\x04head\x18\x04 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12%\n" +
+	"\x0eis_conflicting\x18\x05 \x01(\bR\risConflicting\x12!\n" +
+	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\"|\n" +
 	"\rScheduleEntry\x12;\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\n" +
@@ -537,18 +587,19 @@ var file_tuvalo_peer_v1_schedule_proto_depIdxs = []int32{
 	7,  // 2: tuvalo.peer.v1.ScheduleUpdate.roster_changes:type_name -> tuvalo.v1.RosterChange
 	3,  // 3: tuvalo.peer.v1.ScheduleUpdate.entries:type_name -> tuvalo.peer.v1.ScheduleEntry
 	4,  // 4: tuvalo.peer.v1.ScheduleUpdate.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	8,  // 5: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
-	9,  // 6: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	10, // 7: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
-	7,  // 8: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
-	4,  // 9: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	0,  // 10: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
-	2,  // 11: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 5: tuvalo.peer.v1.ScheduleUpdate.head:type_name -> tuvalo.peer.v1.ScheduleHead
+	8,  // 6: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
+	9,  // 7: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	10, // 8: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
+	7,  // 9: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
+	4,  // 10: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	0,  // 11: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
+	2,  // 12: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_schedule_proto_init() }

@@ -1,0 +1,91 @@
+package registrysync
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A registry that was restored without the only holder of an assignment or a roster signs another in its place.
+// So heads carry hashes, and of two nodes the one with the longer history compares them. A node takes
+// nothing from a peer that contradicts it: no data, no answer to a survey and no answer to a probe.
+// Hashes are unsigned, but a liar gains nothing over being silent.
+
+var errConflict = errors.New("the peer's rosters or assignments contradict those of this node")
+
+// computeRosterHash returns nil for a version that the node lacks.
+func (f *Follower) computeRosterHash(version uint64) []byte {
+	roster, err := f.GetChain().GetRoster(version)
+	if err != nil {
+		return nil
+	}
+	hash := roster.ComputeHash()
+	return hash[:]
+}
+
+// computeAssignmentHash returns the hash of the last of entryCount assignments, or nil if the node lacks it.
+func (f *Follower) computeAssignmentHash(entryCount uint64, mayReadDisk bool) []byte {
+	current := f.view.Load()
+	position := slices.IndexFunc(current.recent, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index+1 == entryCount })
+	var assignment network.SignedAssignment
+	if position >= 0 {
+		assignment = current.recent[position].Assignment
+	} else if !mayReadDisk || entryCount == 0 || entryCount > f.store.storedCount.Load() {
+		return nil
+	} else if message, err := f.store.readEntry(entryCount - 1); err != nil {
+		return nil
+	} else {
+		assignment = new(convert.Reader).ReadAssignment(message.GetAssignment())
+	}
+	hash := assignment.ComputeDigest(f.config.Chain.ID)
+	return hash[:]
+}
+
+// addHashes completes a head of this node before it is sent.
+func (f *Follower) addHashes(head *peerpb.ScheduleHead) *peerpb.ScheduleHead {
+	head.RosterHash, head.AssignmentHash = f.computeRosterHash(head.GetRosterVersion()), f.computeAssignmentHash(head.GetEntryCount(), false)
+	return head
+}
+
+// contradictsHead reports whether this node holds another roster or assignment than the newest ones of a peer's head.
+func (f *Follower) contradictsHead(head *peerpb.ScheduleHead, mayReadDisk bool) bool {
+	differ := func(own, other []byte) bool { return len(own) > 0 && len(other) > 0 && !bytes.Equal(own, other) }
+	return differ(f.computeRosterHash(head.GetRosterVersion()), head.GetRosterHash()) ||
+		differ(f.computeAssignmentHash(head.GetEntryCount(), mayReadDisk), head.GetAssignmentHash())
+}
+
+func (h *heads) setConflict(peer network.Identity, isConflicting bool) {
+	if isConflicting {
+		h.conflicts.Store(peer, true)
+	} else {
+		h.conflicts.Delete(peer)
+	}
+}
+
+func (h *heads) hasConflict(peer network.Identity) bool {
+	_, found := h.conflicts.Load(peer)
+	return found
+}
+
+// fillStatus reports a conflict with so many registry nodes that the others are no majority.
+func (h *heads) fillStatus(status *tuvalov1.NodeStatus) {
+	var names []string
+	roster := h.follower.GetChain().GetLatestRoster()
+	for _, member := range roster.Registries {
+		if h.hasConflict(member.Identity) {
+			names = append(names, member.Name)
+		}
+	}
+	if len(roster.Registries)-len(names) < roster.GetRegistryMajority() {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"the node's copy of the rosters or the schedule contradicts that of %s; see docs/design/registry.md#conflicting-copies",
+			strings.Join(names, ", ")))
+	}
+}

@@ -1,0 +1,161 @@
+package registry_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// backUpNodes stops nodes and copies their disks. The result stops them again and puts the copies back.
+func (c *fixture) backUpNodes(nodes ...*testNode) (restoreBackups func()) {
+	stopNodes(nodes...)
+	backups := convert.Map(nodes, func(n *testNode) vfs.FS {
+		backup := vfs.NewMem()
+		_, err := vfs.Clone(n.Environment.FS, backup, "/data", "/data")
+		require.NoError(c.t, err)
+		return backup
+	})
+	return func() {
+		stopNodes(nodes...)
+		for index, n := range nodes {
+			n.Environment.FS = backups[index]
+		}
+	}
+}
+
+func (n *testNode) hasProblem(text string) bool {
+	return strings.Contains(strings.Join(n.runtime.GetStatus().GetProblems(), "\n"), text)
+}
+
+// waitForLeaderRounds waits until the registry has had a leader for roundCount rounds.
+func (c *fixture) waitForLeaderRounds(roundCount uint64) {
+	c.t.Helper()
+	c.WaitUntil("a leader", func() bool {
+		return slices.ContainsFunc(c.registries, func(n *testNode) bool { return n.runtime.GetStatus().GetRaftState() == "leader" })
+	})
+	round := uint64(c.Genesis.GetDueRound(time.Now())) + roundCount
+	c.WaitUntil("further triggers", func() bool { return c.registries[0].runtime.GetStatus().GetTriggeredRound() >= round })
+}
+
+func (c *fixture) proposeRoster(keys *testNode, roster network.Roster) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	_, err := c.registries[0].newRosterClient().ProposeRoster(ctx, connect.NewRequest(
+		&tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(roster), Approval: c.signRoster(keys.keys, &roster)}))
+	return err
+}
+
+func TestRegistryThatStartsAloneFromABackupSignsNothing(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	restoreBackups := c.backUpNodes(c.registries...)
+	startNodes(c.registries...)
+	published := c.waitForEpochAfter(c.waitForEpochAfter(0).Assignment.Epoch + 2)
+	c.waitForShares(published, c.keypers...)
+	roster := c.buildRoster(c.keypers, c.registries)
+	roster.Threshold++
+
+	stopNodes(c.nodes...)
+	restoreBackups()
+	startNodes(c.registries...)
+	c.waitForLeaderRounds(60)
+	for _, n := range c.registries {
+		require.Less(t, n.runtime.GetStatus().GetLastScheduledRound(), uint64(published.Assignment.FirstRound), n.Name)
+		require.True(t, n.hasProblem("0 keypers supplied their copy of the schedule, expected at least 3"), n.Name)
+	}
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(c.proposeRoster(c.keypers[0], roster)))
+
+	startNodes(slices.Concat(c.keypers, c.gateways)...)
+	c.waitForShares(c.waitForEpochAfter(published.Assignment.Epoch+1000), c.keypers...)
+	require.NoError(t, c.proposeRoster(c.keypers[0], roster))
+}
+
+// Without this exception, a registry that has restarted could never learn where its keypers have moved.
+func TestRestartedRegistryAcceptsNewAddressesWithoutKeypers(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	roster := c.buildRoster(c.keypers, c.registries)
+	roster.Keypers[0].PeerAddress = c.addNodes(network.RoleKeyper, 1)[0].PeerAddress
+	stopNodes(c.nodes...)
+	startNodes(c.registries...)
+	c.waitForLeaderRounds(1)
+	for _, n := range c.keypers {
+		require.NoError(t, c.proposeRoster(n, roster))
+	}
+	require.EqualValues(t, 1, c.registries[0].runtime.GetStatus().GetRosterVersion())
+}
+
+func TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	c.startAll()
+	c.waitForSecondEpoch()
+	waitUntilReady := func(n *testNode) {
+		c.WaitUntil(n.Name+" is ready", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
+	}
+	for _, n := range c.registries {
+		waitUntilReady(n)
+	}
+	stopNodes(c.keypers...)
+	for _, n := range c.registries {
+		stopNodes(n)
+		startNodes(n)
+		waitUntilReady(n)
+	}
+	lastRound := c.gateways[0].getLastEntry().Assignment.LastRound + 10
+	c.WaitUntil("the schedule is extended", func() bool { return c.gateways[0].getLastEntry().Assignment.LastRound > lastRound })
+}
+
+// forkRosters commits a roster that only the gateway keeps. All other nodes return from backups and commit another.
+func (c *fixture) forkRosters() {
+	gateway, others := c.gateways[0], slices.Concat(c.registries, c.keypers)
+	c.startAll()
+	c.waitForSecondEpoch()
+	second := c.buildRoster(c.keypers, c.registries)
+	second.Threshold++
+	restoreBackups := c.backUpNodes(others...)
+	startNodes(others...)
+	c.changeRoster(c.registries[0], c.keypers, c.registries)
+	c.WaitUntil("the gateway has saved the roster", func() bool {
+		data, _ := gateway.runtime.Data.ReadFile("schedule/state")
+		return strings.Contains(string(data), c.keypers[0].PeerAddress)
+	})
+	stopNodes(gateway)
+	restoreBackups()
+	startNodes(others...)
+	for _, n := range c.keypers {
+		c.WaitUntil("the approval is accepted", func() bool { return c.proposeRoster(n, second) == nil })
+	}
+	startNodes(gateway)
+}
+
+func TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	c.forkRosters()
+	gateway := c.gateways[0]
+	c.WaitUntil("a report of the conflict", func() bool { return gateway.hasProblem("contradicts that of " + c.registries[0].Name) })
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := gateway.follower.Probe(ctx)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	stopNodes(gateway)
+	require.NoError(t, gateway.Environment.FS.RemoveAll("/data/schedule"))
+	startNodes(gateway)
+	c.checkTriggersAndProbes(gateway)
+}
