@@ -23,12 +23,14 @@ const subjectsPerLine = 128
 // auditLog writes the administrative acts to the node's log, as warnings so that only log_level "error" hides them.
 type auditLog struct {
 	log *slog.Logger
-	// refusalLimiter keeps the holder of a revoked credential from flooding the log.
-	refusalLimiter *rate.Limiter
+	// refusalLimiter keeps the holder of a revoked credential from flooding the log. Anyone can send
+	// a token that does not verify, so those have their own limit, and cannot hide the other refusals.
+	refusalLimiter, unverifiedLimiter *rate.Limiter
 }
 
 func newAuditLog(log *slog.Logger) auditLog {
-	return auditLog{log, rate.NewLimiter(rate.Every(time.Second), 100)}
+	newLimiter := func() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Second), 100) }
+	return auditLog{log, newLimiter(), newLimiter()}
 }
 
 // isAdministrative reports whether an authenticated procedure may change anything. A new one counts until it is classified.
@@ -37,19 +39,29 @@ func isAdministrative(procedure string) bool {
 		procedure != tuvalov1connect.ExchangeServiceListTradersProcedure
 }
 
-func (a auditLog) describeCall(grant credential.Grant, procedure, address string) *slog.Logger {
-	return a.log.With("call", path.Base(procedure), "credential", grant.Name, "credential_id", grant.ID, "client", address)
+func (a auditLog) describeCall(source *caller) *slog.Logger {
+	call := fmt.Sprintf("%.64s", path.Base(source.procedure)) // The caller chooses the path.
+	return a.log.With("call", call, "credential", source.Name, "credential_id", source.ID, "client", source.address)
 }
 
-func (a auditLog) logRefusal(grant credential.Grant, procedure, address string, err error) {
-	if connect.CodeOf(err) != connect.CodeUnavailable && a.refusalLimiter.Allow() {
-		a.describeCall(grant, procedure, address).Warn("credential refused", "error", err)
+// logRefusal logs err if it refuses source, and returns it.
+func (a auditLog) logRefusal(source *caller, err error) error {
+	if code := connect.CodeOf(err); (code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied) && a.refusalLimiter.Allow() {
+		a.describeCall(source).Warn("credential refused", "error", err)
+	}
+	return err
+}
+
+// logUnverifiedRefusal logs a token that did not verify, so that the name and ID of source are only its claims.
+func (a auditLog) logUnverifiedRefusal(source *caller, err error) {
+	if a.unverifiedLimiter.Allow() {
+		a.describeCall(source).Warn("credential refused", "is_verified", false, "error", fmt.Sprintf("%.512s", err))
 	}
 }
 
 // logAct precedes the act, which may take effect although this gateway crashes or reports an error.
-func (a auditLog) logAct(grant credential.Grant, request connect.AnyRequest) {
-	log, subjects := a.describeCall(grant, request.Spec().Procedure, request.Peer().Addr), listSubjects(request.Any())
+func (a auditLog) logAct(source *caller, message any) {
+	log, subjects := a.describeCall(source), listSubjects(message)
 	for chunk := range slices.Chunk(subjects, subjectsPerLine) {
 		log.Warn("administrative act", "subject_count", len(subjects), "subjects", chunk)
 	}

@@ -32,93 +32,107 @@ var procedureScopes = map[string]credential.Scope{
 	tuvalov1connect.ExchangeServiceListTradersProcedure:   credential.ScopeManageTraders,
 }
 
-type grantKey struct{}
+// caller is the source of one authenticated request.
+type caller struct {
+	credential.Bearer
+	procedure, address string
+}
 
-// getGrant returns the caller of a request that has passed requireToken.
-func getGrant(ctx context.Context) (grant credential.Grant, found bool) {
-	grant, found = ctx.Value(grantKey{}).(credential.Grant)
-	return grant, found
+type callerKey struct{}
+
+// getCaller returns the caller of a request that has passed requireToken, or nil.
+func getCaller(ctx context.Context) *caller {
+	source, _ := ctx.Value(callerKey{}).(*caller)
+	return source
 }
 
 // requireToken admits only the exchange and its delegates, before the request's body is read.
 func (g *gateway) requireToken(prefix string, next http.Handler) (string, http.Handler) {
 	errorWriter := connect.NewErrorWriter()
 	return prefix, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		grant, err := g.authorizeRequest(request)
+		source, err := g.authenticateRequest(request)
+		// The scope that a revocation needs depends on its body.
+		if err == nil && source.procedure != tuvalov1connect.CredentialServiceRevokeCredentialProcedure {
+			err = g.audit.logRefusal(source, g.checkAccess(source, procedureScopes[source.procedure]))
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err) // The caller may be gone.
 			return
 		}
 		// A revoked credential gets this far with a call of RevokeCredential.
-		if g.checkGrantInForce(grant) == nil {
+		if g.checkInForce(source) == nil {
 			node.ExemptFromEviction(request.Context())
 		}
 		ctx := context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, grantKey{}, grant)))
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerKey{}, source)))
 	})
 }
 
-func (g *gateway) authorizeRequest(request *http.Request) (grant credential.Grant, err error) {
-	err = errors.New(`this call needs the header "Authorization: Bearer" with the exchange's token`)
-	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+func (g *gateway) authenticateRequest(request *http.Request) (*caller, error) {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return nil, connect.NewError(connect.CodeUnauthenticated,
+			errors.New(`this call needs the header "Authorization: Bearer" with the exchange's token`))
+	}
+	token, source := strings.TrimSpace(token), &caller{procedure: request.URL.Path, address: request.RemoteAddr}
+	authenticate := func() (err error) {
 		chain := g.follower.GetChain()
-		grant, err = credential.Authenticate(
-			strings.TrimSpace(token),
-			chain.GetExchange(),
-			chain.MarketID,
-			g.runtime.Self,
-			g.runtime.Env.Now(),
-		)
+		source.Bearer, err = credential.Authenticate(token, chain.GetExchange(), chain.MarketID, g.runtime.Self, g.runtime.Env.Now())
+		return err
+	}
+	err := authenticate()
+	if errors.Is(err, credential.ErrWrongSigner) {
+		// The signer may be a new root key of which this gateway has not learnt yet.
+		if err := g.registryConfirmation.confirmNow(request.Context()); err != nil {
+			return nil, err
+		}
+		err = authenticate()
 	}
 	if err != nil {
-		return grant, connect.NewError(connect.CodeUnauthenticated, err)
+		source.Grant = credential.ReadClaimedGrant(token)
+		g.audit.logUnverifiedRefusal(source, err)
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	// The scope that a revocation needs depends on its body.
-	if procedure := request.URL.Path; procedure != tuvalov1connect.CredentialServiceRevokeCredentialProcedure {
-		if err = g.checkAccess(grant, procedure, procedureScopes[procedure]); err != nil {
-			g.audit.logRefusal(grant, procedure, request.RemoteAddr, err)
-		}
-	}
-	return grant, err
+	return source, nil
 }
 
-func (g *gateway) checkAccess(grant credential.Grant, procedure string, scope credential.Scope) error {
-	if err := g.checkGrantInForce(grant); err != nil || grant.Allows(scope) {
+func (g *gateway) checkAccess(source *caller, scope credential.Scope) error {
+	if err := g.checkInForce(source); err != nil || source.Allows(scope) {
 		return err
 	}
 	requirement := "the exchange's root key"
 	if scope != "" {
 		requirement = fmt.Sprintf("the scope %q", scope)
 	}
-	return connect.NewError(
-		connect.CodePermissionDenied,
-		fmt.Errorf(
-			"%s needs %s, but credential %q has the scopes %q",
-			path.Base(procedure),
-			requirement,
-			grant.Name,
-			grant.Scopes,
-		),
-	)
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("%s needs %s, but credential %q has the scopes %q",
+		path.Base(source.procedure), requirement, source.Name, source.Scopes))
 }
 
-// checkGrantInForce is repeated before every response, so a call that waits for a round cannot outlive its credential.
-func (g *gateway) checkGrantInForce(grant credential.Grant) error {
-	var err error
-	switch recoveredAt := g.log.GetRecoveryTime(grant.Issuer); {
-	case grant.Issuer != g.follower.GetChain().GetExchange():
-		err = fmt.Errorf("the exchange's key %s has been replaced", grant.Issuer)
-	case grant.IsRoot():
-		return nil
-	case !g.group.GetStatus().CaughtUp || g.group.GetCommitPath().IsLagging || g.log.GetProgress().Format == bidlog.LegacyFormat:
+// checkInForce is checkNotEnded, but also refuses a credential while the replica is known to lack commands.
+func (g *gateway) checkInForce(source *caller) error {
+	if !source.IsRoot() &&
+		(!g.group.GetStatus().CaughtUp || g.group.GetCommitPath().IsLagging || g.log.GetProgress().Format == bidlog.LegacyFormat) {
 		return convertError(errors.New("this gateway has not caught up, so it may not know of every revocation"))
-	case !grant.IssuedAt.After(recoveredAt):
+	}
+	return g.checkNotEnded(source)
+}
+
+// checkNotEnded reads only local state. So its result nil authorizes nothing without a confirmation before it.
+func (g *gateway) checkNotEnded(source *caller) error {
+	var err error
+	switch now, recoveredAt := g.runtime.Env.Now(), g.log.GetRecoveryTime(source.Issuer); {
+	case source.Issuer != g.follower.GetChain().GetExchange():
+		err = fmt.Errorf("the exchange's key %s has been replaced", source.Issuer)
+	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt):
 		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
-			grant.Name, grant.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
-	case g.log.IsCredentialRevoked(grant.ID):
-		err = fmt.Errorf("credential %q with ID %s is revoked", grant.Name, grant.ID)
-	case g.runtime.Env.Now().After(grant.ExpiresAt):
-		err = fmt.Errorf("credential %q has expired", grant.Name)
+			source.Name, source.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
+	case !source.IsRoot() && g.log.IsCredentialRevoked(source.ID):
+		err = fmt.Errorf("credential %q with ID %s is revoked", source.Name, source.ID)
+	case !source.IsRoot() && now.After(source.ExpiresAt):
+		err = fmt.Errorf("credential %q has expired", source.Name)
+	case now.After(source.TokenExpiresAt.Add(credential.MaxClockSkew)):
+		// The code is retryable, because the SDKs wait for far rounds with short tokens and sign a new one for each attempt.
+		return convertError(errors.New("the token expired during the call; repeat the call with a new token"))
 	default:
 		return nil
 	}
@@ -127,23 +141,17 @@ func (g *gateway) checkGrantInForce(grant credential.Grant) error {
 
 type credentialService struct{ *gateway }
 
+// RevokeCredential relies on callGuard.checkAct for the caller's scope.
 func (s credentialService) RevokeCredential(
 	ctx context.Context, request *connect.Request[tuvalov1.RevokeCredentialRequest],
 ) (*connect.Response[tuvalov1.RevokeCredentialResponse], error) {
 	var reader convert.Reader
 	id := credential.ID(convert.ReadFixed[network.Identity](&reader, "id", request.Msg.GetId()))
-	switch grant, _ := getGrant(ctx); {
+	switch root := getCaller(ctx).Issuer; {
 	case reader.Err != nil:
 		return nil, newArgumentError("%w", reader.Err)
-	case id == credential.ID(grant.Issuer):
-		return nil, newArgumentError(
-			`%s is the root key, which cannot be revoked; replace it with "tuvalo credential rotate-root"`,
-			grant.Issuer,
-		)
-	case id != grant.ID:
-		if err := s.checkAccess(grant, request.Spec().Procedure, credential.ScopeRevokeCredentials); err != nil {
-			return nil, err
-		}
+	case id == credential.ID(root):
+		return nil, newArgumentError(`%s is the root key, which cannot be revoked; replace it with "tuvalo credential rotate-root"`, root)
 	}
 	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.RevokeCredentialResponse, error) {
 		// A revoked credential may repeat its own revocation, which must not grow the log.

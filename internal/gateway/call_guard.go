@@ -1,61 +1,123 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 )
 
-// callGuard makes the checks that every call shares. A read may wait for hours, through a
-// revocation or a recovery, so it is checked before each response. A write is checked before it starts.
-type callGuard struct{ *gateway }
+// callGuard makes the checks that every call shares. A read may wait for hours, through a revocation or a recovery,
+// so it is checked while it waits and before each response. A write is checked each time that it is sent to a leader.
+type callGuard struct {
+	*gateway
+	// openReads maps the *caller of each authenticated read to its context.CancelCauseFunc.
+	openReads *sync.Map
+}
 
-func (g *gateway) newCallGuard() connect.HandlerOption { return connect.WithInterceptors(callGuard{g}) }
+func (g *gateway) newCallGuard() connect.HandlerOption {
+	guard := callGuard{g, &sync.Map{}}
+	g.runtime.Go("call guard", guard.runReadChecks)
+	return connect.WithInterceptors(guard)
+}
+
+// runReadChecks ends the reads whose token or credential has ended.
+func (g callGuard) runReadChecks(ctx context.Context) error {
+	for wakeup.Sleep(ctx, confirmationInterval) {
+		for source, cancel := range g.openReads.Range {
+			if err := g.checkNotEnded(source.(*caller)); err != nil {
+				cancel.(context.CancelCauseFunc)(err)
+			}
+		}
+	}
+	return nil
+}
+
+// serveRead calls read with a context that ends with the caller's authority.
+func (g callGuard) serveRead(ctx context.Context, read func(context.Context) error) error {
+	source := getCaller(ctx)
+	if source == nil {
+		return read(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	g.openReads.Store(source, cancel)
+	defer g.openReads.Delete(source)
+	err := read(ctx)
+	if refusal, isEnded := context.Cause(ctx).(*connect.Error); isEnded && err != nil { //nolint:errorlint // runReadChecks wraps nothing.
+		err = refusal
+	}
+	return g.audit.logRefusal(source, err)
+}
 
 func (g callGuard) checkResponse(ctx context.Context, header http.Header, request any) error {
-	if grant, found := getGrant(ctx); found {
-		if err := g.checkGrantInForce(grant); err != nil {
+	source := getCaller(ctx)
+	if _, hasRound := request.(interface{ GetRound() uint64 }); hasRound || source != nil {
+		if err := g.registryConfirmation.waitRecent(ctx); err != nil {
+			return err
+		}
+	}
+	if source != nil {
+		if !source.IsRoot() {
+			if err := g.logConfirmation.waitRecent(ctx); err != nil {
+				return err
+			}
+		}
+		if err := g.checkInForce(source); err != nil {
 			return err
 		}
 	}
 	return g.checkComplete(header, request)
 }
 
-// beginAct makes a revocation bind at every gateway as soon as it has been acknowledged.
-func (g callGuard) beginAct(ctx context.Context, grant credential.Grant, request connect.AnyRequest) error {
-	if !grant.IsRoot() {
-		ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
-		defer cancel()
-		if err := g.log.WaitCurrent(ctx); err != nil {
-			return convertError(err)
-		}
+// checkAct makes a revocation or a new root key bind at every gateway as soon as it has been acknowledged.
+func (g callGuard) checkAct(ctx context.Context, source *caller, request any) error {
+	// The wait for a leader is the longer one, so it comes first.
+	if err := g.logConfirmation.confirmNow(ctx); err != nil {
+		return err
 	}
-	err := g.checkGrantInForce(grant)
-	if err == nil {
-		g.audit.logAct(grant, request)
-	} else if _, isRevocation := request.Any().(*tuvalov1.RevokeCredentialRequest); isRevocation && g.log.IsCredentialRevoked(grant.ID) {
-		return nil // The call itself lets a revoked credential repeat its own revocation, and nothing else.
+	if err := g.registryConfirmation.confirmNow(ctx); err != nil {
+		return err
 	}
-	return err
+	revocation, isRevocation := request.(*tuvalov1.RevokeCredentialRequest)
+	switch {
+	case !isRevocation:
+		return g.checkInForce(source)
+	case string(revocation.GetId()) != string(source.ID[:]):
+		return g.checkAccess(source, credential.ScopeRevokeCredentials)
+	case g.log.IsCredentialRevoked(source.ID):
+		return nil // A revoked credential may repeat its own revocation, and nothing else.
+	}
+	return g.checkInForce(source)
 }
 
 func (g callGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if grant, found := getGrant(ctx); found && isAdministrative(request.Spec().Procedure) {
-			if err := g.beginAct(ctx, grant, request); err != nil {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		if source := getCaller(ctx); source != nil && isAdministrative(source.procedure) {
+			check := func(ctx context.Context) error {
+				return g.audit.logRefusal(source, g.checkAct(ctx, source, request.Any()))
+			}
+			if err := check(ctx); err != nil {
 				return nil, err
 			}
-			return next(ctx, request)
+			g.audit.logAct(source, request.Any())
+			return next(replication.WithProposalCheck(ctx, check), request)
 		}
-		response, err := next(ctx, request)
-		if refusal := g.checkResponse(ctx, request.Header(), request.Any()); refusal != nil {
-			return nil, refusal
+		err = g.serveRead(ctx, func(ctx context.Context) (err error) {
+			response, err = next(ctx, request)
+			return cmp.Or(g.checkResponse(ctx, request.Header(), request.Any()), err)
+		})
+		if err != nil {
+			return nil, err
 		}
-		return response, err
+		return response, nil
 	}
 }
 
@@ -65,8 +127,10 @@ func (g callGuard) WrapStreamingClient(next connect.StreamingClientFunc) connect
 
 func (g callGuard) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		check := func(request any) error { return g.checkResponse(ctx, stream.RequestHeader(), request) }
-		return next(ctx, &guardedStream{StreamingHandlerConn: stream, check: check})
+		return g.serveRead(ctx, func(ctx context.Context) error {
+			check := func(request any) error { return g.checkResponse(ctx, stream.RequestHeader(), request) }
+			return next(ctx, &guardedStream{StreamingHandlerConn: stream, check: check})
+		})
 	}
 }
 

@@ -56,6 +56,8 @@ type gateway struct {
 	metrics   *metrics
 	audit     auditLog
 
+	registryConfirmation, logConfirmation *confirmation
+
 	// copiedCredentials holds the credential.ID of each revocation that this gateway has copied to the registry.
 	copiedCredentials sync.Map
 }
@@ -112,11 +114,13 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("opening", g.opener.Run)
 	nodeRuntime.Go("admission", g.admitter.Run)
 
-	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, g.newCallGuard()))
+	g.startConfirmations()
+	guard := g.newCallGuard()
+	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, guard))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, g.newCallGuard())))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, g.newCallGuard())))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, g.newCallGuard())))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, guard)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, guard)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,

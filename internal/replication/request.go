@@ -105,10 +105,24 @@ func (g *Group) WaitReadIndex(ctx context.Context) error {
 	}
 }
 
+type proposalCheckKey struct{}
+
+// WithProposalCheck returns a context with which Propose calls check before each attempt, because a command can
+// wait seconds for a leader. If check fails, Propose returns its error, and the command has had no effect.
+func WithProposalCheck(ctx context.Context, check func(context.Context) error) context.Context {
+	return context.WithValue(ctx, proposalCheckKey{}, check)
+}
+
 // callLeader repeats a request for as long as it is known to have had no effect.
 func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<- *request, command []byte) ([]byte, error) {
 	deadline, hasRelayed := time.Now().Add(noLeaderTimeout), false
+	check, hasCheck := ctx.Value(proposalCheckKey{}).(func(context.Context) error)
 	for ctx.Err() == nil {
+		if hasCheck && len(command) > 0 {
+			if err := check(ctx); err != nil {
+				return nil, err
+			}
+		}
 		g.mutex.Lock()
 		target, changed := g.route, g.changed
 		g.mutex.Unlock()

@@ -33,6 +33,9 @@ const (
 	// MaxGrantLifetime bounds how long a forgotten credential stays usable.
 	MaxGrantLifetime = 366 * 24 * time.Hour
 
+	// MaxStaleness is how long after a revocation or a new root key a gateway that missed it may still serve a read.
+	MaxStaleness = time.Second
+
 	// RootName is the name under which the root key's acts are logged.
 	RootName = "root"
 
@@ -137,6 +140,13 @@ func verifyGrant(signed string, root network.Identity, audience string, now time
 	return grant, err
 }
 
+// Bearer is what a verified bearer token shows.
+type Bearer struct {
+	Grant
+	// TokenExpiresAt does not include MaxClockSkew.
+	TokenExpiresAt time.Time
+}
+
 // Authenticate checks a bearer token at gateway and returns what its signer may do. The caller checks for a revocation.
 func Authenticate(
 	bearer string,
@@ -144,21 +154,48 @@ func Authenticate(
 	marketID network.Hash,
 	gateway network.Identity,
 	now time.Time,
-) (Grant, error) {
+) (Bearer, error) {
 	signedGrant, token, isDelegated := strings.Cut(bearer, grantSeparator)
 	if isDelegated {
 		grant, err := VerifyGrant(signedGrant, root, marketID, now)
-		if err == nil {
-			_, err = verifyToken(token, network.Identity(grant.ID), marketID, gateway, now)
+		if err != nil {
+			return Bearer{}, err
 		}
-		return grant, err
+		expiry, err := verifyToken(token, network.Identity(grant.ID), marketID, gateway, now)
+		return Bearer{grant, expiry}, err
 	}
 	expiry, err := verifyToken(bearer, root, marketID, gateway, now)
 	if err == nil && expiry.After(now.Add(MaxRootTokenLifetime+MaxClockSkew)) {
 		err = fmt.Errorf("%w: this one expires at %s", ErrRootTokenTooLong, describeExpiry(expiry, now))
 	}
-	return Grant{Name: RootName, ID: ID(root), Issuer: root}, err
+	return Bearer{Grant{Name: RootName, ID: ID(root), Issuer: root}, expiry}, err
 }
+
+// ReadClaimedGrant returns the unverified name and ID in a bearer token, for the log of a refusal.
+// A root key's token claims no ID, and a malformed grant claims nothing.
+func ReadClaimedGrant(bearer string) Grant {
+	signedGrant, _, isDelegated := strings.Cut(bearer, grantSeparator)
+	if !isDelegated {
+		return Grant{Name: RootName}
+	}
+	grant, err := parseGrant(signedGrant)
+	if err != nil {
+		return Grant{}
+	}
+	return Grant{Name: grant.Name, ID: grant.ID}
+}
+
+// parseGrant verifies no signature.
+func parseGrant(signed string) (Grant, error) {
+	var claims grantClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
+		return Grant{}, fmt.Errorf("read the credential's grant: %w", err)
+	}
+	return claims.readGrant()
+}
+
+// ErrWrongSigner marks a token or a grant that the expected key has not signed.
+var ErrWrongSigner = jwt.ErrTokenSignatureInvalid
 
 // ErrRootTokenTooLong refuses a token that could not be revoked for longer than MaxRootTokenLifetime.
 var ErrRootTokenTooLong = errors.New(
@@ -204,11 +241,7 @@ func (c Credential) ReadGrant() (Grant, error) {
 	if c.SignedGrant == "" {
 		return Grant{Name: RootName, ID: ID(identity), Issuer: identity}, nil
 	}
-	var claims grantClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(c.SignedGrant, &claims); err != nil {
-		return Grant{}, fmt.Errorf("read the credential's grant: %w", err)
-	}
-	grant, err := claims.readGrant()
+	grant, err := parseGrant(c.SignedGrant)
 	if err == nil && grant.ID != ID(identity) {
 		err = fmt.Errorf("the grant is for key %s, but the credential has key %s", network.Identity(grant.ID), identity)
 	}

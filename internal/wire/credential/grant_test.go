@@ -28,7 +28,7 @@ func issueReader(t testing.TB, root ed25519.PrivateKey, networkID network.Hash) 
 	return reader
 }
 
-func authenticateAfter(bearer string, delay time.Duration) (Grant, error) {
+func authenticateAfter(bearer string, delay time.Duration) (Bearer, error) {
 	return Authenticate(bearer, network.GetIdentity(rootKey), testNetworkID, network.Identity{9}, time.Now().Add(delay))
 }
 
@@ -82,6 +82,7 @@ func FuzzParseAndAuthenticate(f *testing.F) {
 		if parsed, err := Parse(data); err == nil {
 			require.Equal(t, data, parsed.Encode())
 		}
+		require.LessOrEqual(t, len(ReadClaimedGrant(string(data)).Name), 63)
 		if grant, err := authenticateAfter(string(data), 0); err == nil {
 			require.False(t, grant.Allows(ScopeManageTraders))
 		}
