@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,13 +97,13 @@ func printCredential(command *cobra.Command, holder client.Credential) error {
 	if grant.IsRoot() {
 		return errors.New(`the file holds a plain key, not a delegated credential; see "tuvalo key show"`)
 	}
-	return printResult(command, grant, "name     %s\nID       %s\nscopes   %s\nexpires  %s\nissuer   %s",
-		grant.Name, grant.ID, strings.Trim(fmt.Sprint(grant.Scopes), "[]"), formatTime(grant.ExpiresAt), grant.Issuer)
+	return printResult(command, grant, "name     %s\nID       %s\nscopes   %s\nexpires  %s\nissuer   %s\nmarket   %s",
+		grant.Name, grant.ID, strings.Trim(fmt.Sprint(grant.Scopes), "[]"), formatTime(grant.ExpiresAt), grant.Issuer, grant.MarketID)
 }
 
 func newCredentialShowCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "show FILE", Short: "Print a credential's name, ID, scopes and expiry", Args: cobra.ExactArgs(1),
+		Use: "show FILE", Short: "Print a credential's name, ID, scopes, expiry and market", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			holder, err := client.LoadCredential(arguments[0])
 			if err != nil {
@@ -112,43 +114,109 @@ func newCredentialShowCommand() *cobra.Command {
 	}
 }
 
-// resolveCredentialID accepts an ID or the path of a credential.
-func resolveCredentialID(argument string) (id client.CredentialID, err error) {
+// resolveCredential accepts an ID or the path of a credential. An ID does not show its market, so that is zero.
+func resolveCredential(argument string) (grant client.Grant, err error) {
 	holder, err := client.LoadCredential(argument)
-	if err == nil {
-		return client.CredentialID(network.GetIdentity(holder.Key)), nil
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = id.UnmarshalText([]byte(argument)); err != nil {
-			return id, fmt.Errorf("%.80q is neither a file nor a credential's ID: %w", argument, err)
+	switch {
+	case err == nil && holder.SignedGrant == "":
+		return grant, fmt.Errorf(`%s holds a plain key, which cannot be revoked; `+
+			`replace a root key with "tuvalo credential rotate-root", and revoke a trader with "tuvalo trader revoke"`, argument)
+	case err == nil:
+		return holder.ReadGrant()
+	case errors.Is(err, fs.ErrNotExist):
+		if err = grant.ID.UnmarshalText([]byte(argument)); err != nil {
+			return grant, fmt.Errorf("%.80q is neither a file nor a credential's ID: %w", argument, err)
 		}
 	}
-	return id, err
+	return grant, err
+}
+
+// listRevocationMarkets returns every market in which revoked may be valid and the session's key may revoke it.
+func (s *session) listRevocationMarkets(revoked client.Grant) ([]network.Market, error) {
+	chain, err := s.client.UpdateChain(s.ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder, err := s.credential.ReadGrant()
+	if err != nil {
+		return nil, err
+	}
+	marketID := cmp.Or(revoked.MarketID, holder.MarketID)
+	if selected, _ := s.command.Flags().GetString("market"); selected != "" {
+		if revoked.MarketID != (network.Hash{}) && revoked.MarketID != chain.MarketID {
+			return nil, fmt.Errorf("credential %q was issued for market %s, not for --market %s", revoked.Name, revoked.MarketID, selected)
+		}
+		marketID = chain.MarketID
+	}
+	roster := chain.GetLatestRoster()
+	if marketID == (network.Hash{}) {
+		return roster.ListMarkets(), nil
+	}
+	market, found := chain.SelectMarketID(marketID).FindMarket(roster)
+	if !found {
+		return nil, fmt.Errorf("roster version %d of this network has no market %s", roster.Version, marketID)
+	}
+	return []network.Market{market}, nil
+}
+
+func (s *session) revokeInMarket(market network.Market, id client.CredentialID) error {
+	marketID := market.ComputeID(s.genesis.ComputeID())
+	connection, err := client.Connect(s.ctx, s.genesis, client.Options{Market: marketID.String()})
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	exchange, err := connection.NewExchangeWithCredential(s.credential)
+	if err != nil {
+		return err
+	}
+	return exchange.RevokeCredential(s.ctx, id)
+}
+
+func (s *session) revokeCredential(arguments []string) error {
+	revoked, err := resolveCredential(arguments[0])
+	if err != nil {
+		return err
+	}
+	markets, err := s.listRevocationMarkets(revoked)
+	if err != nil {
+		return err
+	}
+	// The calls are concurrent, so that a market that is down does not use up the timeout of the others.
+	var calls sync.WaitGroup
+	errs := make([]error, len(markets))
+	for index, market := range markets {
+		calls.Go(func() { errs[index] = s.revokeInMarket(market, revoked.ID) })
+	}
+	calls.Wait()
+	var names []string
+	for index, market := range markets {
+		if errs[index] == nil {
+			names = append(names, market.GetDisplayName())
+		} else {
+			errs[index] = fmt.Errorf("market %s: %w", market.GetDisplayName(), errs[index])
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		if len(names) > 0 {
+			return fmt.Errorf("the credential is revoked only in the markets %q: %w", names, err)
+		}
+		return err
+	}
+	if revoked.MarketID == (network.Hash{}) && len(markets) < len(s.client.GetChain().GetLatestRoster().ListMarkets()) {
+		printNote(s.command, "an ID does not show its market; if that is not %s, repeat this with the root key and without --market", names[0])
+	}
+	return printResult(s.command, map[string]any{"revoked": revoked.ID, "markets": names},
+		"the gateways of the markets %q refuse credential ID %s from now on", names, revoked.ID)
 }
 
 func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "revoke ID|FILE", Short: "End a credential and its tokens for good", Args: cobra.ExactArgs(1),
-		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.",
+		Long: "--key is the root key, a credential with the scope revoke-credentials, or the revoked credential itself.\n" +
+			"A FILE is revoked in its own market. An ID is revoked in --market, or else in every market in which --key is valid.",
 	}
-	return attachSession(
-		command,
-		sessionFlags{key: exchangeKey, timeout: defaultTimeout},
-		func(s *session, arguments []string) error {
-			id, err := resolveCredentialID(arguments[0])
-			if err != nil {
-				return err
-			}
-			exchange, err := s.client.NewExchangeWithCredential(s.credential)
-			if err == nil {
-				err = exchange.RevokeCredential(s.ctx, id)
-			}
-			if err != nil {
-				return err
-			}
-			return printResult(command, map[string]any{"revoked": id}, "the gateways refuse credential ID %s from now on", id)
-		},
-	)
+	return attachSession(command, sessionFlags{key: exchangeKey, timeout: defaultTimeout}, (*session).revokeCredential)
 }
 
 func newRotateRootCommand() *cobra.Command {

@@ -56,6 +56,8 @@ type Grant struct {
 	ExpiresAt time.Time `json:"expires_at"`
 	// Issuer is the root key's identity.
 	Issuer network.Identity `json:"issuer"`
+	// MarketID is that of the only market in which the credential is valid, and zero for the root key.
+	MarketID network.Hash `json:"market_id"`
 }
 
 // IsRoot reports whether the holder is the root key itself.
@@ -88,10 +90,14 @@ func (c *grantClaims) readGrant() (Grant, error) {
 	if c.ExpiresAt == nil {
 		return Grant{}, errors.New("the grant has no expiry")
 	}
+	if len(c.Audience) != 1 || !strings.HasPrefix(c.Audience[0], grantAudiencePrefix) {
+		return Grant{}, errors.New("the audience is not that of a grant")
+	}
 	grant := Grant{Name: c.Name, Scopes: c.Scopes, IssuedAt: time.UnixMilli(c.IssuedAtMillis).UTC(), ExpiresAt: c.ExpiresAt.UTC()}
 	err := errors.Join(
 		(*network.Identity)(&grant.ID).UnmarshalText([]byte(c.Subject)),
 		grant.Issuer.UnmarshalText([]byte(c.Issuer)),
+		grant.MarketID.UnmarshalText([]byte(strings.TrimPrefix(c.Audience[0], grantAudiencePrefix))),
 		grant.validate(),
 	)
 	if err == nil && grant.IsRoot() {
@@ -118,13 +124,14 @@ func VerifyGrantOfAnyMarket(signed string, root network.Identity, networkID netw
 	if _, _, err := jwt.NewParser().ParseUnverified(signed, &claims); err != nil {
 		return Grant{}, err
 	}
-	if len(claims.Audience) != 1 || !strings.HasPrefix(claims.Audience[0], grantAudiencePrefix) {
-		return Grant{}, errors.New("the audience is not that of a grant")
+	claimed, err := claims.readGrant()
+	if err != nil {
+		return Grant{}, err
 	}
-	if claims.NetworkID != networkID && claims.Audience[0] != formatGrantAudience(networkID) {
+	if claims.NetworkID != networkID && claimed.MarketID != networkID {
 		return Grant{}, fmt.Errorf("the credential was issued for another network than %s", networkID)
 	}
-	return verifyGrant(signed, root, claims.Audience[0], now)
+	return VerifyGrant(signed, root, claimed.MarketID, now)
 }
 
 func verifyGrant(signed string, root network.Identity, audience string, now time.Time) (Grant, error) {

@@ -1,0 +1,19 @@
+# A replaced root key changed traders through a gateway that was behind
+
+Models that tested access and followed up leads found it. After `credential rotate-root`, a gateway that started, had a wiped disk or had been
+paused committed `EnrollTraders`, `RevokeTraders` and `SetCutoffMargin` for the former key.
+
+**Cause.** The gateway compared the token with its own copy of the roster, and skipped every catch-up for the root key. The call then waited up
+to 5 s for a leader, and was not checked again. The same gateway refused the new key as `unauthenticated`, which tells a client not to retry.
+
+**Fix.** A write waits for a read index and then for a probe of a registry majority, which counts no answer from a node that knows a later
+roster. The check follows both, and `replication.WithProposalCheck` repeats all of it before each attempt to reach a leader. A token with a
+wrong signature is refused only after a probe.
+
+**Not done.** A check inside the state machine would also stop a command that the network delays on its way to the leader. The command would have to name
+its credential, and replicas of the released version would apply it differently, so that needs a new format.
+
+**Cost.** Two read indexes and two probes per administrative call, and no such call without a registry majority.
+
+**Tests.** `gateway.TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey` failed before the fix.
+`replication.TestProposalIsCheckedAgainWhileItWaitsForALeader` covers the repetition.
