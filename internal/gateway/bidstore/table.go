@@ -8,15 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/costcache"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// The cache keeps the minCachedTables latest tables, and more while they take less than about 20 MB.
-	minCachedTables  = 6
+	// The cache keeps about 20 MB of tables that nobody reads, and up to 200 MB while many large rounds are being read.
 	maxCachedTables  = 128
 	maxCachedRecords = 500_000
+	maxBusyRecords   = 10 * maxCachedRecords
 
 	// fetchTimeout bounds a read's wait for a repair. What was fetched stays, so the caller's retry continues from there.
 	fetchTimeout = 10 * time.Second
@@ -43,59 +44,32 @@ func (t *table) getOffset(index uint64) uint64 {
 }
 
 type cachedTable struct {
-	id SegmentID
-	// recordCount is guarded by the cache's mutex.
-	recordCount uint64
-	mutex       sync.Mutex
-	table       table
+	mutex sync.Mutex
+	table table
 }
 
 type tableCache struct {
-	mutex   sync.Mutex
-	entries []*cachedTable // The most recently used is last.
+	entries costcache.Cache[SegmentID, cachedTable]
 }
 
-func (c *tableCache) clear() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.entries = nil
-}
+func (c *tableCache) clear() { c.entries.Clear() }
 
-func (c *tableCache) remove(id SegmentID) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.entries = slices.DeleteFunc(c.entries, func(cached *cachedTable) bool { return cached.id == id })
-}
-
-// getEntry returns the entry of a segment that has recordCount records, and evicts others to make room for it.
-func (c *tableCache) getEntry(id SegmentID, recordCount uint64) *cachedTable {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var found *cachedTable
-	if index := slices.IndexFunc(c.entries, func(cached *cachedTable) bool { return cached.id == id }); index >= 0 {
-		found = c.entries[index]
-		c.entries = slices.Delete(c.entries, index, index+1)
-	} else {
-		found = &cachedTable{id: id}
-	}
-	found.recordCount, c.entries = recordCount, append(c.entries, found)
-	var totalCount uint64
-	for index, cached := range slices.Backward(c.entries) {
-		totalCount += cached.recordCount
-		if count := len(c.entries) - index; count > maxCachedTables || count > minCachedTables && totalCount > maxCachedRecords {
-			c.entries = slices.Delete(c.entries, 0, index+1)
-			break
-		}
-	}
-	return found
-}
+func (c *tableCache) remove(id SegmentID) { c.entries.Remove(id) }
 
 // loadTable returns a table that covers at least extent. It verifies only the records that the cached one lacks.
-func (r *segmentReader) loadTable(extent Extent) (table, error) {
+func (r *segmentReader) loadTable(extent Extent) (loaded table, err error) {
 	if extent.Count == 0 {
 		return table{}, nil
 	}
-	cached := r.store.tables.getEntry(r.id, extent.Count)
+	limits := costcache.Limits{Count: maxCachedTables, IdleSize: maxCachedRecords, Size: maxBusyRecords}
+	// A load hashes the whole segment, and reads at least a block.
+	r.store.tables.entries.Use(r.id, extent.Count, extent.Size+datadir.BlockSize, limits, func(cached *cachedTable) {
+		loaded, err = r.extendTable(cached, extent)
+	})
+	return loaded, err
+}
+
+func (r *segmentReader) extendTable(cached *cachedTable, extent Extent) (table, error) {
 	cached.mutex.Lock()
 	defer cached.mutex.Unlock()
 	loaded := cached.table

@@ -8,27 +8,33 @@ package bidtree
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/costcache"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// The cache holds about 60 MB at most.
+// The cache holds about 60 MB of trees that nobody reads, and up to three times that while several large rounds are in use.
 const (
 	maxCachedTrees = 64
 	maxCachedBids  = bidlog.MaxRoundBids + 100_000
+	maxBusyBids    = 3 * maxCachedBids
 )
 
 type entry struct {
-	round network.Round
-	// bidCount is guarded by the cache's mutex, and is 0 until the tree is built.
-	bidCount int
-	getTree  func() (*proof.BidTree, error)
+	build sync.Once
+	tree  *proof.BidTree
+	err   error
+}
+
+// treeKey keeps a tree of a replaced state from being served for the new one.
+type treeKey struct {
+	round     network.Round
+	loadCount uint64
 }
 
 // Cache is safe for concurrent use.
@@ -37,8 +43,9 @@ type Cache struct {
 	// publicBuilds keeps callers without a credential to one build at a time.
 	publicBuilds *semaphore.Weighted
 
+	entries costcache.Cache[treeKey, entry]
+
 	mutex        sync.Mutex
-	entries      []*entry // The most recently used is last.
 	preparations map[network.Round]*preparation
 	// loadCount is that of the log when entries and preparations were read.
 	loadCount uint64
@@ -94,66 +101,48 @@ func (c *Cache) waitTree(ctx context.Context, round network.Round, public bool) 
 	if err := errors.Join(c.log.WaitClosed(ctx, round), c.log.GetProgress().CheckRetained(round)); err != nil {
 		return nil, err
 	}
-	if cached := c.findEntry(round, !public); cached != nil {
-		return cached.getTree()
+	c.mutex.Lock()
+	c.clearIfStateReplaced()
+	key := treeKey{round, c.loadCount}
+	c.mutex.Unlock()
+	if public && !c.entries.Contains(key) {
+		if err := c.publicBuilds.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer c.publicBuilds.Release(1)
 	}
-	if err := c.publicBuilds.Acquire(ctx, 1); err != nil {
+	bidCount, err := c.log.ReadBidCount(round)
+	if err != nil {
 		return nil, err
 	}
-	defer c.publicBuilds.Release(1)
-	return c.findEntry(round, true).getTree()
-}
-
-// findEntry returns the entry of a closed round, or nil if it has none and create is not set.
-func (c *Cache) findEntry(round network.Round, create bool) *entry {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.clearIfStateReplaced()
-	var found *entry
-	if index := slices.IndexFunc(c.entries, func(cached *entry) bool { return cached.round == round }); index >= 0 {
-		found = c.entries[index]
-		c.entries = slices.Delete(c.entries, index, index+1)
-	} else if create {
-		found = &entry{round: round}
-		found.getTree = sync.OnceValues(func() (*proof.BidTree, error) { return c.buildTree(found) })
-	} else {
-		return nil
-	}
-	c.entries = append(c.entries, found)
-	return found
+	var tree *proof.BidTree
+	limits := costcache.Limits{Count: maxCachedTrees, IdleSize: maxCachedBids, Size: maxBusyBids}
+	c.entries.Use(key, bidCount, bidCount+1, limits, func(cached *entry) {
+		cached.build.Do(func() {
+			if cached.tree, cached.err = c.buildTree(round); cached.err != nil {
+				c.entries.Remove(key)
+			}
+		})
+		tree, err = cached.tree, cached.err
+	})
+	return tree, err
 }
 
 // clearIfStateReplaced requires the mutex.
 func (c *Cache) clearIfStateReplaced() {
 	if loadCount := c.log.GetLoadCount(); loadCount != c.loadCount {
-		c.entries, c.loadCount = nil, loadCount
+		c.loadCount = loadCount
+		c.entries.Clear()
 		clear(c.preparations)
 	}
 }
 
-func (c *Cache) buildTree(built *entry) (*proof.BidTree, error) {
-	prepared := c.takePreparation(built.round)
+func (c *Cache) buildTree(round network.Round) (*proof.BidTree, error) {
+	prepared := c.takePreparation(round)
 	prepared.mutex.Lock()
 	defer prepared.mutex.Unlock()
-	err := c.addNewLeaves(prepared, built.round)
-	c.recordBuild(built, prepared.builder.GetCount(), err)
-	if err != nil {
+	if err := c.addNewLeaves(prepared, round); err != nil {
 		return nil, err
 	}
 	return prepared.builder.BuildTree(), nil
-}
-
-// recordBuild forgets a failed entry, and evicts the least recently used ones beyond the limits.
-func (c *Cache) recordBuild(built *entry, bidCount int, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	built.bidCount = bidCount
-	c.entries = slices.DeleteFunc(c.entries, func(cached *entry) bool { return cached == built && err != nil })
-	total := 0
-	for index, cached := range slices.Backward(c.entries) {
-		if total += cached.bidCount; total > maxCachedBids || len(c.entries)-index > maxCachedTrees {
-			c.entries = slices.Delete(c.entries, 0, index+1)
-			return
-		}
-	}
 }
