@@ -107,7 +107,7 @@ func TestRestoreIsDetectedInsideTheRoundsOfAnEarlierRecovery(t *testing.T) {
 	restoreBackup := d.backUpNodes(gateway)
 	wait.Until(d, func() error {
 		_, err := d.tryCommand("lost", fmt.Sprintf("bid submit --round %d --key trader.key %s", round, networkFlags))
-		if err != nil && strings.Contains(err.Error(), "cutoff") {
+		if err != nil && strings.Contains(err.Error(), "too late") {
 			round += 4
 		}
 		return err
