@@ -27,6 +27,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -99,6 +100,11 @@ func (f *fixture) startAlone(t *testing.T, start time.Time, name string) *server
 		devnettest.RequireServer(t, role, config, env, func(runtime *node.Runtime) error {
 			runtime.Mesh.HandleCall(transport.KindGeneration, func(context.Context, network.Identity, []byte) ([]byte, error) {
 				return nil, nil
+			})
+			runtime.Mesh.Handle(transport.KindProbe, func(from network.Identity, payload []byte) {
+				if probe, err := trigger.ParseProbe(payload); err == nil {
+					runtime.Mesh.Send(from, transport.KindProbeAnswer, trigger.Answer{Probe: probe}.Encode())
+				}
 			})
 			return nil
 		})
