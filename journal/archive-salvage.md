@@ -27,5 +27,5 @@ Salvage runs in the background too, for the second form. A wiped gateway sees on
 ## What remains
 
 - The mask vouches for the surviving records by their CRCs at the time of the salvage.
-- If a settlement is lost and its bid file is also cut exactly between two records, the shorter round is taken as whole. Only its anchor shows that.
+- A cut bid file was taken as whole; see [that bug](bugs/salvage-loses-rounds.md).
 - A gateway of the previous version cannot verify a salvaged segment.

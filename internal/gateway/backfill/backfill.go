@@ -34,6 +34,8 @@ const (
 	// A pass starts again from the newest segment this often, so that new damage does not wait for old rounds.
 	maxPassDuration = 5 * time.Second
 	retryInterval   = time.Second
+	// Each repetition of a salvage reads one archive segment, and its gaps at every peer.
+	salvageInterval = 30 * time.Second
 )
 
 // Group is the part of replication.Group that a Service uses.
@@ -66,6 +68,8 @@ type Service struct {
 	// leader's call times out if much history is required, and its next snapshot must not verify all of that again.
 	prefetched sync.Map
 	removal    removalCheck
+	// salvageMutex keeps a salvage from overwriting the result of another.
+	salvageMutex sync.Mutex
 
 	fetchedBytes prometheus.Counter
 }
@@ -104,6 +108,12 @@ func (s *Service) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.runBackfill(ctx) })
 	tasks.Go(func() error { return s.runRemovalChecks(ctx) })
 	tasks.Go(func() error { return s.runExpiryPolls(ctx) })
+	tasks.Go(func() error {
+		for wakeup.Sleep(ctx, salvageInterval) {
+			s.repeatSalvages(ctx)
+		}
+		return nil
+	})
 	return tasks.Wait()
 }
 
@@ -219,5 +229,9 @@ func (s *Service) repairSegment(ctx context.Context, id bidstore.SegmentID, fetc
 	if !s.store.GetMissing().Contains(id) {
 		return nil
 	}
-	return s.store.Repair(context.WithValue(ctx, id, true), id, fetch)
+	return s.runRepair(id, fetch, func(fetch bidstore.Fetch) error { return s.store.Repair(context.WithValue(ctx, id, true), id, fetch) })
+}
+
+func (s *Service) prefetchSegment(ctx context.Context, view bidstore.View, id bidstore.SegmentID) error {
+	return s.runRepair(id, s.newFetch(id), func(fetch bidstore.Fetch) error { return s.store.Prefetch(ctx, view, id, fetch) })
 }

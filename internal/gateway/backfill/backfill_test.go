@@ -101,6 +101,7 @@ func FuzzServeChunk(f *testing.F) {
 	require.NotEmpty(f, segment)
 	f.Add(request)
 	f.Add(request[1:])
+	f.Add(append(request, rawMarker))
 	f.Fuzz(func(t *testing.T, request []byte) {
 		chunk, _ := service.serveChunk(request) // Most requests are invalid.
 		require.Contains(t, string(segment), string(chunk))

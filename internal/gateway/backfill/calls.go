@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -31,9 +32,13 @@ type noCopyError struct {
 
 func (e *noCopyError) Error() string {
 	if len(e.unreachable) == 0 {
-		return "no other gateway has an intact copy"
+		return bidstore.ErrNoCopy.Error()
 	}
 	return fmt.Sprintf("only the gateways %v may have an intact copy: %v", e.unreachable, e.lastCause)
+}
+
+func (e *noCopyError) Is(target error) bool {
+	return target == bidstore.ErrNoCopy && len(e.unreachable) == 0
 }
 
 // isLostAtAll reports whether err shows that none of voters has a copy.
@@ -50,6 +55,9 @@ type chunkRequest struct {
 	Offset   uint64
 	MaxBytes uint32
 }
+
+// rawMarker follows a chunkRequest that is answered with the result of Store.ReadRaw. Earlier versions refuse such a request.
+const rawMarker = 1
 
 func (s *Service) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
 	s.config.Mesh.HandleCall(kind, func(_ context.Context, from network.Identity, request []byte) ([]byte, error) {
@@ -69,8 +77,15 @@ func (s *Service) serveInventory([]byte) ([]byte, error) {
 
 func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	var request chunkRequest
+	isRaw := len(data) == binary.Size(request)+1 && data[len(data)-1] == rawMarker
+	if isRaw {
+		data = data[:len(data)-1]
+	}
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
 		return nil, fmt.Errorf("chunk request has %d bytes, expected %d", len(data), binary.Size(request))
+	}
+	if isRaw {
+		return s.serveRaw(request)
 	}
 	// This precedes the read, during which the entries may be applied.
 	mayBeInLog := !s.store.IsApplied(request.ID, request.Offset) && s.group.HasUnappliedEntries()
@@ -106,13 +121,39 @@ func (s *Service) fetchInventories(ctx context.Context, gateways []network.Ident
 
 // newFetch returns the function with which one repair of a segment reads from the other members.
 func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
+	return s.newFetchFrom(id, s.listPeers)
+}
+
+func (s *Service) listPeers() []network.Identity {
+	return slices.DeleteFunc(s.group.ListReplicas(), func(member network.Identity) bool { return member == s.config.Self })
+}
+
+// runRepair repeats a repair with each peer alone, if some peer may have supplied the records of another generation.
+func (s *Service) runRepair(id bidstore.SegmentID, fetch bidstore.Fetch, repair func(bidstore.Fetch) error) error {
+	err := repair(fetch)
+	if !errors.Is(err, bidstore.ErrNotReplaced) {
+		return err
+	}
+	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
+	for _, peer := range s.listPeers() {
+		if hasNoCopy && slices.Contains(noCopy.unreachable, peer) {
+			continue
+		}
+		if repair(s.newFetchFrom(id, func() []network.Identity { return []network.Identity{peer} })) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+func (s *Service) newFetchFrom(id bidstore.SegmentID, listSources func() []network.Identity) bidstore.Fetch {
 	var previousEnd uint64
 	return func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error) {
 		if offset != previousEnd {
 			// Intact records precede this range, so it is probably short.
 			maxBytes = min(maxBytes, damagedRangeSize)
 		}
-		chunk, err := s.fetchChunk(ctx, chunkRequest{id, offset, uint32(maxBytes)})
+		chunk, err := s.fetchChunk(ctx, listSources(), chunkRequest{id, offset, uint32(maxBytes)})
 		previousEnd = offset + uint64(len(chunk))
 		s.fetchedBytes.Add(float64(len(chunk)))
 		return chunk, err
@@ -120,32 +161,34 @@ func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
 }
 
 // fetchChunk asks one member after another. A member need not hold the whole segment.
-func (s *Service) fetchChunk(ctx context.Context, request chunkRequest) ([]byte, error) {
-	candidates, failure := s.group.ListReplicas(), &noCopyError{}
-	for source := s.config.Self; ctx.Err() == nil; {
-		if candidates = slices.DeleteFunc(candidates,
-			func(other network.Identity) bool { return other == source }); len(candidates) == 0 {
-			return nil, failure
-		}
-		var chunkSize uint32
-		source, chunkSize = s.sources.acquire(candidates)
+func (s *Service) fetchChunk(ctx context.Context, candidates []network.Identity, request chunkRequest) ([]byte, error) {
+	failure := &noCopyError{}
+	var damaged []bidstore.RawReader
+	for len(candidates) > 0 && ctx.Err() == nil {
+		source, chunkSize := s.sources.acquire(candidates)
+		candidates = slices.DeleteFunc(candidates, func(other network.Identity) bool { return other == source })
 		start := time.Now()
 		chunk, err := s.callSource(ctx, source, chunkRequest{request.ID, request.Offset, min(request.MaxBytes, chunkSize)})
 		if s.sources.release(source, len(chunk) > 0, time.Since(start)); err != nil {
 			failure.unreachable, failure.lastCause = append(failure.unreachable, source), err
 		} else if len(chunk) > 0 {
 			return chunk, nil
+		} else {
+			damaged = append(damaged, s.newRawReader(source))
 		}
 	}
-	return nil, ctx.Err()
+	if record := s.store.CombineRecord(ctx, request.ID, request.Offset, int(request.MaxBytes), damaged); record != nil {
+		return record, nil
+	}
+	return nil, cmp.Or[error](ctx.Err(), failure)
 }
 
-func (s *Service) callSource(ctx context.Context, source network.Identity, request chunkRequest) ([]byte, error) {
+func (s *Service) callSource(ctx context.Context, source network.Identity, request chunkRequest, suffix ...byte) ([]byte, error) {
 	encoded, err := binary.Append(nil, binary.BigEndian, request)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 	defer cancel()
-	return s.config.Mesh.Call(ctx, source, transport.KindFetchHistory, encoded)
+	return s.config.Mesh.Call(ctx, source, transport.KindFetchHistory, append(encoded, suffix...))
 }

@@ -61,7 +61,7 @@ func (s *Service) findIrreparable(
 			if !hasNoCopy || len(noCopy.unreachable) > 0 && !ignoreUnreachable {
 				return err
 			}
-			if err := s.salvageSegment(ctx, id, true); !errors.Is(err, bidstore.ErrNotSalvaged) {
+			if err := s.salvageSegment(ctx, id, true, ignoreUnreachable); !errors.Is(err, bidstore.ErrNotSalvaged) {
 				return err
 			}
 			mutex.Lock()
@@ -78,18 +78,35 @@ func (s *Service) findIrreparable(
 func (s *Service) repairOrSalvage(ctx context.Context, id bidstore.SegmentID, fetch bidstore.Fetch) error {
 	err := s.repairSegment(ctx, id, fetch)
 	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
-	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, false) == nil {
+	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, false, false) == nil {
 		return nil
 	}
 	return err
 }
 
-func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, isForced bool) error {
+func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, isForced, ignoreUnreachable bool) error {
 	if id.Kind != bidstore.KindArchive {
 		return bidstore.ErrNotSalvaged
 	}
-	if err := s.store.Salvage(ctx, id, s.newFetch(id), isForced); err != nil {
+	peers, err := s.listCopies(ctx, id, ignoreUnreachable)
+	if err != nil {
 		return err
 	}
-	return s.repairSegment(ctx, id, s.newFetch(id))
+	s.salvageMutex.Lock()
+	err = s.store.Salvage(ctx, id, peers, isForced)
+	s.salvageMutex.Unlock()
+	// Another salvage may have been first.
+	if repairErr := s.repairSegment(ctx, id, s.newFetch(id)); err == nil || repairErr == nil {
+		return repairErr
+	}
+	return err
+}
+
+// repeatSalvages restores the records and rounds that a gateway has which was away during a salvage.
+func (s *Service) repeatSalvages(ctx context.Context) {
+	for id := range (bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}).All() {
+		if err := s.salvageSegment(ctx, id, false, false); err != nil {
+			s.config.Log.Debug("salvage not repeated", "segment", id.String(), "error", err)
+		}
+	}
 }

@@ -94,7 +94,7 @@ func (s *Service) prefetchRounds(
 			continue
 		}
 		resolved, err := s.store.ResolveArchive(view, id)
-		if datadir.IsLost(err) && isLostAtAll(s.store.Prefetch(ctx, view, id, s.newFetch(id)), voters) {
+		if datadir.IsLost(err) && isLostAtAll(s.prefetchSegment(ctx, view, id), voters) {
 			continue
 		}
 		if err == nil {
@@ -118,7 +118,7 @@ func (s *Service) prefetchSegments(
 			continue
 		}
 		workers.Go(func() error {
-			err := s.store.Prefetch(ctx, view, id, s.newFetch(id))
+			err := s.prefetchSegment(ctx, view, id)
 			if err == nil && id.Kind == bidstore.KindBids {
 				s.prefetched.Store(id, extent)
 			}

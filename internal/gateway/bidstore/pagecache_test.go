@@ -66,3 +66,33 @@ func TestFailedWritebackBeforeTheSyncIsNoticed(t *testing.T) {
 	require.Error(t, s.Sync())
 	require.True(t, s.GetInventory().FindMissing(s.view).Contains(testID))
 }
+
+// The blocks share a folio, so each buffered read of either file fails.
+func TestUnreadableBlocksOfOneFolioAreRepairedFromEachOther(t *testing.T) {
+	const bidCount = 1000
+	var stores []*Store
+	for _, offset := range []int64{100 << 10, 400 << 10} {
+		s, disk := openStoreWithPageCache(t)
+		require.NoError(t, appendBids(s, 0, bidCount))
+		require.NoError(t, s.Sync())
+		disk.BreakBlock(offset)
+		stores = append(stores, s)
+	}
+	for _, s := range stores {
+		connectStore(s, new(int), stores...)
+		requireBidCount(t, s, bidCount)
+	}
+}
+
+func TestWriteErasesOnlyTheUnreadableOneOfItsEdgeBlocks(t *testing.T) {
+	s, disk := openStoreWithPageCache(t)
+	require.NoError(t, appendBids(s, 0, 30))
+	require.NoError(t, s.Sync())
+	data, err := s.ReadChunk(testID, uint64(testRecordSize), 8*testRecordSize)
+	require.NoError(t, err)
+	disk.BreakBlock(datadir.BlockSize)
+	require.NoError(t, s.writeRange(testID, uint64(testRecordSize), data))
+	data, err = s.ReadChunk(testID, 0, MaxChunkSize)
+	require.NoError(t, err)
+	require.Len(t, data, 9*testRecordSize)
+}

@@ -101,11 +101,7 @@ func (r *segmentReader) scan(offset, end uint64, visit func(offset uint64, paylo
 // other than errHashMismatch, verified ends at the first bad record. visit may be nil.
 func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(payload []byte, hash network.Hash)) error {
 	err := r.scan(verified.Size, expected.Size, func(_ uint64, payload []byte) bool {
-		hash := hashPayload(r.id.Kind, payload)
-		verified.addRecord(len(payload), hash)
-		if r.id.Kind == KindArchive {
-			r.applyHashMask(verified, payload)
-		}
+		hash := r.addRecord(verified, payload)
 		if visit != nil {
 			visit(payload, hash)
 		}
@@ -117,6 +113,16 @@ func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(pay
 		verified.Count = expected.Count // One substitute can stand in for several records.
 	}
 	return err
+}
+
+// addRecord extends verified by a record, and returns that record's hash.
+func (r *segmentReader) addRecord(verified *Extent, payload []byte) network.Hash {
+	hash := hashPayload(r.id.Kind, payload)
+	verified.addRecord(len(payload), hash)
+	if r.id.Kind == KindArchive {
+		r.applyHashMask(verified, payload)
+	}
+	return hash
 }
 
 // verifySegment reads a whole segment, past any cache.

@@ -1,7 +1,9 @@
 package bidstore
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -9,10 +11,20 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // MaxChunkSize bounds the result of ReadChunk.
 const MaxChunkSize = 2 << 20
+
+// ErrNoCopy marks the failure of a Fetch whose peers have all answered.
+var ErrNoCopy = errors.New("no other gateway has an intact copy")
+
+// ErrNotReplaced marks a repair that may have met records of another generation. It may succeed with the Fetch of a single peer.
+var ErrNotReplaced = errors.New("no copy has matched the running hash")
+
+// errConflict marks fetched records that differ from intact local ones.
+var errConflict = errors.New("a peer has other records")
 
 // Fetch returns the result of ReadChunk at a peer that has the record at offset.
 type Fetch = func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error)
@@ -127,40 +139,111 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 		case !datadir.IsLost(err), verified.Size < fetchedEnd: // In the latter case the disk does not keep what is written.
 			return err
 		}
-		fetchedEnd, err = s.fetchRange(ctx, id, verified.Size, extent.Size, fetch)
-		if err != nil && verified.Size > 0 && s.GetInventory().ForkID != 0 {
-			// Intact records from before a rebuild may end at an offset at which no record of the group starts.
+		data, err := fetchRecords(ctx, id, byteRange{verified.Size, extent.Size}, fetch)
+		if err == nil {
+			err = s.writeWithoutConflict(ctx, id, verified.Size, data)
+		}
+		// Intact records from before a rebuild may end at an offset at which no record of the group starts.
+		if errors.Is(err, errConflict) || err != nil && verified.Size > 0 && s.GetInventory().ForkID != 0 {
 			return s.replaceSegment(ctx, id, extent, fetch)
 		} else if err != nil {
 			return err
 		}
+		fetchedEnd = verified.Size + uint64(len(data))
 	}
 }
 
-// replaceSegment fetches all of a segment, because the running hash does not say which record is wrong.
-func (s *Store) replaceSegment(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) (err error) {
-	for offset := uint64(0); offset < extent.Size; {
-		if offset, err = s.fetchRange(ctx, id, offset, extent.Size, fetch); err != nil {
-			return err
+// conflict is a fetched range that differs from intact local records.
+type conflict struct {
+	byteRange
+	hash network.Hash
+}
+
+// replaceSegment fetches all of a segment, because the running hash does not say which record is wrong. A peer may be
+// of another generation, and this disk may have the only copy of a record. So intact records are overwritten
+// only after the running hash has confirmed their replacements, which are then fetched again.
+func (s *Store) replaceSegment(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) error {
+	conflicts, err := s.listConflicts(ctx, id, extent, fetch)
+	for i := 0; i < len(conflicts) && err == nil; i++ {
+		err = s.resolveConflict(ctx, id, conflicts[i], fetch)
+	}
+	if err == nil {
+		err = s.verifySegment(id, extent, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNotReplaced, err)
+	}
+	return nil
+}
+
+// listConflicts verifies the records of fetch, with local ones where it has none, and writes those without a conflict.
+func (s *Store) listConflicts(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) (conflicts []conflict, err error) {
+	reader := s.newReader(id)
+	defer reader.close()
+	var verified Extent
+	var fetchErr error
+	for verified.Size < extent.Size {
+		offset := verified.Size
+		data, err := fetchRecords(ctx, id, byteRange{offset, extent.Size}, fetch)
+		if errors.Is(err, ErrNoCopy) {
+			fetchErr = err
+			if data, err = s.ReadChunk(id, offset, int(min(extent.Size-offset, readSize))); err != nil {
+				return nil, fetchErr
+			}
+		} else if err != nil {
+			return nil, err
+		}
+		for _, payload := range iterateIntactRecords(id, offset, data) {
+			reader.addRecord(&verified, payload)
+		}
+		if err := s.writeWithoutConflict(ctx, id, offset, data); errors.Is(err, errConflict) {
+			conflicts = append(conflicts, conflict{byteRange{offset, verified.Size}, sha256.Sum256(data)})
+		} else if err != nil {
+			return nil, err
 		}
 	}
-	return s.verifySegment(id, extent, nil)
+	if verified.RunningHash != extent.RunningHash {
+		return nil, cmp.Or(fetchErr, errHashMismatch)
+	}
+	return conflicts, nil
 }
 
-// fetchRange writes one chunk between offset and end, and returns the offset after it.
-func (s *Store) fetchRange(ctx context.Context, id SegmentID, offset, end uint64, fetch Fetch) (uint64, error) {
-	maxBytes := int(min(end-offset, MaxChunkSize))
+func (s *Store) resolveConflict(ctx context.Context, id SegmentID, confirmed conflict, fetch Fetch) error {
+	var data []byte
+	for rest := confirmed.byteRange; rest.start < rest.end; {
+		part, err := fetchRecords(ctx, id, rest, fetch)
+		if err != nil {
+			return err
+		}
+		data, rest.start = append(data, part...), rest.start+uint64(len(part))
+	}
+	if sha256.Sum256(data) != confirmed.hash {
+		return fmt.Errorf("fetch offset %d again: %w", confirmed.start, errConflict)
+	}
+	return s.writeRepaired(id, confirmed.start, data)
+}
+
+// fetchRecords returns one chunk from the start of span.
+func fetchRecords(ctx context.Context, id SegmentID, span byteRange, fetch Fetch) ([]byte, error) {
+	offset, maxBytes := span.start, int(min(span.end-span.start, MaxChunkSize))
 	data, err := fetch(ctx, offset, maxBytes)
 	if err != nil {
-		return 0, fmt.Errorf("fetch offset %d: %w", offset, err)
+		return nil, fmt.Errorf("fetch offset %d: %w", offset, err)
 	}
 	if len(data) == 0 || len(data) > maxBytes || measureIntactPrefix(id, offset, data) != len(data) {
-		return 0, fmt.Errorf("fetch offset %d: got %d bytes, expected intact records of at most %d", offset, len(data), maxBytes)
+		return nil, fmt.Errorf("fetch offset %d: got %d bytes, expected intact records of at most %d", offset, len(data), maxBytes)
 	}
-	if err := s.writeRepaired(id, offset, data); err != nil {
-		return 0, err
+	return data, nil
+}
+
+// writeWithoutConflict fails with errConflict, and writes nothing, if data would change an intact record.
+func (s *Store) writeWithoutConflict(ctx context.Context, id SegmentID, offset uint64, data []byte) error {
+	if hasConflict, err := s.hasConflict(ctx, id, offset, data); err != nil {
+		return err
+	} else if hasConflict {
+		return errConflict
 	}
-	return offset + uint64(len(data)), nil
+	return s.writeRepaired(id, offset, data)
 }
 
 // writeRepaired writes records that replace damaged or absent ones.

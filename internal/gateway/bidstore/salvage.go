@@ -6,9 +6,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -36,6 +37,7 @@ var (
 	settlementRecordSize = uint64(recordHeaderSize + labelSize + binary.Size(settlement{}))
 	// unknownExtent matches no file, so a round that may have lost its settlement is missing instead of empty.
 	unknownExtent = Extent{Count: 1, Size: uint64(recordHeaderSize + coordinateSize)}
+	noRounds      = roundset.Range{First: 1}
 )
 
 // parseSubstitute accepts data that ends before Extent, because a single attestation is that short.
@@ -61,47 +63,63 @@ type gap struct {
 	rounds roundset.Range
 }
 
-// Salvage replaces the records of an archive segment that neither this disk nor fetch supplies, so that the other
+// Salvage replaces the records of an archive segment of which neither this disk nor peers have a copy, so that the other
 // records and the bids that they describe are readable again after Repair. A lost settlement is measured again from
-// its round's file. Unless isForced is set, Salvage leaves that to a gateway whose inventory claims those rounds.
-func (s *Store) Salvage(ctx context.Context, id SegmentID, fetch Fetch, isForced bool) error {
+// its round's files. A repeated salvage restores what peers have gained since, and otherwise fails with ErrNotSalvaged.
+// Unless isForced is set, a gateway that may have records of an earlier generation leaves the salvage to the others.
+func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForced bool) error {
 	view := s.getSegmentView(id)
-	data, err := s.readSurvivingBytes(id, view.extent.Size)
+	s.mutex.Lock()
+	copies := []Copy{{s.held, s.ReadRaw}}
+	s.mutex.Unlock()
+	if !isForced && !copies[0].isOfGeneration(view.View, id) {
+		return fmt.Errorf("%w: this gateway has not verified %s since the last recovery", ErrNotSalvaged, id)
+	}
+	for _, peer := range peers {
+		if peer.isOfGeneration(view.View, id) {
+			copies = append(copies, peer)
+		}
+	}
+	data, err := readRawRange(ctx, s.ReadRaw, id, 0, view.extent.Size)
 	if err != nil {
 		return err
 	}
-	gaps, intactCount := findGaps(id, data, view.SettledThrough, func(offset uint64) {
-		if chunk, err := fetch(ctx, offset, min(len(data[offset:]), MaxChunkSize)); err == nil {
-			copy(data[offset:], chunk[:measureIntactPrefix(id, offset, chunk)])
-		}
-	})
-	isOneRecordEach := intactCount+uint64(len(gaps)) == view.extent.Count
-	keptCount := intactCount
+	earlierHash, extents := hashIntactRecords(id, data), map[network.Round]Extent{}
+	gaps, _ := findGaps(id, data, view.SettledThrough)
 	for _, lost := range gaps {
-		maxSettlementCount := lost.size / settlementRecordSize
-		if isOneRecordEach && lost.size != settlementRecordSize || maxSettlementCount == 0 {
-			lost.rounds, maxSettlementCount = roundset.Range{First: 1}, 0
+		if err := mergeGap(ctx, id, data, lost, copies, extents); err != nil {
+			return err
 		}
-		if !isForced && len(s.GetMissing().Bids.Intersect(roundset.New(lost.rounds.First, lost.rounds.Last))) > 0 {
-			return fmt.Errorf("%w: this gateway lacks bids of the rounds %s", ErrNotSalvaged, lost.rounds)
-		}
-		keptCount += s.fillGap(id, data, lost, maxSettlementCount)
 	}
+	gaps, intactCount := findGaps(id, data, view.SettledThrough)
+	var rounds roundset.Set
+	for i := range gaps {
+		lost, isOneRecord := &gaps[i], intactCount+uint64(len(gaps)) == view.extent.Count
+		if lost.size < settlementRecordSize || isOneRecord && lost.size != settlementRecordSize {
+			lost.rounds = noRounds
+		}
+		rounds = rounds.Union(roundset.New(lost.rounds.First, lost.rounds.Last))
+	}
+	if err := s.measureRounds(ctx, view.View, copies, data, rounds, extents); err != nil {
+		return err
+	}
+	keptCount := intactCount + fillGaps(id, data, gaps, extents)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case len(gaps) == 0 || keptCount == 0 || !setHashMask(id, data, view.extent):
+	case keptCount == 0 || !setHashMask(id, data, view.extent) || hashIntactRecords(id, data) == earlierHash:
 		return fmt.Errorf("%w: %s has %d gaps and %d usable records", ErrNotSalvaged, id, len(gaps), keptCount)
 	case s.getSegmentView(id).generation != view.generation:
 		return fmt.Errorf("salvage %s: another state was loaded meanwhile", id)
+	case len(gaps) > 0:
+		s.log.Error("no gateway has a copy of some archive records; keeping the others",
+			"segment", id.String(), "lost_record_count", view.extent.Count-intactCount)
 	}
-	s.log.Error("no gateway has a copy of some archive records; keeping the others",
-		"segment", id.String(), "lost_record_count", view.extent.Count-intactCount)
 	if err := s.writeRepaired(id, 0, data); err != nil {
 		return err
 	}
-	extents, err := s.readSettledExtents(id, view.extent)
-	for bidsID, extent := range extents {
+	settled, err := s.readSettledExtents(id, view.extent)
+	for bidsID, extent := range settled {
 		if extent == unknownExtent && !view.Discarded.Contains(bidsID.Round) {
 			_ = s.markDamaged(bidsID, fmt.Errorf("the settlement of round %d may be lost", bidsID.Round)) // It may have expired.
 		}
@@ -109,66 +127,123 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, fetch Fetch, isForced
 	return err
 }
 
-// readSurvivingBytes returns the first size bytes of a segment, with zeros for the absent and unreadable blocks.
-func (s *Store) readSurvivingBytes(id SegmentID, size uint64) ([]byte, error) {
-	const blockSize = 4096
-	reader, data := s.newReader(id), make([]byte, size)
-	defer reader.close()
-	for offset := uint64(0); offset < size; offset += blockSize {
-		if _, err := reader.readAt(data[offset:min(offset+blockSize, size)], offset); err != nil && !datadir.IsLost(err) {
-			return nil, err
-		}
+// isOfGeneration reports whether the copy's archive segment id has no records of another generation, for which
+// a hash mask would vouch. A gateway claims a round that was settled after the fork only once it has verified that segment.
+func (c Copy) isOfGeneration(view View, id SegmentID) bool {
+	if c.Inventory.ForkID != view.Fork.ID {
+		return false
 	}
-	return data, nil
+	later := roundset.New(view.Fork.SettledThrough+1, view.SettledThrough).IntersectRange(id.GetRounds())
+	return view.Fork.ID == 0 || len(later) == 0 || len(later.Subtract(c.Inventory.FindMissing(view).Bids)) > 0
 }
 
-// findGaps calls refill for each offset at which a gap would start. The substitutes of an earlier
-// salvage count as gaps, so that a segment has one hash mask however often it is damaged.
-func findGaps(id SegmentID, data []byte, settledThrough network.Round, refill func(offset uint64),
-) (gaps []gap, intactCount uint64) {
-	isOriginal := func(payload []byte) bool { return payload != nil && parseLabel(payload).recordType != recordSubstitute }
-	unsettled, isInGap := roundset.Range{First: id.Round, Last: min(id.GetRounds().Last, settledThrough)}, false
-	for offset := uint64(0); offset < uint64(len(data)); {
-		if !isInGap && !isOriginal(parseRecord(id, offset, data[offset:])) {
-			refill(offset)
+// hashIntactRecords identifies the records of data, without a hash mask.
+func hashIntactRecords(id SegmentID, data []byte) network.Hash {
+	var extent Extent
+	for _, payload := range iterateIntactRecords(id, 0, data) {
+		extent.addRecord(len(payload), hashPayload(id.Kind, payload))
+	}
+	return extent.RunningHash
+}
+
+func isOriginal(payload []byte) bool {
+	return payload != nil && parseLabel(payload).recordType != recordSubstitute
+}
+
+// findGaps counts the substitutes of an earlier salvage as gaps, so that a segment has one hash mask however often it is damaged.
+func findGaps(id SegmentID, data []byte, settledThrough network.Round) (gaps []gap, intactCount uint64) {
+	unsettled, end := roundset.Range{First: id.Round, Last: min(id.GetRounds().Last, settledThrough)}, 0
+	addGap := func(next int) {
+		if end < next {
+			gaps = append(gaps, gap{uint64(end), uint64(next - end), unsettled})
 		}
-		payload := parseRecord(id, offset, data[offset:])
+	}
+	for index, payload := range iterateIntactRecords(id, 0, data) {
 		if !isOriginal(payload) {
-			if !isInGap {
-				gaps, isInGap = append(gaps, gap{offset: offset, rounds: unsettled}), true
-			}
-			// The size field may be damaged too, so only a checksum shows where the next record starts.
-			gaps[len(gaps)-1].size++
-			offset++
 			continue
 		}
+		addGap(index)
 		if found := parseLabel(payload); found.recordType == recordSettlement {
 			for i := len(gaps) - 1; i >= 0 && gaps[i].rounds.First == unsettled.First; i-- {
 				gaps[i].rounds.Last = found.round - 1
 			}
 			unsettled.First = found.round + 1
 		}
-		offset, intactCount, isInGap = offset+uint64(recordHeaderSize+len(payload)), intactCount+1, false
+		end, intactCount = index+recordHeaderSize+len(payload), intactCount+1
 	}
+	addGap(len(data))
 	return gaps, intactCount
 }
 
-// fillGap writes substitutes over a gap of data, and returns how many of them replace a settlement.
-func (s *Store) fillGap(id SegmentID, data []byte, lost gap, maxSettlementCount uint64) (settlementCount uint64) {
-	var rounds []network.Round
-	extents := map[network.Round]Extent{}
-	for round, missing := lost.rounds.First, s.GetMissing(); round <= lost.rounds.Last; round++ {
-		// A file that the inventory does not claim may end early at a record's boundary.
-		if missing.Bids.Contains(round) || uint64(len(rounds)) == maxSettlementCount {
-			continue
+// mergeGap writes to data every original record that copies have within a gap, whole or
+// block by block. It adds the extents that their earlier salvages have measured to extents.
+func mergeGap(ctx context.Context, id SegmentID, data []byte, lost gap, copies []Copy, extents map[network.Round]Extent) error {
+	var parts [][]byte
+	merged := data[lost.offset:][:lost.size]
+	for _, source := range copies {
+		part, err := readRawRange(ctx, source.Read, id, lost.offset, lost.size)
+		if err != nil {
+			return err
 		}
-		if extent, isWhole := s.measureSegment(GetBidsID(round)); isWhole {
-			rounds, extents[round] = append(rounds, round), extent
+		parts = append(parts, part)
+		for index, payload := range iterateIntactRecords(id, lost.offset, part) {
+			if isOriginal(payload) {
+				copy(merged[index:], part[index:][:recordHeaderSize+len(payload)])
+			} else if round, record := parseLabel(payload).round, parseSubstitute(payload[labelSize:]); record.Extent.Count > extents[round].Count {
+				extents[round] = record.Extent
+			}
 		}
 	}
-	if settlementCount = uint64(len(rounds)); settlementCount == maxSettlementCount {
-		lost.rounds = roundset.Range{First: 1}
+	// Only the end of an intact record shows where a damaged one starts.
+	for index, isBoundary := 0, true; index < len(merged); {
+		offset := lost.offset + uint64(index)
+		if isBoundary && !isOriginal(parseRecord(id, offset, merged[index:])) {
+			var rests [][]byte
+			for _, part := range parts {
+				rests = append(rests, part[index:])
+			}
+			copy(merged[index:], combineBlocks(id, offset, rests))
+		}
+		payload := parseRecord(id, offset, merged[index:])
+		if isBoundary = isOriginal(payload); isBoundary {
+			index += recordHeaderSize + len(payload)
+		} else {
+			index++
+		}
 	}
+	return nil
+}
+
+// fillGaps writes substitutes over the gaps of data, and returns how many of them replace a settlement. Gaps without
+// an intact settlement between them share their rounds. Those without an extent are empty only if no more settlements fit.
+func fillGaps(id SegmentID, data []byte, gaps []gap, extents map[network.Round]Extent) (settlementCount uint64) {
+	groups := map[roundset.Range][]gap{}
+	for _, lost := range gaps {
+		groups[lost.rounds] = append(groups[lost.rounds], lost)
+	}
+	for unknown, group := range groups {
+		rounds := slices.DeleteFunc(slices.Sorted(maps.Keys(extents)), func(round network.Round) bool {
+			return round < unknown.First || round > unknown.Last
+		})
+		var maxCount uint64
+		for _, lost := range group {
+			maxCount += lost.size / settlementRecordSize
+		}
+		if uint64(len(rounds)) == maxCount {
+			unknown = noRounds
+		}
+		for _, lost := range group {
+			count := min(uint64(len(rounds)), lost.size/settlementRecordSize)
+			lost.rounds = unknown
+			fillGap(id, data, lost, rounds[:count], extents)
+			rounds, settlementCount = rounds[count:], settlementCount+count
+		}
+	}
+	return settlementCount
+}
+
+// fillGap writes one substitute for each of rounds, and more if the gap needs them.
+func fillGap(id SegmentID, data []byte, lost gap, rounds []network.Round, extents map[network.Round]Extent) {
 	for lost.size > recordHeaderSize+labelSize {
 		var round network.Round
 		if len(rounds) > 0 {
@@ -184,25 +259,9 @@ func (s *Store) fillGap(id SegmentID, data []byte, lost gap, maxSettlementCount 
 		appendRecord(data[:lost.offset], id, lost.offset, nil, record.encode(round, recordSize))
 		lost.offset, lost.size = lost.offset+recordSize, lost.size-recordSize
 	}
-	return settlementCount
 }
 
-// measureSegment returns the extent of a file that consists of one or more intact records.
-func (s *Store) measureSegment(id SegmentID) (extent Extent, isWhole bool) {
-	info, err := s.directory.FS.Stat(s.directory.Join(id.String()))
-	if err != nil {
-		return extent, false
-	}
-	reader := s.newReader(id)
-	defer reader.close()
-	err = reader.scan(0, uint64(info.Size()), func(_ uint64, payload []byte) bool {
-		extent.addRecord(len(payload), hashPayload(id.Kind, payload))
-		return true
-	})
-	return extent, err == nil && extent.Count > 0
-}
-
-// setHashMask makes data match expected through its last substitute. It reports false if data is not all records.
+// setHashMask makes data match expected through its last substitute, if it has one. It reports whether data is all records and matches.
 func setHashMask(id SegmentID, data []byte, expected Extent) bool {
 	var actual Extent
 	var lastOffset uint64
@@ -216,6 +275,9 @@ func setHashMask(id SegmentID, data []byte, expected Extent) bool {
 			lastOffset, last = actual.Size, payload
 		}
 		actual.addRecord(len(payload), hashPayload(id.Kind, payload))
+	}
+	if last == nil {
+		return actual.RunningHash == expected.RunningHash
 	}
 	record := parseSubstitute(last[labelSize:])
 	record.MaskOffset = expected.Size

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // FindSubstitutedAnchors returns the rounds whose anchor a substitute in a segment of GetSalvagedRounds may have replaced.
@@ -21,29 +22,70 @@ func (s *Store) FindSubstitutedAnchors(ctx context.Context) (rounds roundset.Set
 	return rounds, nil
 }
 
-// findSubstitutedAnchors relies on anchors being stored in the order of their rounds. The lost ones then
-// adjoin the intact anchors around a run of substitutes, whose size limits their number.
+// substitutedRun describes the substitutes between two intact anchors.
+type substitutedRun struct {
+	size uint64
+	// highestRound is the highest round of any record up to the first intact one behind the substitutes.
+	highestRound network.Round
+}
+
+// findSubstitutedAnchors may also return rounds whose anchor is intact.
 func (t *table) findSubstitutedAnchors() (rounds roundset.Set) {
-	var previous network.Round
-	var anchorSize, substitutedSize uint64
+	var previous, highest network.Round
+	var anchorSize uint64
+	var run substitutedRun
 	for index, found := range t.labels {
-		size := t.ends[index] - t.getOffset(uint64(index))
-		switch found.recordType {
-		case recordSubstitute:
-			substitutedSize += size
-		case RecordAnchor:
-			if count := network.Round(substitutedSize / size); count > 0 {
-				adjoining := roundset.New(found.round-min(count, found.round), found.round)
-				if previous > 0 {
-					adjoining = adjoining.Union(roundset.New(previous, previous+count))
-				}
-				rounds = rounds.Union(adjoining.Intersect(roundset.New(previous+1, found.round-1)))
-			}
-			previous, anchorSize, substitutedSize = max(previous, found.round), size, 0
+		size, isSubstitute := t.ends[index]-t.getOffset(uint64(index)), found.recordType == recordSubstitute
+		if highest = max(highest, found.round); isSubstitute || index > 0 && t.labels[index-1].recordType == recordSubstitute {
+			run.highestRound = highest
+		}
+		switch {
+		case isSubstitute && (found.round == 0 || size != settlementRecordSize):
+			run.size += size
+		case found.recordType == RecordAnchor:
+			anchorSize = size
+			rounds = rounds.Union(run.findLostAnchors(previous, found.round, anchorSize))
+			previous, run = max(previous, found.round), substitutedRun{}
 		}
 	}
-	if previous > 0 {
-		rounds = rounds.Union(roundset.New(previous+1, previous+network.Round(substitutedSize/anchorSize)))
+	if previous == 0 && isAnchorSize(run.size) {
+		return roundset.New(1, run.highestRound)
+	} else if previous > 0 {
+		rounds = rounds.Union(run.findLostAnchors(previous, roundset.MaxRound, anchorSize))
 	}
 	return rounds
+}
+
+// findLostAnchors takes the rounds of the intact anchors around the run. Anchors are usually stored in order, so the lost
+// ones adjoin those. Unless that explains the run's size exactly, it may also have held a late anchor of any earlier round.
+func (r substitutedRun) findLostAnchors(previous, next network.Round, anchorSize uint64) roundset.Set {
+	if r.size < computeAnchorSize(1) {
+		return nil
+	}
+	count := network.Round(max(1, r.size/anchorSize))
+	adjoining := roundset.New(next-min(count, next), next)
+	if next == roundset.MaxRound {
+		adjoining = nil
+	}
+	if previous > 0 {
+		adjoining = adjoining.Union(roundset.New(previous, previous+count))
+	}
+	adjoining = adjoining.Intersect(roundset.New(previous+1, next-1))
+	if previous > 0 && adjoining.Count() >= uint64(count) && r.size == uint64(count)*anchorSize {
+		return adjoining
+	}
+	return adjoining.Union(roundset.New(1, r.highestRound))
+}
+
+func computeAnchorSize(signatureCount int) uint64 {
+	return uint64(recordHeaderSize + labelSize + len(proof.EncodeAnchor(&proof.Anchor{Signatures: make([]network.Vote, signatureCount)})))
+}
+
+func isAnchorSize(size uint64) bool {
+	for signatureCount := 1; signatureCount <= network.MaxRegistries; signatureCount++ {
+		if size == computeAnchorSize(signatureCount) {
+			return true
+		}
+	}
+	return false
 }

@@ -58,7 +58,7 @@ func countUnreadableRounds(t *testing.T, s *Store, sets []proof.BidSet) (count i
 }
 
 func salvageArchive(t *testing.T, s *Store) {
-	require.NoError(t, s.Salvage(t.Context(), testArchiveID, fetchNothing, true))
+	require.NoError(t, s.Salvage(t.Context(), testArchiveID, nil, true))
 	require.NoError(t, s.Repair(t.Context(), testArchiveID, fetchNothing))
 }
 
@@ -113,7 +113,7 @@ func FuzzSalvage(f *testing.F) {
 		size := s.GetExtent(testArchiveID).Size
 		start := uint64(offset) % size
 		require.NoError(t, s.writeRange(testArchiveID, start, damage[:min(uint64(len(damage)), size-start)]))
-		if err := s.Salvage(t.Context(), testArchiveID, fetchNothing, true); err != nil {
+		if err := s.Salvage(t.Context(), testArchiveID, nil, true); err != nil {
 			require.ErrorIs(t, err, ErrNotSalvaged)
 			return
 		}
@@ -131,5 +131,25 @@ func FuzzParseSubstitute(f *testing.F) {
 		require.Equal(t, parsed, parseSubstitute(payload[labelSize:]))
 		addSubstitutedExtents(extents, payload)
 		require.LessOrEqual(t, len(extents), ArchiveRoundCount+1)
+	})
+}
+
+// FuzzCombineBlocks damages two copies. A combined record must be the original one.
+func FuzzCombineBlocks(f *testing.F) {
+	f.Add(uint16(0), uint16(5000), []byte{0xff})
+	f.Add(uint16(5), uint16(6), make([]byte, 4096))
+	f.Fuzz(func(t *testing.T, firstIndex, secondIndex uint16, damage []byte) {
+		const offset = 4090
+		record := appendRecord(nil, testID, offset, nil, bytes.Repeat([]byte{7}, 10_000))
+		var copies [][]byte
+		for _, index := range []uint16{firstIndex, secondIndex} {
+			data := slices.Clone(record)
+			copy(data[int(index)%len(data):], damage)
+			copies = append(copies, data)
+		}
+		if combined := combineBlocks(testID, offset, copies); combined != nil {
+			require.Equal(t, record, combined)
+		}
+		require.Equal(t, record, combineBlocks(testID, offset, append(copies, record)))
 	})
 }

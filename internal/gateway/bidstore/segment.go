@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -136,5 +137,25 @@ func measureIntactPrefix(id SegmentID, offset uint64, data []byte) (size int) {
 			return size
 		}
 		size += recordHeaderSize + len(payload)
+	}
+}
+
+// readRecordSize returns the size that the header at the start of data states, with that header.
+func readRecordSize(data []byte) int {
+	return recordHeaderSize + int(binary.BigEndian.Uint32(data[4:]))
+}
+
+// iterateIntactRecords yields the index in data and the payload of each intact record, also of those behind
+// damage. data starts at offset. A size field may be damaged too, so only a checksum shows where a record starts.
+func iterateIntactRecords(id SegmentID, offset uint64, data []byte) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for index := 0; index < len(data); index++ {
+			if payload := parseRecord(id, offset+uint64(index), data[index:]); payload != nil {
+				if !yield(index, payload) {
+					return
+				}
+				index += recordHeaderSize + len(payload) - 1
+			}
+		}
 	}
 }

@@ -26,8 +26,13 @@ func WriteOverDamage(file vfs.File, data []byte, offset int64) (hasErased bool, 
 			return true, err
 		}
 	}
-	if hasErased {
-		_, err = file.WriteAt(data, offset)
+	// A file system may read adjacent blocks together with a partly covered one, so each block is written alone.
+	for len(data) > 0 {
+		size := min(len(data), int(BlockSize-offset%BlockSize))
+		if _, err := file.WriteAt(data[:size], offset); err != nil {
+			return hasErased, err
+		}
+		data, offset = data[size:], offset+int64(size)
 	}
-	return hasErased, err
+	return hasErased, nil
 }

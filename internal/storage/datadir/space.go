@@ -98,12 +98,23 @@ func (r *retryingFS) retryOpen(category vfs.DiskWriteCategory, open func() (vfs.
 	return file, nil
 }
 
+func (r *retryingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := r.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &directRetryFile{file, r.FS, name}, nil
+}
+
 func (r *retryingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return r.retryOpen(category, func() (vfs.File, error) { return r.FS.Create(name, category) })
 }
 
 func (r *retryingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return r.retryOpen(category, func() (vfs.File, error) { return r.FS.OpenReadWrite(name, category, options...) })
+	return r.retryOpen(category, func() (vfs.File, error) {
+		file, err := r.FS.OpenReadWrite(name, category, options...)
+		return &directRetryFile{file, r.FS, name}, err
+	})
 }
 
 func (r *retryingFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {

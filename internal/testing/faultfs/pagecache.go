@@ -1,14 +1,21 @@
 package faultfs
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
 
-const cacheBlockSize = 4 << 10
+const (
+	cacheBlockSize = 4 << 10
+	// Linux reads ahead into folios of up to 2 MiB, and a buffered read fails for all of a folio that has an unreadable block.
+	folioBlockCount = 512
+)
 
 type blockState int
 
@@ -73,31 +80,32 @@ func (p *PageCacheFS) IsDurable() bool {
 	return true
 }
 
-func (p *PageCacheFS) wrapFile(name string, file vfs.File, err error) (vfs.File, error) {
+func (p *PageCacheFS) wrapFile(name string, file vfs.File, options []vfs.OpenOption, err error) (vfs.File, error) {
 	if err != nil || !strings.HasSuffix(name, p.suffix) {
 		return file, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.openCount++
-	return cachedFile{file, p}, nil
+	return cachedFile{file, p, slices.Contains(options, datadir.DirectIO)}, nil
 }
 
 // Open implements vfs.FS.
 func (p *PageCacheFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := p.FS.Open(name, options...)
-	return p.wrapFile(name, file, err)
+	return p.wrapFile(name, file, options, err)
 }
 
 // OpenReadWrite implements vfs.FS.
 func (p *PageCacheFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := p.FS.OpenReadWrite(name, category, options...)
-	return p.wrapFile(name, file, err)
+	return p.wrapFile(name, file, options, err)
 }
 
 type cachedFile struct {
 	vfs.File
-	cache *PageCacheFS
+	cache    *PageCacheFS
+	isDirect bool
 }
 
 func (f cachedFile) Close() error {
@@ -110,13 +118,22 @@ func (f cachedFile) Close() error {
 func (f cachedFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()
-	for index := offset / cacheBlockSize; index*cacheBlockSize < offset+int64(len(data)); index++ {
-		if f.cache.blocks[index] == blockUnreadable {
-			count, _ := f.File.ReadAt(data[:max(0, index*cacheBlockSize-offset)], offset)
-			return count, syscall.EIO
+	readableEnd := offset + int64(len(data))
+	for index, state := range f.cache.blocks {
+		start, end := index*cacheBlockSize, (index+1)*cacheBlockSize
+		if !f.isDirect {
+			start = index / folioBlockCount * folioBlockCount * cacheBlockSize
+			end = start + folioBlockCount*cacheBlockSize
+		}
+		if state == blockUnreadable && offset < end {
+			readableEnd = min(readableEnd, max(start, offset))
 		}
 	}
-	return f.File.ReadAt(data, offset)
+	count, err := f.File.ReadAt(data[:readableEnd-offset], offset)
+	if err == nil && count < len(data) {
+		err = syscall.EIO
+	}
+	return count, err
 }
 
 // WriteAt follows ext4, which first reads a block that the write covers only partly.

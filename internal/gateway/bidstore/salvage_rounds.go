@@ -1,0 +1,81 @@
+package bidstore
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// measureRounds adds to extents those of rounds whose bids the copies hold in full. archive is their archive segment.
+//
+// A file that was cut between two records looks whole. So an anchored round must match its anchor. Any other ends
+// where the longest file ends, of the gateways that claim it, and this gateway's ID index must know of no later bid.
+func (s *Store) measureRounds(
+	ctx context.Context, view View, copies []Copy, archive []byte, rounds roundset.Set, extents map[network.Round]Extent,
+) error {
+	anchored, unanchored := listAnchoredSets(archive, GetArchiveID(max(rounds.GetHighest(), 1))), map[network.Round]Extent{}
+	for id := range (Rounds{Bids: rounds.Subtract(view.Discarded)}).All() {
+		set, isAnchored := anchored[id.Round]
+		if extents[id.Round].Count > 0 || isAnchored && set.BidCount == 0 {
+			continue
+		}
+		sources := slices.DeleteFunc(slices.Clone(copies), func(source Copy) bool {
+			return !isAnchored && source.Inventory.FindMissing(view).Contains(id)
+		})
+		extent, hashes, isEnd, err := measureSegment(ctx, sources, id, set.BidCount)
+		switch {
+		case err != nil:
+			return err
+		case isAnchored && proof.ComputeBidSet(id.Round, hashes) == set:
+			extents[id.Round] = extent
+		case !isAnchored && isEnd && extent.Count > 0:
+			unanchored[id.Round] = extent
+		}
+	}
+	if len(unanchored) == 0 {
+		return nil
+	}
+	lastOffsets, err := s.ids.FindLastOffsets(ctx, roundset.CollectRounds(slices.Collect(maps.Keys(unanchored))))
+	for round, extent := range unanchored {
+		if lastOffsets[round] < extent.Size {
+			extents[round] = extent
+		}
+	}
+	return err
+}
+
+// listAnchoredSets returns the bid sets of the intact anchors in archive.
+func listAnchoredSets(archive []byte, id SegmentID) map[network.Round]proof.BidSet {
+	sets := map[network.Round]proof.BidSet{}
+	for _, payload := range iterateIntactRecords(id, 0, archive) {
+		if parseLabel(payload).recordType != RecordAnchor {
+			continue
+		}
+		if anchor, err := proof.ParseAnchor(payload[labelSize:]); err == nil {
+			sets[anchor.Round] = anchor.BidSet
+		}
+	}
+	return sets
+}
+
+// measureSegment reads a round's records for as long as copies have the next one, or up to maxCount unless that is 0.
+// isEnd reports whether no copy has a byte beyond them.
+func measureSegment(ctx context.Context, copies []Copy, id SegmentID, maxCount uint64,
+) (extent Extent, hashes []network.Hash, isEnd bool, err error) {
+	for {
+		records, isEnd, err := readBestRecords(ctx, copies, id, extent.Size)
+		if err != nil || len(records) == 0 {
+			return extent, hashes, isEnd, err
+		}
+		for _, payload := range iterateIntactRecords(id, extent.Size, records) {
+			hashes = append(hashes, hashPayload(id.Kind, payload))
+			if extent.addRecord(len(payload), hashes[extent.Count]); extent.Count == maxCount {
+				return extent, hashes, false, nil
+			}
+		}
+	}
+}
