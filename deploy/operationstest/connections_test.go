@@ -1,6 +1,7 @@
 package operationstest_test
 
 import (
+	"bufio"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
@@ -113,4 +114,44 @@ func (d *deployment) getClientOptions() client.Options {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(d.certificate)
 	return client.Options{TLS: &tls.Config{RootCAs: roots}}
+}
+
+func TestWaitingCallsOfOneCredentialNeitherStopAGatewayNorLockOutAnother(t *testing.T) {
+	cluster, ctx := startWithFewDescriptors(t), devnettest.NewContext(t)
+	gateway := cluster.GetNodes(network.RoleGateway)[0]
+	connection, exchange := devnettest.Connect(t, cluster)
+	reader, err := client.IssueCredential(cluster.Genesis, cluster.ExchangeKey, "leaky", time.Hour, client.ScopeReadBids)
+	require.NoError(t, err)
+	token, err := credential.IssueToken(reader.Key, cluster.Genesis.ComputeID(), time.Hour)
+	require.NoError(t, err)
+	_, err = connection.GetLatestRelease(ctx)
+	require.NoError(t, err)
+	devnettest.WaitForReadiness(t, gateway, "ok")
+
+	// The gateway asks for the body only of a call that it has accepted, and that call then waits for a far round.
+	const body = `{"round":1000000}`
+	refusalCount := 0
+	for range 300 {
+		conn, err := net.Dial("tcp", gateway.Config.PublicListen)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\n"+
+			"Expect: 100-continue\r\nContent-Length: %d\r\n\r\n", tuvalov1connect.ExchangeServiceGetBidKeysProcedure, reader.AttachGrant(token), len(body))
+		status, err := bufio.NewReader(conn).ReadString('\n')
+		require.NoError(t, err)
+		if strings.Contains(status, " 429 ") {
+			refusalCount++
+		} else {
+			require.Contains(t, status, " 100 ")
+		}
+		fmt.Fprint(conn, body)
+	}
+	require.Positive(t, refusalCount)
+
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte("1250"))
+	require.NoError(t, err)
+	_, err = exchange.OpenRound(ctx, receipt.Round)
+	require.NoError(t, err)
+	require.NotContains(t, gateway.ReadLogTail(1000), "too many open files")
 }

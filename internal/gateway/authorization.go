@@ -36,6 +36,8 @@ var procedureScopes = map[string]credential.Scope{
 type caller struct {
 	credential.Bearer
 	procedure, address string
+	// releaseResponse runs after the response has been written, which is after a unary handler has returned.
+	releaseResponse func()
 }
 
 type callerKey struct{}
@@ -55,14 +57,19 @@ func (g *gateway) requireToken(prefix string, next http.Handler) (string, http.H
 		if err == nil && source.procedure != tuvalov1connect.CredentialServiceRevokeCredentialProcedure {
 			err = g.audit.logRefusal(source, g.checkAccess(source, procedureScopes[source.procedure]))
 		}
+		// A revoked credential gets this far with a call of RevokeCredential.
+		if err == nil && g.checkInForce(source) == nil {
+			// Beyond its share, an administrative call competes with the anonymous ones: it may be the revocation that frees the share.
+			if refusal := node.ExemptFromEviction(request.Context(), source.ID); !isAdministrative(source.procedure) {
+				err = refusal
+			}
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, err) // The caller may be gone.
 			return
 		}
-		// A revoked credential gets this far with a call of RevokeCredential.
-		if g.checkInForce(source) == nil {
-			node.ExemptFromEviction(request.Context())
-		}
+		source.releaseResponse = func() {}
+		defer func() { source.releaseResponse() }()
 		ctx := context.WithValue(request.Context(), controllerKey{}, http.NewResponseController(writer))
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(ctx, callerKey{}, source)))
 	})

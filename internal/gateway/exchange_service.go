@@ -88,7 +88,7 @@ func (s exchangeService) OpenRound(ctx context.Context, request *connect.Request
 	node.ExpectLargeResponses(ctx)
 	return s.serveStripe(request.Msg, func(stripe opening.Stripe) error {
 		summary, err := s.opener.OpenStripe(ctx, stripe, func(bids []opening.Bid) error {
-			return sendWithTimeout(ctx, stream, &tuvalov1.OpenRoundResponse{Bids: encodeOpenedBids(bids)})
+			return sendBids(ctx, s.gateway, stripe.Round, stream, &tuvalov1.OpenRoundResponse{Bids: encodeOpenedBids(bids)})
 		})
 		if err != nil {
 			return err
@@ -111,7 +111,7 @@ func (s exchangeService) StreamBidKeys(ctx context.Context, request *connect.Req
 					return err
 				}
 			}
-			return sendWithTimeout(ctx, stream, response)
+			return sendBids(ctx, s.gateway, stripe.Round, stream, response)
 		})
 	})
 }

@@ -55,6 +55,7 @@ type gateway struct {
 	anchors   *anchoring.Service
 	metrics   *metrics
 	audit     auditLog
+	responses responseLimits
 
 	registryConfirmation, logConfirmation *confirmation
 
@@ -65,6 +66,7 @@ type gateway struct {
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
 	g := &gateway{runtime: nodeRuntime, audit: newAuditLog(nodeRuntime.Log), retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
+	g.responses = newResponseLimits()
 	reserveSpace(nodeRuntime)
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {
 		return err

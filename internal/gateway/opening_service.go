@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -63,10 +65,22 @@ func (s openingService) GetSealedBids(ctx context.Context, request *connect.Requ
 		return nil, newArgumentError("count is %d, expected 1 to %d", count, maxRequestSealedBids)
 	}
 	node.ExpectLargeResponses(ctx)
+	// A call that waits for its bids holds no memory, so it is charged only afterwards.
+	if err := s.opener.WaitSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count)); err != nil {
+		return nil, convertError(err)
+	}
+	quota, owner, maxSize := s.responses.sealedBytes, s.getResponseOwner(ctx, round), int64(count)*int64(bid.MaxSealedSize)
+	if err := quota.Acquire(ctx, owner, maxSize); err != nil {
+		return nil, convertError(fmt.Errorf("wait until this credential's earlier responses have been read: %w", err))
+	}
 	bodies, err := s.opener.ReadSealedBids(ctx, round, request.Msg.GetFirstIndex(), int(count))
+	sealedBids := slices.Concat(bodies...)
+	size := int64(len(sealedBids))
+	quota.Release(owner, maxSize-size)
+	getCaller(ctx).releaseResponse = func() { quota.Release(owner, size) }
 	if err != nil {
 		return nil, convertError(err)
 	}
 	sizes := convert.Map(bodies, func(body []byte) uint32 { return uint32(len(body)) })
-	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: slices.Concat(bodies...), Sizes: sizes}), nil
+	return connect.NewResponse(&tuvalov1.GetSealedBidsResponse{SealedBids: sealedBids, Sizes: sizes}), nil
 }

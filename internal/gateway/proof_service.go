@@ -50,7 +50,10 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 	}
 	ctx, cancel := s.cancelOnFullDisk(ctx)
 	defer cancel()
-	proofs, err := s.proofs.WaitProofs(ctx, first, int(min(max(request.Msg.GetCount(), 1), maxResponseProofs)))
+	releasedCount := uint64(max(s.releaser.GetReleasedThrough(), first)-first) + 1
+	count := int(min(uint64(request.Msg.GetCount()), releasedCount, maxResponseProofs))
+	proofs, release, err := s.responses.waitProofs(ctx, s.proofs, first, count)
+	defer release()
 	if err != nil {
 		return nil, convertError(cmp.Or(context.Cause(ctx), err))
 	}

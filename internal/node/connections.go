@@ -34,6 +34,14 @@ const (
 // connections that anyone can make must never take them all.
 type connectionLimits struct{ public, admin, peerHandshakes int }
 
+// dividePublic returns the limits of the connections that can be evicted and of the exchange's, which only a gateway has.
+func (l connectionLimits) dividePublic(role network.Role) (evictable, exempt int) {
+	if role == network.RoleGateway {
+		exempt = min(l.public/3, maxPublicConnections)
+	}
+	return min(l.public-exempt, maxPublicConnections), exempt
+}
+
 func deriveConnectionLimits(roster *network.Roster) (connectionLimits, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
@@ -43,7 +51,7 @@ func deriveConnectionLimits(roster *network.Roster) (connectionLimits, error) {
 	peerCount := len(roster.Keypers) + len(roster.Registries) + len(roster.ListAllMembers(network.RoleGateway))
 	unreserved := total - min(total/2, maxReservedDescriptors) - descriptorsPerPeer*peerCount
 	return connectionLimits{
-		public:         min(max(unreserved, total/16), maxPublicConnections),
+		public:         max(unreserved, total/16),
 		admin:          min(max(total/32, 4), 256),
 		peerHandshakes: total / 8,
 	}, nil
@@ -75,6 +83,35 @@ type connection struct {
 	lease  *fairshare.Lease
 	// uncountedResponses have been left to the server to send since the connection was last idle.
 	uncountedResponses atomic.Int32
+
+	mutex sync.Mutex
+	// releaseQuota is set while the connection is exempt from eviction.
+	releaseQuota func()
+	isClosed     bool
+}
+
+// tryExempt moves the connection from its lease to the first owner that uses it, and reports whether quota had room.
+func (c *connection) tryExempt(quota *fairshare.Quota, owner any) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.releaseQuota == nil && !c.isClosed {
+		if !quota.TryAcquire(owner, 1) {
+			return false
+		}
+		c.releaseQuota = func() { quota.Release(owner, 1) }
+		c.lease.Release()
+	}
+	return true
+}
+
+func (c *connection) releaseLimits() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lease.Release()
+	if c.releaseQuota != nil {
+		c.releaseQuota()
+	}
+	c.releaseQuota, c.isClosed = nil, true
 }
 
 type connectionKey struct{}
@@ -100,7 +137,7 @@ func limitConnections(server *http.Server, pool *fairshare.Pool) {
 		}
 		switch changed := value.(*connection); state {
 		case http.StateClosed, http.StateHijacked:
-			changed.lease.Release()
+			changed.releaseLimits()
 			connections.Delete(conn)
 		case http.StateActive:
 			changed.lease.SetBusy(true)

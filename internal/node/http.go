@@ -65,10 +65,11 @@ func (r *Runtime) addHTTPServers(limits connectionLimits) error {
 	}
 	// Any origin may call the public listener: no call relies on a cookie.
 	crossOrigin := cors.New(cors.Options{AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"*"}, MaxAge: 7200})
-	if err := r.addHTTPServer("public_listen", r.Config.PublicListen, crossOrigin.Handler(r.Public), publicTLS, limits.public); err != nil {
+	evictable, exempt := limits.dividePublic(r.Role)
+	if err := r.addHTTPServer("public_listen", r.Config.PublicListen, crossOrigin.Handler(r.Public), publicTLS, evictable, exempt); err != nil {
 		return err
 	}
-	return r.addHTTPServer("admin_listen", r.Config.AdminListen, guardAdmin(r.Admin), adminTLS, limits.admin)
+	return r.addHTTPServer("admin_listen", r.Config.AdminListen, guardAdmin(r.Admin), adminTLS, limits.admin, 0)
 }
 
 // guardAdmin lets remote clients read only metrics and health checks. The Host
@@ -86,7 +87,7 @@ func guardAdmin(next http.Handler) http.Handler {
 	}))
 }
 
-func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsConfig *tls.Config, maxConnections int) error {
+func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsConfig *tls.Config, maxConnections, maxExemptConnections int) error {
 	listener, err := r.listen(name, address, NewEnvironment().Listen)
 	if err != nil {
 		return err
@@ -95,6 +96,7 @@ func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsC
 		return newLimit(strings.TrimSuffix(name, "_listen"), resource, capacity, r.Metrics, r.Log)
 	}
 	limited, connections := limitRequests(handler, newPool), newPool("connections", int64(maxConnections))
+	limited.exemptConnections = fairshare.NewQuota(int64(maxExemptConnections))
 	r.Go(name, func(ctx context.Context) error {
 		return serveHTTP(ctx, listener, limited, connections, tlsConfig, r.Log)
 	})

@@ -3,11 +3,14 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 )
@@ -15,7 +18,8 @@ import (
 // Limits on the requests that one listener has in progress. HTTP/2 alone would
 // allow MaxConcurrentStreams of them on each connection.
 const (
-	maxOpenRequests = 24_576
+	maxOpenRequests   = 24_576
+	maxExemptRequests = 49_152
 	// maxUnleasedRequests bounds the exempt requests, and the evicted ones whose handlers have not returned yet.
 	maxUnleasedRequests = 65_536
 	// maxBufferedBytes bounds the request bodies, and separately the writes that wait for their readers.
@@ -30,14 +34,18 @@ var errEvicted = errors.New("the request was ended to make room for other client
 type requestLimiter struct {
 	next                                  http.Handler
 	requests, requestBytes, responseBytes *fairshare.Pool
-	writeTimeout                          time.Duration
-	handlerCount                          atomic.Int64
+	// These bound what ExemptFromEviction takes out of the pools.
+	exemptConnections, exemptRequests, exemptRequestBytes *fairshare.Quota
+	writeTimeout                                          time.Duration
+	handlerCount                                          atomic.Int64
 }
 
 func limitRequests(next http.Handler, newPool func(resource string, capacity int64) *fairshare.Pool) *requestLimiter {
 	return &requestLimiter{
 		next: next, writeTimeout: requestTimeout, requests: newPool("requests", maxOpenRequests),
 		requestBytes: newPool("request_bytes", maxBufferedBytes), responseBytes: newPool("response_bytes", maxBufferedBytes),
+		exemptConnections: fairshare.NewQuota(maxPublicConnections), exemptRequests: fairshare.NewQuota(maxExemptRequests),
+		exemptRequestBytes: fairshare.NewQuota(maxBufferedBytes),
 	}
 }
 
@@ -52,8 +60,9 @@ type limitedRequest struct {
 	body       chargedBody
 	// hasDeadline is set while the handler has its own write deadline.
 	hasDeadline bool
-	isExempt    bool
-	isEvicted   atomic.Bool
+	// owner is set once the request is exempt from eviction.
+	owner     any
+	isEvicted atomic.Bool
 }
 
 type limitedRequestKey struct{}
@@ -70,7 +79,7 @@ func (l *requestLimiter) ServeHTTP(writer http.ResponseWriter, request *http.Req
 	}
 	limited.lease = l.requests.NewLease(limited.client, limited.evict)
 	limited.lease.Grow(1)
-	defer limited.lease.Release()
+	defer limited.releaseLimits()
 	limited.body = chargedBody{ReadCloser: request.Body, request: limited}
 	defer limited.body.releaseBytes()
 
@@ -105,15 +114,33 @@ func isStream(request *http.Request) bool {
 		request.Header.Get("Accept") == "text/event-stream"
 }
 
-// ExemptFromEviction takes the request that has ctx, and its connection, out of the competition between
-// anonymous clients. Call it once the caller has proved to be the exchange, before reading the body.
-func ExemptFromEviction(ctx context.Context) {
-	if limited, found := ctx.Value(limitedRequestKey{}).(*limitedRequest); found {
-		limited.isExempt = true
-		limited.lease.Release()
+// ExemptFromEviction takes the request that has ctx, and its connection, out of the competition between anonymous
+// clients, and charges them to owner, which must be comparable. Call it once the caller has proved to be the exchange,
+// before reading the body. It returns a Connect error if owner has used up its share. The caller bounds the responses.
+func ExemptFromEviction(ctx context.Context, owner any) error {
+	limited, found := ctx.Value(limitedRequestKey{}).(*limitedRequest)
+	if !found {
+		return nil
 	}
-	if source, found := ctx.Value(connectionKey{}).(*connection); found {
-		source.lease.Release()
+	if source, found := ctx.Value(connectionKey{}).(*connection); found && !source.tryExempt(limited.limiter.exemptConnections, owner) {
+		return newQuotaError("connections")
+	}
+	if !limited.limiter.exemptRequests.TryAcquire(owner, 1) {
+		return newQuotaError("open requests")
+	}
+	limited.owner = owner
+	limited.lease.Release()
+	return nil
+}
+
+func newQuotaError(resource string) error {
+	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("this credential has used up its share of the node's %s", resource))
+}
+
+func (r *limitedRequest) releaseLimits() {
+	r.lease.Release()
+	if r.owner != nil {
+		r.limiter.exemptRequests.Release(r.owner, 1)
 	}
 }
 
@@ -135,7 +162,7 @@ func (r *limitedRequest) Write(data []byte) (int, error) {
 		// HTTP/2 resets a stream at its deadline even if nothing is being written.
 		defer r.setWriteDeadline(time.Time{}) //nolint:errcheck // As above.
 	}
-	if !r.isExempt {
+	if r.owner == nil {
 		lease := r.limiter.responseBytes.NewLease(r.client, r.evict)
 		defer lease.Release()
 		if !lease.Grow(int64(len(data))) {
@@ -170,11 +197,20 @@ type chargedBody struct {
 	request   *limitedRequest
 	lease     *fairshare.Lease
 	readBytes int
+	// exemptBytes are charged to the request's owner.
+	exemptBytes int64
 }
 
 func (b *chargedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	if b.readBytes += count; b.readBytes <= freeBytes || b.request.isExempt {
+	if b.readBytes += count; b.readBytes <= freeBytes {
+		return count, err
+	}
+	if owner := b.request.owner; owner != nil {
+		if !b.request.limiter.exemptRequestBytes.TryAcquire(owner, int64(count)) {
+			return 0, newQuotaError("request bytes")
+		}
+		b.exemptBytes += int64(count)
 		return count, err
 	}
 	if b.lease == nil {
@@ -192,5 +228,8 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 func (b *chargedBody) releaseBytes() {
 	if b.lease != nil {
 		b.lease.Release()
+	}
+	if b.exemptBytes > 0 {
+		b.request.limiter.exemptRequestBytes.Release(b.request.owner, b.exemptBytes)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -34,10 +35,12 @@ type limiterFixture struct {
 func startLimiter(t *testing.T, writeTimeout time.Duration, capacities map[string]int64) *limiterFixture {
 	limiter := limitRequests(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == "/exempt" {
-			ExemptFromEviction(request.Context())
+			assert.NoError(t, ExemptFromEviction(request.Context(), "owner"))
 		}
 		if body, err := io.ReadAll(request.Body); err == nil {
 			_, _ = writer.Write(body)
+		} else if connect.CodeOf(err) == connect.CodeResourceExhausted {
+			writer.WriteHeader(http.StatusTooManyRequests)
 		}
 	}), func(resource string, capacity int64) *fairshare.Pool {
 		return newSilentPool(resource, cmp.Or(capacities[resource], capacity))
@@ -80,6 +83,20 @@ func TestStalledReadersMakeRoomForNewRequests(t *testing.T) {
 		require.NoError(t, readExempt(), resource)
 		require.Error(t, readOldest(), resource)
 	}
+}
+
+func TestExemptRequestBodiesAreBounded(t *testing.T) {
+	const size = 64 << 10
+	f := startLimiter(t, wait.Timeout, nil)
+	f.exemptRequestBytes = fairshare.NewQuota(3 * size)
+	readFirst := f.postBytes("/exempt", size)
+	response, err := f.client.Post(f.url+"/exempt", "", bytes.NewReader(make([]byte, 4*size)))
+	require.NoError(t, err)
+	response.Body.Close()
+	require.Equal(t, http.StatusTooManyRequests, response.StatusCode)
+	require.NoError(t, readFirst())
+	wait.Until(t, wait.NewCheck("no open request", func() bool { return f.handlerCount.Load() == 0 }))
+	require.NoError(t, f.postBytes("/exempt", size)())
 }
 
 func TestSlowUploadMakesRoomForANewOne(t *testing.T) {

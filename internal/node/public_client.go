@@ -6,6 +6,14 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"time"
+)
+
+// net/http continues a dial after its request has ended. Without these limits, each
+// request to an unreachable node would hold a descriptor until the kernel gives up.
+const (
+	connectTimeout        = 5 * time.Second
+	maxConnectionsPerHost = 16
 )
 
 // NewPublicClient returns a client for other nodes' public listeners. Its requests must be public and their
@@ -14,9 +22,15 @@ func NewPublicClient(dial func(ctx context.Context, address string) (net.Conn, e
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return errors.New("a node must not redirect") },
 		Transport: &http.Transport{
-			DialContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
-			TLSClientConfig: &tls.Config{InsecureSkipVerify: true},
-			IdleConnTimeout: requestTimeout,
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+				defer cancel()
+				return dial(ctx, address)
+			},
+			TLSHandshakeTimeout: connectTimeout,
+			MaxConnsPerHost:     maxConnectionsPerHost,
+			TLSClientConfig:     &tls.Config{InsecureSkipVerify: true},
+			IdleConnTimeout:     requestTimeout,
 		},
 	}
 }

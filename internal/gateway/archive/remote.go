@@ -2,12 +2,15 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -22,6 +25,8 @@ const (
 	// are archived within a few commitIntervals of its release.
 	remoteTimeout         = 2 * time.Second
 	maxRemoteResponseSize = 32 << 20
+	// batchDivisor shrinks the request after each failure, because a slow link may need more than remoteTimeout for it.
+	batchDivisor = 8
 )
 
 // Remote reads proofs for a named market from the gateways of the default one. Only those archive
@@ -35,23 +40,45 @@ type Remote struct {
 
 	// callCount rotates the gateways, so that a client's retry gets past one that answers wrongly.
 	callCount atomic.Uint64
+	// calls lets the clients that wait for one round share a request, because the connections are limited.
+	calls singleflight.Group
 }
 
-// WaitProofs is Archive.WaitProofs. It asks each gateway of the default market at most once.
-func (r *Remote) WaitProofs(ctx context.Context, first network.Round, count int) (proofs []proof.Proof, err error) {
+// WaitProofs is Archive.WaitProofs.
+func (r *Remote) WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
 	if _, err := r.Releases.WaitRelease(ctx, first); err != nil {
 		return nil, err
 	}
-	gateways, start := r.Schedule.GetChain().GetLatestRoster().Gateways, r.callCount.Add(1)
-	for offset := range uint64(len(gateways)) {
-		gateway := gateways[(start+offset)%uint64(len(gateways))]
-		if proofs, err = r.fetchProofs(ctx, gateway.URL, first, count); err == nil {
-			return proofs, nil
+	for {
+		shared, err, _ := r.calls.Do(fmt.Sprint(first, count), func() (any, error) { return r.fetchFromAny(ctx, first, count) })
+		if !errors.Is(err, errCallerGone) {
+			return slices.Clone(shared.([]proof.Proof)), err
 		}
-		// The cause is flattened, so that its Connect code does not become this gateway's own refusal.
-		err = fmt.Errorf("fetch the proof of round %d from the default market: %s: %s", first, gateway.Name, err.Error())
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("fetch the proof of round %d from the default market: %w", first, ctx.Err())
+		}
 	}
-	return nil, err
+}
+
+// errCallerGone makes the callers that shared a request repeat it.
+var errCallerGone = errors.New("the context of the shared request has ended")
+
+// fetchFromAny fails after it has asked each gateway of the default market, and the last one for a single proof.
+func (r *Remote) fetchFromAny(ctx context.Context, first network.Round, count int) ([]proof.Proof, error) {
+	gateways, start := r.Schedule.GetChain().GetLatestRoster().Gateways, r.callCount.Add(1)
+	for offset := 0; ; offset, count = offset+1, max(count/batchDivisor, 1) {
+		gateway := gateways[(start+uint64(offset))%uint64(len(gateways))]
+		proofs, err := r.fetchProofs(ctx, gateway.URL, first, count)
+		switch {
+		case err == nil:
+			return proofs, nil
+		case ctx.Err() != nil:
+			return nil, errCallerGone
+		case count == 1 && offset+1 >= len(gateways):
+			// The cause is flattened, so that its Connect code does not become this gateway's own refusal.
+			return nil, fmt.Errorf("fetch the proof of round %d from the default market: %s: %s", first, gateway.Name, err.Error())
+		}
+	}
 }
 
 func (r *Remote) fetchProofs(ctx context.Context, url string, first network.Round, count int) ([]proof.Proof, error) {

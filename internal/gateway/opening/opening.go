@@ -127,6 +127,9 @@ func (s *Service) isLive(round network.Round) bool {
 	return round+s.countRounds(liveDuration) > s.Log.GetProgress().ClosedThrough
 }
 
+// IsLive reports whether round is open or has just closed.
+func (s *Service) IsLive(round network.Round) bool { return s.isLive(round) }
+
 // readLog runs read, at once for a live round and otherwise in turn.
 func (s *Service) readLog(ctx context.Context, round network.Round, read func() error) error {
 	if !s.isLive(round) {
@@ -155,13 +158,18 @@ func (s *Service) waitForBid(ctx context.Context, round network.Round, index uin
 	}
 }
 
-// ReadSealedBids waits for a positive count of bids of round from firstIndex on, and returns them.
+// WaitSealedBids waits for a positive count of bids of round from firstIndex on.
+func (s *Service) WaitSealedBids(ctx context.Context, round network.Round, firstIndex uint64, count int) error {
+	return s.waitForBid(ctx, round, max(firstIndex, firstIndex+uint64(count-1)))
+}
+
+// ReadSealedBids is WaitSealedBids, and returns the bids.
 func (s *Service) ReadSealedBids(ctx context.Context, round network.Round, firstIndex uint64, count int) ([][]byte, error) {
 	indexes := make([]uint64, count)
 	for offset := range indexes {
 		indexes[offset] = firstIndex + uint64(offset)
 	}
-	if err := s.waitForBid(ctx, round, max(firstIndex, indexes[count-1])); err != nil {
+	if err := s.WaitSealedBids(ctx, round, firstIndex, count); err != nil {
 		return nil, err
 	}
 	return s.readBodies(ctx, round, indexes)
