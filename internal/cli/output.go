@@ -85,13 +85,23 @@ func newProgressReporter(command *cobra.Command, verb string) func(done, total u
 // writeOutput gives write the standard output or, if path is set, a file
 // that appears only when complete and is durable on return.
 func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	return writeOutputWithOptions(command, path, write, renameio.WithPermissions(0o644))
+}
+
+// writePrivateOutput is writeOutput for a file that only its owner may read. The file is created with
+// that mode, because a descriptor that another user has opened would outlast a change of the mode.
+func writePrivateOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	return writeOutputWithOptions(command, path, write, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+}
+
+func writeOutputWithOptions(command *cobra.Command, path string, write func(io.Writer) error, options ...renameio.Option) error {
 	if path == "" {
 		return write(command.OutOrStdout())
 	}
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("output %s is not a regular file; omit --output to write to standard output", path)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o644))
+	file, err := renameio.NewPendingFile(path, options...)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}

@@ -40,18 +40,6 @@ func (s *session) exportRound(path string, opened *client.OpenedRound) error {
 	return writePrivateOutput(s.command, path, func(output io.Writer) error { return s.client.ExportRound(ctx, output, opened) })
 }
 
-// writePrivateOutput is writeOutput for a file that only its owner may read.
-func writePrivateOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	return writeOutput(command, path, func(output io.Writer) error {
-		if file, isFile := output.(interface{ Chmod(os.FileMode) error }); isFile && path != "" {
-			if err := file.Chmod(0o600); err != nil {
-				return err
-			}
-		}
-		return write(output)
-	})
-}
-
 // addExportFlag adds --export-dir to "round stream". The result exports one round, if the flag is set.
 func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
 	directory := command.Flags().String("export-dir", "",
