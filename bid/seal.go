@@ -56,11 +56,18 @@ type Encapsulation struct {
 	cipher   cipher.AEAD
 
 	isExposed bool
+	isDue     func() bool
 }
 
 // MarkExposed returns a copy whose bids report IsExposed, for a caller that knows that the round is already due.
 func (e Encapsulation) MarkExposed() *Encapsulation {
 	e.isExposed = true
+	return &e
+}
+
+// WithDueCheck returns a copy whose bids report IsExposed while isDue returns true, unless they have been sent before.
+func (e Encapsulation) WithDueCheck(isDue func() bool) *Encapsulation {
+	e.isDue = isDue
 	return &e
 }
 
@@ -93,7 +100,9 @@ func (e *Encapsulation) Seal(id ID, payload []byte) (*Sealed, error) {
 	if err != nil {
 		return nil, err
 	}
-	sealed.isExposed = e.isExposed
+	if sealed.isExposed = e.isExposed; e.isDue != nil {
+		sealed.delivery = &deliveryState{isDue: e.isDue}
+	}
 	return sealed, nil
 }
 

@@ -25,6 +25,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
@@ -99,10 +100,28 @@ type Sealed struct {
 
 	data      []byte
 	isExposed bool
+	// delivery is nil unless the encapsulation has a due check.
+	delivery *deliveryState
 }
 
-// IsExposed reports whether the bid comes from an encapsulation marked by MarkExposed. The bytes do not record that.
-func (s *Sealed) IsExposed() bool { return s.isExposed }
+type deliveryState struct {
+	isDue         func() bool
+	sentCopyCount atomic.Int64
+}
+
+// IsExposed reports whether sending the bid would disclose its payload: its encapsulation was marked by MarkExposed,
+// or it is unsent and its round is due. The bytes do not record that.
+func (s *Sealed) IsExposed() bool { return s.isExposed || (s.IsUnsent() && s.delivery.isDue()) }
+
+// IsUnsent reports whether the bid comes from an encapsulation with a due check, and no gateway has a copy of it.
+func (s *Sealed) IsUnsent() bool { return s.delivery != nil && s.delivery.sentCopyCount.Load() == 0 }
+
+// AddSentCopies adds count, which may be negative, to the number of copies that a gateway may have acted on.
+func (s *Sealed) AddSentCopies(count int) {
+	if s.delivery != nil {
+		s.delivery.sentCopyCount.Add(int64(count))
+	}
+}
 
 // Parse checks the layout of a sealed bid, but neither its signature nor its
 // point. The result retains data.

@@ -15,6 +15,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -48,7 +49,7 @@ const (
 // submission is one bid on its way from Submit to a batch.
 type submission struct {
 	ctx     context.Context
-	data    []byte
+	sealed  *bid.Sealed
 	outcome chan batchOutcome // Capacity 1.
 	// copyCount is the number of requests with the bid that a gateway may have acted on.
 	copyCount atomic.Int32
@@ -67,6 +68,8 @@ type batchOutcome struct {
 	err      error
 	// copyCount is the number of requests with the bid that may have reached a gateway.
 	copyCount int
+	// isExposed is set, and nothing else, if the bid was withheld because its round is due.
+	isExposed bool
 }
 
 // batch is one request, which is repeated until a gateway answers it or all of
@@ -87,7 +90,7 @@ func (b *batch) add(item *submission) {
 	if !item.abandoned && item.ctx.Err() == nil {
 		item.batch = b
 		b.submissions = append(b.submissions, item)
-		b.byteCount += len(item.data)
+		b.byteCount += len(item.sealed.Bytes())
 		b.waitingCount.Add(1)
 	}
 }
@@ -102,8 +105,8 @@ func (b *batch) leave() bool {
 }
 
 // sendInBatch queues a bid and waits for a gateway's verdict or the end of ctx.
-func (c *Client) sendInBatch(ctx context.Context, data []byte) batchOutcome {
-	item := &submission{ctx: ctx, data: data, outcome: make(chan batchOutcome, 1)}
+func (c *Client) sendInBatch(ctx context.Context, sealed *bid.Sealed) batchOutcome {
+	item := &submission{ctx: ctx, sealed: sealed, outcome: make(chan batchOutcome, 1)}
 	queue := c.submissions
 	for {
 		select {
@@ -203,17 +206,20 @@ type batchSender struct {
 func (s *batchSender) sendBids(b *batch, items []*submission) {
 	request, byteCount := &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, len(items)), AcceptReceiptPaths: true}, 0
 	for index, item := range items {
-		request.Bids[index], byteCount = item.data, byteCount+len(item.data)
+		request.Bids[index], byteCount = item.sealed.Bytes(), byteCount+len(item.sealed.Bytes())
 	}
 	addCopies := func(count int32) {
 		for _, item := range items {
 			item.copyCount.Add(count)
+			item.sealed.AddSentCopies(int(count))
 		}
 	}
 	type answer struct {
 		gateway    *endpoint
 		verdicts   []*tuvalov1.Verdict
 		isTooLarge bool
+		// hasExposedBid is set if the request was withheld, because a round became due while its bid was waiting.
+		hasExposedBid bool
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
 	start := time.Now()
@@ -223,6 +229,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		allowHedge: func() bool { return s.allowHedge(len(items), time.Since(start)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
+		if slices.ContainsFunc(items, func(item *submission) bool { return item.sealed.IsExposed() }) {
+			return answer{hasExposedBid: true}, nil
+		}
 		addCopies(1)
 		verdicts, err := s.sendRequest(ctx, gateway, request)
 		if hasStoredNothing(err) {
@@ -236,6 +245,12 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		}
 		return answer{gateway: gateway, verdicts: verdicts}, err
 	})
+	if result.hasExposedBid {
+		if items = refuseExposedBids(items); len(items) > 0 {
+			s.sendBids(b, items)
+		}
+		return
+	}
 	if result.isTooLarge {
 		s.maxBytes.Store(min(s.maxBytes.Load(), int64(byteCount/2)))
 		s.sendBids(b, items[:len(items)/2])
@@ -250,6 +265,18 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		}
 		item.outcome <- outcome
 	}
+}
+
+// refuseExposedBids gives each exposed bid of items its outcome, and returns the others.
+func refuseExposedBids(items []*submission) (remaining []*submission) {
+	for _, item := range items {
+		if item.sealed.IsExposed() {
+			item.outcome <- batchOutcome{isExposed: true}
+		} else {
+			remaining = append(remaining, item)
+		}
+	}
+	return remaining
 }
 
 func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, request *tuvalov1.SubmitBidsRequest) ([]*tuvalov1.Verdict, error) {

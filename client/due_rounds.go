@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -15,33 +17,77 @@ import (
 const (
 	// firstProgressTimeout bounds the one query by which a client finds out whether its clock is slow.
 	firstProgressTimeout = time.Second
-	// fastClockLifetime is how long the local clock counts as fast. An outage of the registry looks the same, and ends.
+	// fastClockLifetime is how long the local clock counts as fast.
 	fastClockLifetime = 10 * time.Second
+	// maxTriggerDelay, plus one period, is how old the trigger of a ready node can be. A local clock that is
+	// ahead by less may be correct, so it counts as fast only for the call that has asked the nodes.
+	maxTriggerDelay = 3 * time.Second
+	// clockTolerance is how far, beyond the query's duration, a correct clock may be ahead of a node's estimate.
+	clockTolerance = 200 * time.Millisecond
 )
 
-// triggerTracker remembers the network's progress, so that sealing rarely has to ask for it.
+// triggerTracker remembers the network's progress, so that sealing and submitting rarely have to ask for it.
 type triggerTracker struct {
 	latest atomic.Pointer[triggerObservation]
+	// releasedRound is the highest round whose key this client has verified. No unsigned report overrules it.
+	releasedRound atomic.Uint64
 	// querying lets one caller ask while the others wait for its result.
 	querying *semaphore.Weighted
 }
 
 // triggerObservation is the nodes' latest report of their trigger.
 type triggerObservation struct {
+	// round is the highest due round. It is ahead of the trigger of a node that has stopped receiving triggers.
 	round      network.Round
 	receivedAt time.Time
-	// clockOffset is the smallest correction with which the local clock agrees with round.
+	// clockOffset is the correction with which the local clock agrees with the report.
 	clockOffset time.Duration
+	// isOffsetApproximate is set if no node gave its trigger's age, so that clockOffset can be wrong by one period.
+	isOffsetApproximate bool
 }
 
-func (t *triggerTracker) recordTrigger(genesis *network.Genesis, round network.Round) {
-	observation := &triggerObservation{round: round, receivedAt: time.Now()}
-	if local := genesis.GetDueRound(observation.receivedAt); local < round {
-		observation.clockOffset = genesis.GetTriggerTime(round).Sub(observation.receivedAt)
-	} else if local > round {
-		observation.clockOffset = genesis.GetTriggerTime(round + 1).Sub(observation.receivedAt)
+// newTriggerObservation returns what status says about the due rounds. Its query was sent at sentAt.
+func newTriggerObservation(genesis *network.Genesis, status *tuvalov1.NodeStatus, sentAt time.Time) *triggerObservation {
+	now := time.Now()
+	o := &triggerObservation{round: network.Round(status.GetTriggeredRound()), receivedAt: now}
+	if status.TriggerAgeMs != nil && o.round > 0 {
+		age := time.Duration(min(status.GetTriggerAgeMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+		networkTime := genesis.GetTriggerTime(o.round).Add(age)
+		o.round, o.clockOffset = genesis.GetDueRound(networkTime), networkTime.Sub(now)
+		if o.clockOffset < 0 && o.clockOffset > -clockTolerance-now.Sub(sentAt) {
+			o.clockOffset = 0
+		}
+		return o
 	}
-	t.latest.Store(observation)
+	switch local := genesis.GetDueRound(now); {
+	case local < o.round:
+		o.clockOffset, o.isOffsetApproximate = genesis.GetTriggerTime(o.round).Sub(now), true
+	case local > o.round && len(status.GetProblems()) > 0:
+		o.round = local // The node may be stale, and its version does not say.
+	case local > o.round:
+		o.clockOffset, o.isOffsetApproximate = genesis.GetTriggerTime(o.round+1).Sub(now), true
+	}
+	return o
+}
+
+// recordRelease notes that the key of round is public.
+func (t *triggerTracker) recordRelease(round network.Round) {
+	for known := t.releasedRound.Load(); known < uint64(round) && !t.releasedRound.CompareAndSwap(known, uint64(round)); {
+		known = t.releasedRound.Load()
+	}
+}
+
+func (t *triggerTracker) getReleasedRound() network.Round {
+	return network.Round(t.releasedRound.Load())
+}
+
+// isDueNow reports whether round is due by what the client knows without a query.
+func (t *triggerTracker) isDueNow(genesis *network.Genesis, round network.Round) bool {
+	if round <= t.getReleasedRound() {
+		return true
+	}
+	o := t.latest.Load()
+	return o != nil && (round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(time.Now().Add(o.clockOffset))))
 }
 
 // decideDue reports whether round is due, if the observation and the local clock agree on it.
@@ -53,15 +99,18 @@ func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.R
 	if round <= o.round {
 		return true, round <= genesis.GetDueRound(now)
 	}
-	if now.Sub(o.receivedAt) > fastClockLifetime {
+	if now.Sub(o.receivedAt) > fastClockLifetime || offset > -maxTriggerDelay-genesis.GetPeriod() {
 		offset = max(offset, 0)
 	}
 	return false, round > genesis.GetDueRound(now.Add(offset))
 }
 
-// isRoundDue reports whether the network has triggered round. The local clock may be
+// isRoundDue reports whether the key of round may be public. The local clock may be
 // wrong, so it only selects when to ask: once at first, and whenever the round looks due.
 func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, error) {
+	if round <= c.triggers.getReleasedRound() {
+		return true, nil
+	}
 	before := c.triggers.latest.Load()
 	if isDue, isDecided := before.decideDue(c.genesis, round); isDecided {
 		return isDue, nil
@@ -76,7 +125,7 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	if err == nil {
 		defer c.triggers.querying.Release(1)
 		if latest := c.triggers.latest.Load(); latest == before || latest.receivedAt.IsZero() {
-			_, err = c.GetProgress(queryContext)
+			_, err = c.fetchProgress(queryContext, 0)
 		}
 	}
 	if err != nil && isLocallyDue {
@@ -84,15 +133,20 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	}
 	// After a failed first query the local clock is trusted, or every bid would wait for the timeout.
 	c.triggers.latest.CompareAndSwap(nil, &triggerObservation{})
-	return round <= c.triggers.latest.Load().round, nil
+	return c.triggers.isDueNow(c.genesis, round), nil
 }
 
-// CheckSecrecy returns a *RefusalError with ErrTooLate if the round of sealed was already due when it was sealed or
-// prepared. Whoever sees such a bid can read it. Submit makes this check; make it too before passing on the bytes.
+// CheckSecrecy returns a *RefusalError with ErrTooLate if the round of sealed is due and the bid has not been sent before.
+// Whoever sees such a bid can read it. Submit makes this check; make it too just before passing on the bytes.
+// A bid from bid.Parse counts as sent before.
 func CheckSecrecy(sealed *bid.Sealed) error {
 	if !sealed.IsExposed() {
 		return nil
 	}
+	return newExposureError(sealed)
+}
+
+func newExposureError(sealed *bid.Sealed) *RefusalError {
 	return &RefusalError{
 		Reason:  ErrTooLate,
 		Message: fmt.Sprintf("round %d is already due, so anyone could read the bid; it was not sent", sealed.Round),

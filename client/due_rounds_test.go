@@ -1,14 +1,24 @@
 package client_test
 
 import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -33,4 +43,102 @@ func TestBidSealedToADueRoundIsNeverSent(t *testing.T) {
 			require.NoError(t, err, "a resubmission for a due round")
 		})
 	}
+}
+
+func TestBidIsNotSentAfterItsRoundHasBecomeDue(t *testing.T) {
+	for name, observeRound := range map[string]func(*testing.T, *mockNetwork){
+		"a release": func(t *testing.T, m *mockNetwork) { check(m.client.GetRelease(t.Context(), 9)) },
+		"a watch": func(t *testing.T, m *mockNetwork) {
+			for _, err := range m.client.WatchReleases(t.Context(), 9) {
+				require.NoError(t, err)
+				break
+			}
+		},
+		"a trigger": func(t *testing.T, m *mockNetwork) {
+			m.remainingCount.Store(math.MaxInt32)
+			check(m.client.GetProgress(t.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := devnettest.NewContext(t)
+			m := startMockNetwork(t, editAnswer(func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) { answer.Status.TriggeredRound = 9 }), 0)
+			prepared, unsent, sent := check(m.client.Prepare(ctx, m.trader, 9)), m.sealBid(t), m.sealBid(t)
+			check(m.client.Submit(ctx, sent))
+
+			observeRound(t, m)
+			late := []*bid.Sealed{unsent, check(prepared.Seal(bid.NewID(), []byte("1250"))), m.sealBid(t)}
+			for _, sealed := range late {
+				require.ErrorIs(t, client.CheckSecrecy(sealed), client.ErrTooLate)
+				_, err := m.client.Submit(ctx, sealed)
+				require.ErrorIs(t, err, client.ErrTooLate)
+			}
+			_, err := m.client.Submit(ctx, sent)
+			require.NoError(t, err, "a resubmission")
+			for _, request := range m.getRequests() {
+				require.Equal(t, [][]byte{sent.Bytes()}, request)
+			}
+		})
+	}
+}
+
+func TestRetryIsNotSentAfterItsRoundHasBecomeDue(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	sealed := m.sealBid(t)
+	failures := make(chan struct{}, 1)
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		if !strings.HasSuffix(request.URL.Path, "/SubmitBids") {
+			return false
+		}
+		failure := connect.NewError(connect.CodeUnavailable, errors.New("starting"))
+		failure.Meta().Set(convert.NothingStoredHeader, "true")
+		_ = connect.NewErrorWriter().Write(writer, request, failure)
+		wakeup.Signal(failures)
+		return true
+	}))
+	result := make(chan error, 1)
+	go func() { _, err := m.client.Submit(ctx, sealed); result <- err }()
+	<-failures
+	check(m.client.GetRelease(ctx, 9))
+	require.ErrorIs(t, <-result, client.ErrTooLate)
+}
+
+// Every node reports round 7, but the later rounds have been due for an hour.
+func TestStaleTriggerDoesNotOverruleTheLocalClock(t *testing.T) {
+	for name, markStale := range map[string]func(*mockNetwork, *tuvalov1.GetStatusResponse){
+		"with its age": func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			answer.Status.TriggerAgeMs = new(uint64(time.Since(m.Genesis.GetTriggerTime(7)).Milliseconds()))
+		},
+		"without an age": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			answer.Status.Problems = []string{"no trigger has been received for 1h"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := devnettest.NewContext(t)
+			m := startMockNetwork(t, editAnswer(markStale), math.MaxInt32)
+			dueRound := m.Genesis.GetDueRound(time.Now())
+			_, err := m.client.Submit(ctx, m.sealBid(t))
+			require.ErrorIs(t, err, client.ErrTooLate)
+			require.Empty(t, m.getRequests())
+			require.Greater(t, check(m.client.FindRoundAfter(ctx, 2)), dueRound)
+		})
+	}
+}
+
+func TestRelativeRoundWaitsForTheCutoffOfASlowGateway(t *testing.T) {
+	ctx := devnettest.NewContext(t)
+	m := startMockNetwork(t, func(ctx context.Context, m *mockNetwork, answer proto.Message) bool {
+		response, isStatus := answer.(*tuvalov1.GetStatusResponse)
+		if !isStatus {
+			return false
+		}
+		response.Status.TriggeredRound = uint64(m.Genesis.GetDueRound(time.Now()))
+		identity := network.Identity(response.Status.GetIdentity())
+		if _, isGateway := m.Genesis.Roster.FindMember(network.RoleGateway, identity); isGateway {
+			response.Status.CutoffRound = response.Status.GetTriggeredRound() + 1000
+			wakeup.Sleep(ctx, time.Second) // The gateway's latency.
+		}
+		return true
+	}, 0)
+	cutoff := m.Genesis.GetDueRound(time.Now()) + 1000
+	require.Greater(t, check(m.client.FindRoundAfter(ctx, 1)), cutoff)
 }

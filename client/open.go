@@ -92,7 +92,7 @@ func (e *Exchange) sampleTrigger() *triggerObservation {
 	e.triggerQueries.Do(func() {
 		ctx, cancel := context.WithTimeout(e.client.lifetime, probeTimeout)
 		defer cancel()
-		_, _ = e.client.GetProgress(ctx) // It records its answer.
+		_, _ = e.client.fetchProgress(ctx, 0) // It records its answer.
 	})
 	return e.client.triggers.latest.Load()
 }

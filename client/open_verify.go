@@ -73,6 +73,7 @@ func (o *opening) setRoundKey(ctx context.Context, key network.G2, verifyKey fun
 	if err := cmp.Or(verification.Wait(), err); err != nil {
 		return err
 	}
+	o.exchange.client.triggers.recordRelease(o.target.Round)
 	o.roundKey.Resolve(keypool.RoundKey{Key: key, Opener: opener})
 	o.throttle.isKeySet.Store(true)
 	o.sendEvent(ctx, o.deriver.handleRoundKey)

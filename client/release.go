@@ -105,5 +105,9 @@ func (c *Client) verifyRelease(entry *network.ScheduleEntry, round network.Round
 	if release.Round != round {
 		return markInvalid(fmt.Errorf("release is for round %d, expected %d", release.Round, round))
 	}
-	return markInvalid(proof.VerifyRelease(c.GetChain(), entry, release))
+	if err := proof.VerifyRelease(c.GetChain(), entry, release); err != nil {
+		return markInvalid(err)
+	}
+	c.triggers.recordRelease(round)
+	return nil
 }

@@ -35,7 +35,7 @@ func (c *Client) GetScheduleEntry(ctx context.Context, round network.Round) (*ne
 	if connect.CodeOf(err) != connect.CodeOutOfRange || isExpired(ctx) {
 		return entry, err
 	}
-	progress, err := c.GetProgress(ctx)
+	progress, err := c.fetchProgress(ctx, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (c *Client) Prepare(ctx context.Context, trader ed25519.PrivateKey, round n
 	return c.markIfDue(ctx, sealer.Encapsulate(trader), round)
 }
 
-// markIfDue makes Submit refuse the bids of prepared if their key may be public already. The
+// markIfDue makes Submit refuse the bids of prepared once their key may be public. The
 // refusal waits until then, so that a caller handles a late bid in one place.
 func (c *Client) markIfDue(ctx context.Context, prepared *bid.Encapsulation, round network.Round) (*bid.Encapsulation, error) {
 	isDue, err := c.isRoundDue(ctx, round)
@@ -60,7 +60,7 @@ func (c *Client) markIfDue(ctx context.Context, prepared *bid.Encapsulation, rou
 	} else if isDue {
 		return prepared.MarkExposed(), nil
 	}
-	return prepared, nil
+	return prepared.WithDueCheck(func() bool { return c.triggers.isDueNow(c.genesis, round) }), nil
 }
 
 func (c *Client) fetchSealer(ctx context.Context, round network.Round) (*bid.Sealer, error) {

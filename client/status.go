@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,40 +83,79 @@ type Progress struct {
 	FirstScheduledRound network.Round
 	// LastScheduledRound is the highest round that a bid can be sealed to.
 	LastScheduledRound network.Round
-	// CutoffRound is the highest round that takes no more bids. It is ahead of TriggeredRound during the cutoff margin.
+	// CutoffRound is the highest round that takes no more bids. It is ahead of TriggeredRound during the cutoff
+	// margin, and while triggers are overdue.
 	CutoffRound network.Round
 }
 
+// maxCutoffWait bounds how long silent gateways delay the progress, which registry nodes give without the cutoff.
+const maxCutoffWait = 5 * time.Second
+
 // GetProgress returns the network's current trigger and schedule horizon.
 func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
-	listNodes := func() []*endpoint { return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry) }
-	// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
-	var cutoff network.Round
-	var mutex sync.Mutex
-	progress, err := callForHighest(ctx, c, listNodes, func(ctx context.Context, node *endpoint) (Progress, network.Round, error) {
-		status, err := node.fetchStatus(ctx, c.GetChain().ID)
-		if err != nil {
-			return Progress{}, 0, err
-		}
-		if status.GetLastScheduledRound() == 0 || (status.GetTriggeredRound() == 0 && time.Now().After(c.genesis.Time)) {
-			return Progress{}, 0, errors.New("no trigger or schedule yet: " + strings.Join(status.GetProblems(), "; "))
-		}
-		progress := Progress{
-			TriggeredRound:      network.Round(status.GetTriggeredRound()),
-			FirstScheduledRound: network.Round(status.GetFirstScheduledRound()),
-			LastScheduledRound:  network.Round(status.GetLastScheduledRound()),
-		}
+	cutoffWait := maxCutoffWait
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		cutoffWait = min(cutoffWait, time.Until(deadline)/2)
+	}
+	return c.fetchProgress(ctx, cutoffWait)
+}
+
+// fetchProgress asks registry nodes only once a gateway has answered, all gateways have failed, or cutoffWait has passed.
+func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (Progress, error) {
+	var (
+		mutex sync.Mutex
+		// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
+		cutoff      network.Round
+		observation *triggerObservation
+		failed      = map[*endpoint]bool{}
+		startedAt   = time.Now()
+	)
+	listNodes := func() []*endpoint {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if gateways := c.nodes.listGateways(); observation == nil && len(failed) < len(gateways) && time.Since(startedAt) < cutoffWait {
+			return gateways
+		}
+		return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry)
+	}
+	progress, err := callForHighest(ctx, c, listNodes, func(ctx context.Context, node *endpoint) (Progress, network.Round, error) {
+		sentAt := time.Now()
+		progress, status, err := c.fetchNodeProgress(ctx, node)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err != nil {
+			failed[node] = true
+			return Progress{}, 0, err
+		}
+		observed := newTriggerObservation(c.genesis, status, sentAt)
+		if observation == nil || cmp.Or(cmp.Compare(observed.round, observation.round), cmp.Compare(observed.clockOffset, observation.clockOffset)) > 0 {
+			observation = observed
+		}
 		cutoff = max(cutoff, min(network.Round(status.GetCutoffRound()), c.genesis.GetMaxRound()))
-		return progress, progress.TriggeredRound, markInvalid(errors.Join(c.genesis.CheckRound(max(progress.TriggeredRound, 1)), c.genesis.CheckRound(progress.FirstScheduledRound)))
+		return progress, progress.TriggeredRound, nil
 	})
 	if err != nil {
 		return Progress{}, fmt.Errorf("get the current round: %w", err)
 	}
-	c.triggers.recordTrigger(c.genesis, progress.TriggeredRound)
-	progress.CutoffRound = max(cutoff, progress.TriggeredRound)
+	c.triggers.latest.Store(observation)
+	progress.CutoffRound = max(cutoff, observation.round, c.triggers.getReleasedRound())
 	return progress, nil
+}
+
+func (c *Client) fetchNodeProgress(ctx context.Context, node *endpoint) (Progress, *tuvalov1.NodeStatus, error) {
+	status, err := node.fetchStatus(ctx, c.GetChain().ID)
+	if err != nil {
+		return Progress{}, nil, err
+	}
+	if status.GetLastScheduledRound() == 0 || (status.GetTriggeredRound() == 0 && time.Now().After(c.genesis.Time)) {
+		return Progress{}, nil, errors.New("no trigger or schedule yet: " + strings.Join(status.GetProblems(), "; "))
+	}
+	progress := Progress{
+		TriggeredRound:      network.Round(status.GetTriggeredRound()),
+		FirstScheduledRound: network.Round(status.GetFirstScheduledRound()),
+		LastScheduledRound:  network.Round(status.GetLastScheduledRound()),
+	}
+	return progress, status, markInvalid(errors.Join(c.genesis.CheckRound(max(progress.TriggeredRound, 1)), c.genesis.CheckRound(progress.FirstScheduledRound)))
 }
 
 // FindRoundAfter returns the round that is offset rounds after the network's latest

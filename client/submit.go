@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -17,9 +19,18 @@ import (
 // the gateways has stored it durably. Retries send the same bytes, and the same
 // bid may be submitted again at any time. Concurrent calls share requests.
 //
+// A bid from Seal or Prepare is not sent for the first time once its round is due.
+//
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
 // the last one may the bid have been stored.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	if sealed.IsUnsent() {
+		if isDue, err := c.isRoundDue(ctx, sealed.Round); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrNotSent, hideOtherOutcome(ctx, err))
+		} else if isDue && sealed.IsUnsent() {
+			return nil, newExposureError(sealed)
+		}
+	}
 	if err := CheckSecrecy(sealed); err != nil {
 		return nil, err
 	}
@@ -30,14 +41,17 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 		unansweredCount int
 	)
 	for {
-		outcome := c.sendInBatch(ctx, sealed.Bytes())
+		outcome := c.sendInBatch(ctx, sealed)
+		if outcome.isExposed {
+			return nil, newExposureError(sealed)
+		}
 		unansweredCount += outcome.copyCount
 		if outcome.err != nil {
 			err := outcome.err
 			if lastError != nil {
 				err = fmt.Errorf("%w (last error: %w)", err, lastError)
 			}
-			if unansweredCount == 0 {
+			if err = hideOtherOutcome(ctx, err); unansweredCount == 0 {
 				return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 			}
 			return nil, &UnknownOutcomeError{Bid: sealed, Cause: err}
@@ -71,6 +85,18 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 		outcome.gateway.markFailed()
 		wakeup.Sleep(ctx, retry.drawNextDelay())
 	}
+}
+
+// hideOtherOutcome flattens err to text if it wraps the outcome of a submission. That is another bid's, which
+// the caller has made the cause of ctx, as an errgroup does. errors.Is and errors.As must not take it for this bid's.
+func hideOtherOutcome(ctx context.Context, err error) error {
+	_, isRefused := errors.AsType[*RefusalError](err)
+	_, isUnknown := errors.AsType[*UnknownOutcomeError](err)
+	hasReason := slices.ContainsFunc(slices.Collect(maps.Values(refusalReasons)), func(reason error) bool { return errors.Is(err, reason) })
+	if ctx.Err() != nil && (isRefused || isUnknown || hasReason || errors.Is(err, ErrNotSent)) {
+		return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
+	}
+	return err
 }
 
 func (c *Client) verifyReceipt(

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -123,5 +124,25 @@ func TestCloseEndsCalls(t *testing.T) {
 		if err := <-results; !errors.Is(err, client.ErrClosed) {
 			t.Errorf("error is %v, expected ErrClosed", err)
 		}
+	}
+}
+
+// An errgroup cancels its context with the first call's error as the cause.
+func TestOutcomeOfAnotherBidDoesNotMatch(t *testing.T) {
+	refusal := &client.RefusalError{Reason: client.ErrRateLimited}
+	for _, cause := range []error{refusal, client.ErrRateLimited, client.ErrNotSent} {
+		m := startMockNetwork(t, withholdAnswer[*tuvalov1.SubmitBidsResponse], math.MaxInt32)
+		ctx, cancel := context.WithCancelCause(devnettest.NewContext(t))
+		context.AfterFunc(cancelAfterFaults(t, m, 1), func() { cancel(cause) })
+		_, err := m.client.Submit(ctx, m.sealBid(t))
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		require.ErrorIs(t, err, context.Canceled)
+		require.NotErrorIs(t, err, cause)
+
+		ctx, cancel = context.WithCancelCause(t.Context())
+		cancel(err)
+		_, err = m.client.Submit(ctx, m.sealBid(t))
+		require.ErrorIs(t, err, client.ErrNotSent)
+		require.NotErrorAs(t, err, new(*client.UnknownOutcomeError))
 	}
 }

@@ -123,6 +123,7 @@ func (c *Client) watchReleases(ctx context.Context, next network.Round, yield fu
 func (w *releaseWatch) recordRelease(release network.Release, isPolled bool) {
 	now, period := time.Now(), w.client.genesis.GetPeriod()
 	w.lastRelease = release
+	w.client.triggers.recordRelease(release.Round)
 	if isPolled {
 		// The search for this release must not postpone that for the next.
 		w.dueAt = now.Add(min(w.dueAt.Sub(now), 0) + period)

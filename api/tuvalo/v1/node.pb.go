@@ -120,6 +120,8 @@ type NodeStatus struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The highest round that a registry majority has ticked.
 	TriggeredRound uint64 `protobuf:"varint,7,opt,name=triggered_round,json=triggeredRound,proto3" json:"triggered_round,omitempty"`
+	// The time since `triggered_round` last rose, by the node's monotonic clock. Above one period, later rounds are due.
+	TriggerAgeMs *uint64 `protobuf:"varint,90,opt,name=trigger_age_ms,json=triggerAgeMs,proto3,oneof" json:"trigger_age_ms,omitempty"`
 	// The highest round up to which the node has released without a hole.
 	ReleasedRound uint64 `protobuf:"varint,8,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`
 	// The epoch of `triggered_round`.
@@ -266,6 +268,13 @@ func (x *NodeStatus) GetProblems() []string {
 func (x *NodeStatus) GetTriggeredRound() uint64 {
 	if x != nil {
 		return x.TriggeredRound
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetTriggerAgeMs() uint64 {
+	if x != nil && x.TriggerAgeMs != nil {
+		return *x.TriggerAgeMs
 	}
 	return 0
 }
@@ -1008,7 +1017,7 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x14tuvalo/v1/node.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x18tuvalo/v1/recovery.proto\"\x12\n" +
 	"\x10GetStatusRequest\"B\n" +
 	"\x11GetStatusResponse\x12-\n" +
-	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xbf\v\n" +
+	"\x06status\x18\x01 \x01(\v2\x15.tuvalo.v1.NodeStatusR\x06status\"\xfd\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1021,24 +1030,25 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\tmarket_id\x183 \x01(\fR\bmarketId\x12)\n" +
 	"\x0elast_bid_round\x184 \x01(\x04H\x00R\flastBidRound\x88\x01\x01\x12\x1a\n" +
 	"\bproblems\x18\x06 \x03(\tR\bproblems\x12'\n" +
-	"\x0ftriggered_round\x18\a \x01(\x04R\x0etriggeredRound\x12%\n" +
+	"\x0ftriggered_round\x18\a \x01(\x04R\x0etriggeredRound\x12)\n" +
+	"\x0etrigger_age_ms\x18Z \x01(\x04H\x01R\ftriggerAgeMs\x88\x01\x01\x12%\n" +
 	"\x0ereleased_round\x18\b \x01(\x04R\rreleasedRound\x12\x14\n" +
 	"\x05epoch\x18\t \x01(\x04R\x05epoch\x122\n" +
 	"\x15first_scheduled_round\x18\n" +
 	" \x01(\x04R\x13firstScheduledRound\x120\n" +
 	"\x14last_scheduled_round\x18\v \x01(\x04R\x12lastScheduledRound\x12%\n" +
 	"\x0eroster_version\x18\f \x01(\x04R\rrosterVersion\x121\n" +
-	"\x12spare_keyper_count\x18\r \x01(\x05H\x01R\x10spareKeyperCount\x88\x01\x01\x12&\n" +
+	"\x12spare_keyper_count\x18\r \x01(\x05H\x02R\x10spareKeyperCount\x88\x01\x01\x12&\n" +
 	"\x03dkg\x18\x0e \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1d\n" +
 	"\n" +
 	"raft_state\x18\x0f \x01(\tR\traftState\x12\x1b\n" +
 	"\traft_term\x18P \x01(\x04R\braftTerm\x12.\n" +
 	"\x13missing_round_count\x18\x10 \x01(\x04R\x11missingRoundCount\x12#\n" +
 	"\ractive_format\x18\x19 \x01(\rR\factiveFormat\x12.\n" +
-	"\x10history_complete\x18\x11 \x01(\bH\x02R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
+	"\x10history_complete\x18\x11 \x01(\bH\x03R\x0fhistoryComplete\x88\x01\x01\x12%\n" +
 	"\x0eneeds_recovery\x18\x14 \x01(\bR\rneedsRecovery\x12H\n" +
 	"\x11incomplete_rounds\x18\x15 \x03(\v2\x1b.tuvalo.v1.IncompleteRoundsR\x10incompleteRounds\x127\n" +
-	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x03R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
+	"\x15oldest_roster_version\x18\x16 \x01(\x04H\x04R\x13oldestRosterVersion\x88\x01\x01\x12(\n" +
 	"\x10cutoff_margin_ms\x18\x1f \x01(\rR\x0ecutoffMarginMs\x12!\n" +
 	"\fcutoff_round\x18  \x01(\x04R\vcutoffRound\x121\n" +
 	"\aanchors\x18Q \x01(\v2\x17.tuvalo.v1.AnchorStatusR\aanchors\x120\n" +
@@ -1049,7 +1059,8 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x0eintake_limited\x18= \x01(\bR\rintakeLimited\x120\n" +
 	"\x14intake_limiting_peer\x18> \x01(\tR\x12intakeLimitingPeer\x12(\n" +
 	"\x10needed_margin_ms\x18? \x01(\rR\x0eneededMarginMsB\x11\n" +
-	"\x0f_last_bid_roundB\x15\n" +
+	"\x0f_last_bid_roundB\x11\n" +
+	"\x0f_trigger_age_msB\x15\n" +
 	"\x13_spare_keyper_countB\x13\n" +
 	"\x11_history_completeB\x18\n" +
 	"\x16_oldest_roster_version\"\xbc\x01\n" +

@@ -166,6 +166,9 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 	), uint64(
 		last,
 	)
+	if latest.GetRound() > 0 {
+		status.TriggerAgeMs = new(uint64(time.Since(receivedAt).Milliseconds()))
+	}
 	status.OldestRosterVersion = new(current.oldestRosterVersion)
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()
 	if entry, err := f.GetEntry(latest.GetRound()); err == nil {

@@ -6,7 +6,7 @@ import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
 import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
-import { checkSecrecy, exposedBids, TriggerTracker } from "./due-rounds.js";
+import { checkSecrecy, createExposureError, deliveries, isUnsent, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
 import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
@@ -19,6 +19,8 @@ import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclus
 import { Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
+/** Bounds how long silent gateways delay `findRoundAfter`, which other nodes answer without the cutoff. */
+const MAX_CUTOFF_WAIT_MS = 5000;
 const MAX_CACHED_ROUNDS = 64;
 const MAX_CACHED_ROUNDS_PER_TRADER = 8;
 
@@ -72,7 +74,7 @@ export class Client {
     this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
-    this.#triggers = new TriggerTracker(this.#genesis, async (scope) => Number((await this.#schedule.fetchStatus(scope)).triggeredRound));
+    this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchStatus(scope));
   }
 
   getTriggerTime(round: number): Date {
@@ -90,16 +92,17 @@ export class Client {
    */
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
-    const status = await this.#run(options, (scope) => this.#schedule.fetchStatus(scope));
-    this.#triggers.recordTrigger(Number(status.triggeredRound));
-    const cutoffRound = offset > 0 ? Number(status.cutoffRound) : 0;
+    const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
+    const answer = await this.#run(options, (scope) => this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
+    const [{ status }, dueRound] = [answer, this.#triggers.recordStatus(answer)];
+    const cutoffRound = offset > 0 ? Math.max(Number(status.cutoffRound), dueRound) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }
 
   /** Asks a gateway how long before its trigger time a round stops taking bids. */
   async getCutoffMarginMs(options?: CallOptions): Promise<number> {
-    return (await this.#run(options, (scope) => this.#schedule.fetchStatus(scope, ["gateways"]))).cutoffMarginMs;
+    return (await this.#run(options, (scope) => this.#schedule.fetchStatus(scope, ["gateways"]))).status.cutoffMarginMs;
   }
 
   /** Verifies the round's epoch and does the expensive part of sealing, before the payload is known. */
@@ -123,13 +126,20 @@ export class Client {
 
   /**
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
-   * again at any time. After any error except `UnknownOutcomeError`, this call has stored nothing.
+   * again at any time, but it is not sent for the first time once its round is due. After any error except
+   * `UnknownOutcomeError`, this call has stored nothing.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
-    checkSecrecy(bid);
-    return this.#run(options, (scope) => this.#submitter.submit(scope, bid));
+    return this.#run(options, async (scope) => {
+      if (isUnsent(bid) && (this.#triggers.decideDue(bid.round) ?? (await this.#triggers.queryDue(scope, bid.round))) && isUnsent(bid)) {
+        throw createExposureError(bid);
+      }
+      checkSecrecy(bid);
+      scope.signal.throwIfAborted();
+      return this.#submitter.submit(scope, bid);
+    });
   }
 
   /** Asks for the outcome of a submission, typically after an `UnknownOutcomeError`. */
@@ -210,11 +220,12 @@ export class Client {
     });
   }
 
-  /** Waits until the round has been released. `"latest"` is the newest release of one node. */
+  /** Waits until the round has been released. `"latest"` is the newest released round. */
   async getRelease(target: RoundOrTime | "latest", options?: CallOptions): Promise<Release> {
-    if (target === "latest") return this.#run(options, (scope) => fetchLatestRelease(this.#nodes, this.#schedule, scope));
+    if (target === "latest") return this.#recordRelease(await this.#run(options, (scope) => fetchLatestRelease(this.#nodes, this.#schedule, scope)));
     const round = this.#resolveRound(target);
-    return this.#run(options, (scope) => fetchRelease(this.#nodes, this.#schedule, scope, round), this.#genesis.getTriggerTimeMs(round));
+    const dueAtMs = this.#genesis.getTriggerTimeMs(round);
+    return this.#recordRelease(await this.#run(options, (scope) => fetchRelease(this.#nodes, this.#schedule, scope, round), dueAtMs));
   }
 
   /** Yields every release from `from` on, in order and without holes, through node failures and outages. It has no timeout. */
@@ -224,12 +235,17 @@ export class Client {
       if (from === "latest") {
         const latest = await fetchLatestRelease(this.#nodes, this.#schedule, scope);
         from = latest.round + 1;
-        yield latest;
+        yield this.#recordRelease(latest);
       }
-      yield* streamReleases(this.#nodes, this.#schedule, scope, this.#resolveRound(from));
+      for await (const release of streamReleases(this.#nodes, this.#schedule, scope, this.#resolveRound(from))) yield this.#recordRelease(release);
     } finally {
       scope.end();
     }
+  }
+
+  #recordRelease(release: Release): Release {
+    this.#triggers.recordRelease(release.round);
+    return release;
   }
 
   #resolveRound(target: RoundOrTime): number {
@@ -250,13 +266,12 @@ export class Client {
     });
   }
 
-  /** Makes `submit` refuse bids whose key may be public already. The refusal waits until then, so that a caller handles a late bid in one place. */
+  /** Makes `submit` refuse bids once their key may be public. The refusal waits until then, so that a caller handles a late bid in one place. */
   async #markIfDue(sealPlaintext: SealPlaintext, round: number, options: CallOptions | undefined): Promise<SealPlaintext> {
     const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
-    if (!isDue) return sealPlaintext;
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
-      exposedBids.add(bid);
+      deliveries.set(bid, { isDue: () => isDue || this.#triggers.isDueNow(round), sentCopyCount: 0 });
       return bid;
     };
   }

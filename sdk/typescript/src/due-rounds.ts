@@ -3,68 +3,124 @@
 import { Scope } from "./deadline.js";
 import { RefusalError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
+import type { TimedStatus } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 
 /** Bounds the one query by which a client finds out whether its clock is slow. */
 const FIRST_QUERY_TIMEOUT_MS = 1000;
-/** How long the local clock counts as fast. An outage of the registry looks the same, and ends. */
+/** How long the local clock counts as fast. */
 const FAST_CLOCK_LIFETIME_MS = 10_000;
+/**
+ * This, plus one period, is how old the trigger of a ready node can be. A local clock that is ahead by less
+ * may be correct, so it counts as fast only for the call that has asked the nodes.
+ */
+const MAX_TRIGGER_DELAY_MS = 3000;
+/** How far, beyond the query's duration, a correct clock may be ahead of a node's estimate. */
+const CLOCK_TOLERANCE_MS = 200;
 
-/** The bids whose round was already due when they were sealed or prepared. Whoever sees one can read it. */
-export const exposedBids = new WeakSet<SealedBid>();
+/** The state of each bid that a client has sealed. `sentCopyCount` counts the copies that a gateway may have acted on. */
+export const deliveries = new WeakMap<SealedBid, { isDue: () => boolean; sentCopyCount: number }>();
+
+/** Reports whether a client has sealed `bid`, and no gateway has a copy of it. */
+export function isUnsent(bid: SealedBid): boolean {
+  return deliveries.get(bid)?.sentCopyCount === 0;
+}
+
+export function createExposureError(bid: SealedBid): RefusalError {
+  return new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+}
+
+/** Reports whether sending `bid` would disclose its payload. */
+export function isExposed(bid: SealedBid): boolean {
+  return isUnsent(bid) && deliveries.get(bid)?.isDue() === true;
+}
 
 /**
- * Throws a `RefusalError` if the round of `bid` was already due when it was sealed or prepared.
- * `submit` makes this check. `bid.bytes` do not record the result, so make it too before passing them on.
+ * Throws a `RefusalError` if the round of `bid` is due and the bid has not been sent before. `submit` makes this check.
+ * Make it too just before passing on `bid.bytes`, because the result of `parseBid` counts as sent before.
  */
 export function checkSecrecy(bid: SealedBid): void {
-  if (exposedBids.has(bid)) throw new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+  if (isExposed(bid)) throw createExposureError(bid);
+}
+
+interface TriggerObservation {
+  /** The highest due round. It is ahead of the trigger of a node that has stopped receiving triggers. */
+  round: number;
+  receivedAtMs: number;
+  /** The correction with which the local clock agrees with the node's report. */
+  clockOffsetMs: number;
+  /** Set if the node did not give its trigger's age, so that `clockOffsetMs` can be wrong by one period. */
+  isOffsetApproximate?: boolean;
 }
 
 export class TriggerTracker {
-  /** `clockOffsetMs` is the smallest correction with which the local clock agrees with `round`. */
-  #latest: { round: number; receivedAtMs: number; clockOffsetMs: number } | undefined;
+  #latest: TriggerObservation | undefined;
+  /** The highest round whose key this client has verified. No unsigned report overrules it. */
+  #releasedRound = 0;
   #query: Promise<unknown> | undefined;
 
   constructor(
     private readonly genesis: Genesis,
-    private readonly fetchTriggeredRound: (scope: Scope) => Promise<number>,
+    private readonly fetchStatus: (scope: Scope) => Promise<TimedStatus>,
   ) {}
 
-  recordTrigger(round: number): void {
-    const untilNextMs = this.genesis.getTriggerTimeMs(round + 1) - Date.now();
-    const slownessMs = round === 0 ? 0 : Math.max(untilNextMs - this.genesis.periodMs, 0);
-    this.#latest = { round, receivedAtMs: performance.now(), clockOffsetMs: Math.min(untilNextMs, slownessMs) };
+  recordRelease(round: number): void {
+    this.#releasedRound = Math.max(this.#releasedRound, round);
   }
 
-  /** Returns undefined unless the latest report and the local clock agree. */
+  /** Returns the highest due round. */
+  recordStatus({ status: { triggeredRound, triggerAgeMs }, latencyMs }: TimedStatus): number {
+    const [round, receivedAtMs] = [Number(triggeredRound), performance.now()];
+    if (triggerAgeMs !== undefined && round > 0) {
+      const networkTimeMs = this.genesis.getTriggerTimeMs(round) + Number(triggerAgeMs);
+      const offsetMs = networkTimeMs - Date.now();
+      const isClockCorrect = offsetMs < 0 && -offsetMs < CLOCK_TOLERANCE_MS + latencyMs;
+      this.#latest = { round: this.genesis.getDueRound(networkTimeMs), receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs };
+    } else {
+      const untilNextMs = this.genesis.getTriggerTimeMs(round + 1) - Date.now();
+      const slownessMs = round === 0 ? 0 : Math.max(untilNextMs - this.genesis.periodMs, 0);
+      this.#latest = { round, receivedAtMs, clockOffsetMs: Math.min(untilNextMs, slownessMs), isOffsetApproximate: untilNextMs <= 0 || slownessMs > 0 };
+    }
+    return Math.max(this.#latest.round, this.#releasedRound);
+  }
+
+  /** Reports whether `round` is due by what the client knows without a query. */
+  isDueNow(round: number): boolean {
+    if (round <= Math.max(this.#releasedRound, this.#latest?.round ?? 0)) return true;
+    return this.#latest !== undefined && !this.#latest.isOffsetApproximate && round <= this.genesis.getDueRound(Date.now() + this.#latest.clockOffsetMs);
+  }
+
+  /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. */
   decideDue(round: number): boolean | undefined {
+    if (round <= this.#releasedRound) return true;
     if (!this.#latest) return undefined;
     const untilDueMs = this.genesis.getTriggerTimeMs(round) - Date.now();
-    const { round: triggeredRound, receivedAtMs, clockOffsetMs } = this.#latest;
-    if (round <= triggeredRound) return untilDueMs <= 0 ? true : undefined;
-    const isStale = performance.now() - receivedAtMs > FAST_CLOCK_LIFETIME_MS;
-    return untilDueMs > (isStale ? Math.max(clockOffsetMs, 0) : clockOffsetMs) ? false : undefined;
+    const { round: dueRound, receivedAtMs, clockOffsetMs } = this.#latest;
+    if (round <= dueRound) return untilDueMs <= 0 ? true : undefined;
+    const isFast = performance.now() - receivedAtMs <= FAST_CLOCK_LIFETIME_MS && -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs;
+    return untilDueMs > (isFast ? clockOffsetMs : Math.max(clockOffsetMs, 0)) ? false : undefined;
   }
 
   /** Asks a node, or shares another call's query. If the nodes refuse to say, the local clock decides. */
   async queryDue(scope: Scope, round: number): Promise<boolean> {
     const before = this.#latest;
     if (this.#query) await scope.sleep(FIRST_QUERY_TIMEOUT_MS, this.#query);
-    if (this.#latest?.receivedAtMs && this.#latest !== before) return round <= this.#latest.round;
+    if (this.#latest?.receivedAtMs && this.#latest !== before) return this.isDueNow(round);
     const isLocallyDue = this.genesis.getTriggerTimeMs(round) <= Date.now();
     const query = async (queryScope: Scope) => {
-      const triggeredRound = await this.fetchTriggeredRound(queryScope);
-      this.recordTrigger(triggeredRound);
-      return round <= triggeredRound;
+      this.recordStatus(await this.fetchStatus(queryScope));
+      return this.isDueNow(round);
     };
     const result = isLocallyDue ? query(scope) : new Scope(scope.signal).setTimeout(FIRST_QUERY_TIMEOUT_MS).run(query);
     this.#query = result;
-    return result.catch(() => {
+    const clearQuery = () => {
+      if (this.#query === result) this.#query = undefined;
+    };
+    return result.finally(clearQuery).catch(() => {
       scope.signal.throwIfAborted();
       // Otherwise every later bid would wait for the timeout too.
       if (!isLocallyDue) this.#latest ??= { round: 0, receivedAtMs: 0, clockOffsetMs: 0 };
-      return isLocallyDue;
+      return isLocallyDue || this.isDueNow(round);
     });
   }
 }

@@ -117,6 +117,11 @@ export class Genesis {
     return this.#timeMs + (this.checkRound(round) - 1) * this.periodMs;
   }
 
+  /** Returns the highest round that is due at `timeMs`, or 0 before the genesis. */
+  getDueRound(timeMs: number): number {
+    return Math.min(Math.max(Math.floor((timeMs - this.#timeMs) / this.periodMs) + 1, 0), this.#maxRound);
+  }
+
   /** Returns the time by which the schedule should reach `round`, if it gains one epoch per epoch duration. */
   estimateSchedulingTimeMs(round: number, lastScheduledRound: number, triggeredRound: number): number {
     const epochCount = Math.ceil(Math.max(round - lastScheduledRound, 0) / this.#epochRounds);

@@ -15,7 +15,7 @@ import type { Role } from "./roster.js";
 /** How long all asked nodes may be silent before another one is asked too. */
 export const HEDGE_DELAY_MS = 150;
 /** Bounds how long a wrong local clock can postpone a hedge. */
-const MAX_HEDGE_WAIT_MS = 2000;
+export const MAX_HEDGE_WAIT_MS = 2000;
 /** Applies until an answer is due. */
 export const MAX_ACTIVE_ATTEMPTS = 8;
 /** Above the 26 nodes that may be silent while rounds are released: 5 gateways and 21 keypers. */
@@ -59,7 +59,7 @@ export interface CallPlan {
   extraHedgeDelayMs?: number;
   /** Makes further nodes join a silent one singly, for a call whose copies add to an overload. */
   hedgesSingly?: boolean;
-  excluded?: Endpoint;
+  excluded?: Endpoint[];
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
 }
@@ -160,7 +160,7 @@ export class NodePool {
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
     const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, excluded, refusalCount } = plan;
-    const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => endpoint !== excluded);
+    const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
     const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -240,7 +240,7 @@ export class NodePool {
       .finally(() => (this.#nextRefreshMs = performance.now() + ROSTER_REFRESH_INTERVAL_MS));
   }
 
-  #updateRoster(scope: Scope, excluded?: Endpoint): Promise<Endpoint> {
+  #updateRoster(scope: Scope, excluded?: Endpoint[]): Promise<Endpoint> {
     return this.call(scope, { roles: ALL_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal).then(() => endpoint));
   }
 
@@ -263,7 +263,7 @@ export class NodePool {
   async #updateRosterFromOthers(answering: Endpoint, signal: AbortSignal): Promise<void> {
     await new Scope(signal)
       .setTimeout(SIGNER_CHECK_TIMEOUT_MS)
-      .run((scope) => this.#updateRoster(scope, answering))
+      .run((scope) => this.#updateRoster(scope, [answering]))
       .catch(() => {}); // The answering node may be the only reachable one.
   }
 

@@ -1,7 +1,7 @@
 // Fetches and streams verified releases.
 import { getBackoffMs, Scope } from "./deadline.js";
 import { getMessage, VerificationError } from "./errors.js";
-import { clampTimeUntil, HEDGE_DELAY_MS, type NodePool, RELEASE_ROLES } from "./nodes.js";
+import { clampTimeUntil, type Endpoint, HEDGE_DELAY_MS, MAX_HEDGE_WAIT_MS, type NodePool, RELEASE_ROLES } from "./nodes.js";
 import type { Schedule } from "./schedule.js";
 import { prepareVerifier, type Release } from "./statements.js";
 
@@ -9,6 +9,7 @@ import { prepareVerifier, type Release } from "./statements.js";
 const STALL_TIMEOUT_MS = 500;
 /** Bounds the wait for a stream's first release, which relies on the local clock. */
 const MAX_FIRST_WAIT_MS = 10_000;
+const COMPARED_NODE_COUNT = 3;
 
 /** Asks ever more nodes once `dueAtMs` has passed. */
 export async function fetchRelease(
@@ -24,14 +25,33 @@ export async function fetchRelease(
   });
 }
 
-export function fetchLatestRelease(nodes: NodePool, schedule: Schedule, scope: Scope): Promise<Release> {
-  return nodes.call(scope, { roles: RELEASE_ROLES, refusalCount: Infinity }, async (endpoint, signal) => {
+/** A node that is cut off gives an old release. So an answer that disagrees with the local clock is compared with those of other nodes. */
+export async function fetchLatestRelease(nodes: NodePool, schedule: Schedule, scope: Scope): Promise<Release> {
+  const answered: Endpoint[] = [];
+  let highest = await fetchLatestOfOneNode(nodes, schedule, scope, answered);
+  const compareAnswers = async (comparison: Scope) => {
+    const nodeCount = Math.min(COMPARED_NODE_COUNT, nodes.listCandidates(RELEASE_ROLES).length);
+    for (let count = 1; count < nodeCount && highest.round !== nodes.chain.genesis.getDueRound(Date.now()); count++) {
+      const release = await fetchLatestOfOneNode(nodes, schedule, comparison, answered);
+      if (release.round > highest.round) highest = release;
+    }
+  };
+  // The first node may be the only reachable one.
+  await new Scope(scope.signal).setTimeout(MAX_HEDGE_WAIT_MS).run(compareAnswers).catch(() => {});
+  return highest;
+}
+
+/** Asks the nodes that are not in `answered`, and adds the one that answers. */
+function fetchLatestOfOneNode(nodes: NodePool, schedule: Schedule, scope: Scope, answered: Endpoint[]): Promise<Release> {
+  return nodes.call(scope, { roles: RELEASE_ROLES, excluded: answered, refusalCount: Infinity }, async (endpoint, signal) => {
     const { release } = await endpoint.rounds.getRound({ selector: { case: "latest", value: true } }, { signal });
     const round = nodes.chain.genesis.checkRound(Number(release?.round));
     const entry = await schedule.getEntryFrom(endpoint, signal, round).catch((cause: unknown) => {
       throw new VerificationError(`the latest release has no verified epoch: ${getMessage(cause)}`, { cause });
     });
-    return prepareVerifier(nodes.chain, entry, round)(release);
+    const verified = prepareVerifier(nodes.chain, entry, round)(release);
+    answered.push(endpoint);
+    return verified;
   });
 }
 

@@ -2,7 +2,7 @@
 import { Code } from "@connectrpc/connect";
 import { equalBytes } from "@noble/curves/utils.js";
 import type { ScheduleEntry } from "./chain.js";
-import { getBackoffMs, type Scope } from "./deadline.js";
+import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
 import { RefusalError, VerificationError } from "./errors.js";
 import type { NodeStatus } from "./generated/tuvalo/v1/node_pb.js";
@@ -14,6 +14,11 @@ const REFUSAL_COUNT = 3;
 /** Bounds the wait for another call's fetch, which may be stuck on another round. */
 const SHARED_FETCH_TIMEOUT_MS = 1000;
 
+export interface TimedStatus {
+  status: NodeStatus;
+  latencyMs: number;
+}
+
 export class Schedule {
   readonly #entries: ScheduleEntry[] = [];
   /** Lets one call fetch while the many that need the same entry at a key change wait for its result. */
@@ -22,16 +27,29 @@ export class Schedule {
   constructor(private readonly nodes: NodePool) {}
 
   /** Returns the unsigned report of a node of this network that sees current triggers. */
-  fetchStatus(scope: Scope, roles = ALL_ROLES): Promise<NodeStatus> {
-    const { networkId } = this.nodes.chain.genesis;
-    return this.nodes.call(scope, { roles }, async (endpoint, signal) => {
-      const { status } = await endpoint.node.getStatus({}, { signal });
-      if (!status || !equalBytes(status.networkId, networkId)) {
-        throw new VerificationError(`the node does not belong to network ${encodeHex(networkId)}, which the network file defines`);
-      }
-      if (status.problems.length > 0) throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
-      return status;
-    });
+  fetchStatus(scope: Scope, roles = ALL_ROLES): Promise<TimedStatus> {
+    return this.nodes.call(scope, { roles }, (endpoint, signal) => this.#fetchReadyStatus(endpoint, signal));
+  }
+
+  /** Is `fetchStatus`, but asks other nodes only once all gateways have failed or `waitMs` has passed. Only gateways know the cutoff. */
+  async fetchStatusWithCutoff(scope: Scope, waitMs: number): Promise<TimedStatus> {
+    const [gatewayScope, failed] = [new Scope(scope.signal).setTimeout(waitMs), new Set<Endpoint>()];
+    const askGateway = (gateway: Endpoint, signal: AbortSignal) =>
+      this.#fetchReadyStatus(gateway, signal).catch((error: unknown) => {
+        if (failed.add(gateway).size >= this.nodes.chain.getGateways().length) gatewayScope.end(error);
+        throw error;
+      });
+    return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(() => this.fetchStatus(scope));
+  }
+
+  async #fetchReadyStatus(endpoint: Endpoint, signal: AbortSignal): Promise<TimedStatus> {
+    const [{ networkId }, sentAtMs] = [this.nodes.chain.genesis, performance.now()];
+    const { status } = await endpoint.node.getStatus({}, { signal });
+    if (!status || !equalBytes(status.networkId, networkId)) {
+      throw new VerificationError(`the node does not belong to network ${encodeHex(networkId)}, which the network file defines`);
+    }
+    if (status.problems.length > 0) throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
+    return { status, latencyMs: performance.now() - sentAtMs };
   }
 
   #findEntry(round: number): ScheduleEntry | undefined {
@@ -69,7 +87,7 @@ export class Schedule {
   async getEntry(scope: Scope, round: number): Promise<ScheduleEntry> {
     const entry = await this.#fetchEntry(scope, round);
     if (entry) return entry;
-    const status = await this.fetchStatus(scope);
+    const { status } = await this.fetchStatus(scope);
     const lastRound = Number(status.lastScheduledRound);
     const retryAt = new Date(this.nodes.chain.genesis.estimateSchedulingTimeMs(round, lastRound, Number(status.triggeredRound)));
     const advice = `retry at ${retryAt.toISOString()}, or ask the exchange to raise the registry's epochs_ahead`;

@@ -1,6 +1,7 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
 import { ConnectError } from "@connectrpc/connect";
 import { Scope } from "./deadline.js";
+import { createExposureError, deliveries, isExposed } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
@@ -36,6 +37,14 @@ function isTooLarge(error: Error): boolean {
 function hasStoredNothing(error: Error): boolean {
   const isDeclared = error instanceof ConnectError && error.metadata.get("Tuvalo-Nothing-Stored") === "true";
   return isDeclared || isTooLarge(error) || ("code" in error && error.code === "ECONNREFUSED");
+}
+
+function addCopies(submissions: Submission[], count: number): void {
+  for (const submission of submissions) {
+    submission.unansweredCount += count;
+    const delivery = deliveries.get(submission.bid);
+    if (delivery) delivery.sentCopyCount += count;
+  }
 }
 
 function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal): Error {
@@ -124,19 +133,26 @@ export class Submitter {
   }
 
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {
+    // A round may have become due while its bid was waiting.
+    for (const submission of waiting) {
+      if (isExposed(submission.bid) && waiting.delete(submission)) submission.reject(createExposureError(submission.bid));
+    }
     const sent = [...waiting];
+    if (sent.length === 0) return [];
     const startMs = performance.now();
-    for (const submission of sent) submission.unansweredCount++;
+    addCopies(sent, 1);
     const { verdicts, incompleteRounds } = await gateway.bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal }).catch((error: unknown) => {
-      if (hasCause(error, hasStoredNothing)) for (const submission of sent) submission.unansweredCount--;
+      if (hasCause(error, hasStoredNothing)) addCopies(sent, -1);
       throw error;
     });
     this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
     if (verdicts.length !== sent.length) throw new VerificationError(`${verdicts.length} verdicts for ${sent.length} bids`);
     this.#warnOfIncompleteRound(incompleteRounds[0]);
     const checkSigner = (signer: string) => this.nodes.requireCurrentGateway(gateway, signal, signer);
-    const deliverVerdicts = () => sent.map((submission, index) => this.#deliverVerdict(submission, verdicts[index], waiting, checkSigner));
-    await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverVerdicts()));
+    // verifyAnswer may repeat its function, and a refusal must be counted only once.
+    for (const [index, submission] of sent.entries()) this.#deliverRefusal(submission, verdicts[index], waiting);
+    const deliverReceipts = () => sent.map((submission, index) => this.#deliverReceipt(submission, verdicts[index], waiting, checkSigner));
+    await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverReceipts()));
     if (waiting.size > 0) throw new Error("the gateway is overloaded");
     return verdicts;
   }
@@ -150,23 +166,25 @@ export class Submitter {
     );
   }
 
-  async #deliverVerdict(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>, checkSigner: (signer: string) => Promise<void>): Promise<void> {
+  #deliverRefusal(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>): void {
+    if (!waiting.has(submission) || outcome.case !== "refusal") return;
+    submission.unansweredCount--;
+    // An overloaded gateway has not looked for the other copy, so asking again can still settle the outcome.
+    if (submission.unansweredCount > 0 && outcome.value.limit === WireLimit.GATEWAY_LOAD) return;
+    submission.reject(explainRefusal(submission, outcome.value));
+    waiting.delete(submission);
+  }
+
+  async #deliverReceipt(submission: Submission, { outcome }: Verdict, waiting: Set<Submission>, checkSigner: (signer: string) => Promise<void>): Promise<void> {
     const { bid } = submission;
-    if (!waiting.has(submission)) return;
-    if (outcome.case === "refusal") {
-      submission.unansweredCount--;
-      // An overloaded gateway has not looked for the other copy, so asking again can still settle the outcome.
-      if (submission.unansweredCount > 0 && outcome.value.limit === WireLimit.GATEWAY_LOAD) return;
-      submission.reject(explainRefusal(submission, outcome.value));
-    } else {
-      const receipt = outcome.value && decodeReceipt(outcome.value);
-      if (receipt?.bidHash !== bid.hash || receipt.bidId !== bid.id || receipt.trader !== bid.trader || receipt.round !== bid.round || receipt.epoch !== bid.epoch) {
-        throw new VerificationError(`the verdict on bid ${bid.id} has no receipt for that bid`);
-      }
-      await verifyReceipt(this.nodes.chain, receipt);
-      await checkSigner(receipt.gateway);
-      submission.resolve(receipt);
+    if (!waiting.has(submission) || outcome.case === "refusal") return;
+    const receipt = outcome.value && decodeReceipt(outcome.value);
+    if (receipt?.bidHash !== bid.hash || receipt.bidId !== bid.id || receipt.trader !== bid.trader || receipt.round !== bid.round || receipt.epoch !== bid.epoch) {
+      throw new VerificationError(`the verdict on bid ${bid.id} has no receipt for that bid`);
     }
+    await verifyReceipt(this.nodes.chain, receipt);
+    await checkSigner(receipt.gateway);
+    submission.resolve(receipt);
     waiting.delete(submission);
   }
 }

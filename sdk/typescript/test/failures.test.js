@@ -1,12 +1,14 @@
 // The client against in-memory nodes that serve the vectors and fail in chosen ways. No request leaves the process.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import { Chain } from "../dist/chain.js";
-import { BidService, RefusalReason } from "../dist/generated/tuvalo/v1/gateway_pb.js";
+import { BidService, Limit, RefusalReason } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { ReleaseSchema, RosterChangeSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
-import { GetAssignmentResponseSchema, NodeService, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
+import { GetAssignmentResponseSchema, GetStatusResponseSchema, NodeService, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
 import { Genesis } from "../dist/genesis.js";
 import { Client, checkSecrecy, parseBid, TimeoutError, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { computeRosterHash } from "../dist/roster.js";
@@ -16,6 +18,7 @@ const [bids, network, genesis] = ["bid", "network", "genesis"].map(readVectors);
 const bid = await parseBid(decodeHex(bids.valid[0].sealed));
 const releases = network.rounds.map(({ proof }) => convertMessage(ReleaseSchema, proof.release));
 const refuseBids = (reason) => (request) => ({ verdicts: request.bids.map(() => ({ outcome: { case: "refusal", value: { reason } } })) });
+const encodeResponse = (schema, fields) => new Response(toBinary(schema, create(schema, fields)), { headers: { "Content-Type": "application/proto" } });
 const failCall = () => Promise.reject(new ConnectError("lost", Code.Unavailable));
 
 function getAssignment({ round }) {
@@ -232,3 +235,87 @@ for (const [name, clockOffsetMs] of [["correct", 0], ["fast", 3_600_000], ["slow
     }
   });
 }
+
+/** Returns a client whose nodes answer with `status`, and the bids that it sends. The local clock is at the trigger of `localRound`. */
+function createTradingClient(context, localRound, status, behaviours) {
+  const parsed = new Genesis(genesis);
+  const [clock, sentBids] = [{ round: localRound }, []];
+  context.mock.method(Date, "now", () => parsed.getTriggerTimeMs(clock.round));
+  const submitBids = (request) => sentBids.push(...request.bids) && refuseBids(RefusalReason.NOT_ENROLLED)(request);
+  const getStatus = () => ({ status: { networkId: parsed.networkId, ...status } });
+  const client = createClient({ getStatus: [getStatus], getRound: [() => ({ release: releases[0] })], submitBids: [submitBids], ...behaviours });
+  return { client, clock, sentBids };
+}
+
+const lateTrader = await TraderKey.fromSeed(new Uint8Array(32));
+const NOT_SENT = { reason: "too_late", message: /it was not sent/ };
+
+for (const event of ["release", "trigger"]) {
+  test(`a bid is not sent for the first time after its round's ${event}`, async (context) => {
+    const status = { triggeredRound: 5n };
+    const { client, clock, sentBids } = createTradingClient(context, 5, status);
+    const [prepared, unsent, sent] = [await client.prepare(lateTrader, 7), await client.seal(lateTrader, 7, "1"), await client.seal(lateTrader, 7, "2")];
+    await assert.rejects(client.submit(sent), { reason: "not_enrolled" });
+    if (event === "release") await client.getRelease(7);
+    else [clock.round, status.triggeredRound] = [7, 7n];
+    for (const late of [unsent, await prepared.seal("3"), await client.seal(lateTrader, 7, "4")]) {
+      assert.throws(() => checkSecrecy(late), NOT_SENT);
+      await assert.rejects(client.submit(late), NOT_SENT);
+    }
+    await assert.rejects(client.submit(sent), { reason: "not_enrolled" });
+    assert.deepEqual(sentBids, [sent.bytes, sent.bytes]);
+  });
+}
+
+test("a retry is not sent after its round has become due", async (context) => {
+  const passRound = () => {
+    trading.clock.round = 7;
+    throw new ConnectError("starting", Code.Unavailable, { "Tuvalo-Nothing-Stored": "true" });
+  };
+  const trading = createTradingClient(context, 5, { triggeredRound: 5n }, { submitBids: [passRound, refuseBids(RefusalReason.NOT_ENROLLED)] });
+  await assert.rejects(trading.client.submit(await trading.client.seal(lateTrader, 7, "1")), NOT_SENT);
+});
+
+test("a stale trigger does not overrule the local clock", async (context) => {
+  const { client } = createTradingClient(context, 7, { triggeredRound: 5n, triggerAgeMs: BigInt(2 * genesis.period_ms) });
+  assert.equal(await client.findRoundAfter(1), 8);
+  await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
+});
+
+test("a pause of the registry is not remembered as a fast clock", async (context) => {
+  const status = { triggeredRound: 5n };
+  const { client } = createTradingClient(context, 7, status);
+  await client.findRoundAfter(1);
+  status.triggeredRound = 7n;
+  await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
+});
+
+test("findRoundAfter waits for the cutoff of a slow gateway", async () => {
+  const { networkId } = new Genesis(genesis);
+  const fetchStatus = async (url) => {
+    const isGateway = genesis.roster.gateways.some((gateway) => url.startsWith(gateway.url));
+    if (isGateway) await sleep(1000);
+    return encodeResponse(GetStatusResponseSchema, { status: { networkId, triggeredRound: 5n, cutoffRound: isGateway ? 15n : 0n } });
+  };
+  assert.equal(await new Client(genesis, { fetch: fetchStatus }).findRoundAfter(1, { timeoutMs: 60_000 }), 16);
+});
+
+test("the latest release is not that of one stale node", async (context) => {
+  const getRound = [() => ({ release: releases[0] }), () => ({ release: releases[1] })];
+  assert.equal((await createTradingClient(context, 101, {}, { getRound }).client.getRelease("latest")).round, 101);
+});
+
+test("a refusal counts once, although its response is verified again after a roster change", async () => {
+  const otherBid = await parseBid(decodeHex(bids.valid[1].sealed));
+  const [trader, bidId, bidHash] = [otherBid.trader, otherBid.id, otherBid.hash].map((text) => decodeHex(text));
+  const receipt = { round: BigInt(otherBid.round), epoch: BigInt(otherBid.epoch), trader, bidId, bidHash, rosterVersion: 1n };
+  const refusal = { reason: RefusalReason.RATE_LIMITED, limit: Limit.GATEWAY_LOAD };
+  const answerHedge = () => ({ verdicts: [{ outcome: { case: "refusal", value: refusal } }, { outcome: { case: "receipt", value: receipt } }] });
+  const submitBids = ({ bids: sent }) => (sent.length === 2 ? (pairAnswers.shift() ?? refuseBids(RefusalReason.NOT_ENROLLED))({ bids: sent }) : refuseBids(RefusalReason.TOO_LATE)({ bids: sent }));
+  const pairAnswers = [failCall, answerHedge];
+  const client = createClient({ submitBids: [submitBids] });
+  // The first bids fill the request slots, so that the last two share a request.
+  const outcomes = await Promise.all([bid, bid, bid, bid, bid, otherBid].map((sent) => client.submit(sent, { timeoutMs: 60_000 }).catch((error) => error)));
+  assert.equal(pairAnswers.length, 0);
+  assert.ok(outcomes[4] instanceof UnknownOutcomeError, outcomes[4]);
+});

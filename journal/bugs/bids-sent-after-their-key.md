@@ -1,0 +1,32 @@
+# Bids were sent after their key was public
+
+Found by two models that tested the Go and TypeScript clients.
+
+## How it showed
+
+- A bid sealed with the result of `Prepare`, two rounds after the release, passed `CheckSecrecy` and was sent. The public key opened the recorded bytes.
+- For 10 s after a registry pause of 2.5 s, the TypeScript SDK sent bids for rounds whose key it had just fetched.
+- With the gateways cut off from the registry, `bid submit` sent bids for released rounds, and `+2` selected one.
+
+## Cause
+
+The SDKs decided once, when sealing or preparing. They also could not tell a stale trigger from a fast local clock, took the
+first for the second, and ignored the releases that they had verified.
+
+## Fix
+
+- A sealed bid counts its sent copies. While there is none, `CheckSecrecy`, `Submit` and every attempt of a request check its round again.
+- A status has the new field `trigger_age_ms`. The trigger time plus that age gives the network's time, also at a stale node, and `+N` counts from it.
+  A node of the previous version has no such field, and overrules the local clock only while it reports no problem.
+- A verified key makes its round, and all earlier ones, due for good.
+- A local clock that is ahead by less than one period and 3 s is not remembered as fast, because a late trigger looks the same.
+
+## Cost
+
+A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
+for overdue rounds are refused, because their keys can follow at any moment. A bid that was parsed from bytes still counts as a resubmission.
+
+## Tests
+
+`TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
+and their counterparts in the TypeScript SDK's `failures.test.js`.
