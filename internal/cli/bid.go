@@ -95,7 +95,7 @@ func submitBid(s *session, sealed *bid.Sealed, keepsSealed bool) error {
 	}
 	receipt, err := s.client.Submit(s.ctx, sealed)
 	if unknown := (*client.UnknownOutcomeError)(nil); errors.As(err, &unknown) {
-		return fmt.Errorf("%w\nfind out with: tuvalo bid lookup %s --network FILE --key FILE", err, sealed.ID)
+		return fmt.Errorf("%w\nfind out with: %s", err, s.formatLookupCommand(sealed.ID.String()))
 	} else if err != nil {
 		return err
 	}
@@ -104,8 +104,22 @@ func submitBid(s *session, sealed *bid.Sealed, keepsSealed bool) error {
 
 func printReceipt(s *session, receipt receiptOutput) error {
 	triggerTime := s.genesis.GetTriggerTime(receipt.Round)
-	return printResult(s.command, receipt,
+	err := printResult(s.command, receipt,
 		"bid %s is stored for round %d (epoch %d), due at %s", receipt.BidID, receipt.Round, receipt.Epoch, formatTime(triggerTime))
+	if err != nil {
+		return unknownOutcomeError{fmt.Errorf("bid %s is stored for round %d, but its receipt was not written: %w\nget it with: %s",
+			receipt.BidID, receipt.Round, err, s.formatLookupCommand(receipt.BidID.String()))}
+	}
+	return nil
+}
+
+// formatLookupCommand returns the command line that looks up bidID in the session's market.
+func (s *session) formatLookupCommand(bidID string) string {
+	line := "tuvalo bid lookup " + bidID + " --network FILE --key FILE"
+	if s.client.GetChain().IsDefaultMarket() {
+		return line
+	}
+	return line + " --market " + s.command.Flag("market").Value.String()
 }
 
 func newBidSealCommand() *cobra.Command {
@@ -158,17 +172,21 @@ func newBidLookupCommand() *cobra.Command {
 			return err
 		}
 		lookup, err := s.client.LookupBid(s.ctx, s.key, id)
+		subject := fmt.Sprintf("bid %s is not stored", id)
+		if chain := s.client.GetChain(); len(chain.GetLatestRoster().Markets) > 0 {
+			subject += fmt.Sprintf(" in market %q", chain.GetMarketName())
+		}
 		switch {
 		case err != nil:
-			return err
+			return unknownOutcomeError{err}
 		case lookup.Receipt != nil:
 			return printReceipt(s, newReceiptOutput(s.genesis, lookup.Receipt, nil, false))
 		case lookup.ExpiredRound > 0 && lookup.ExpiredRound == lookup.ClosedRound:
-			return fmt.Errorf("bid %s is not stored; rounds up to %d are past their retention or may be incomplete", id, lookup.ExpiredRound)
+			return fmt.Errorf("%s; rounds up to %d are past their retention or may be incomplete", subject, lookup.ExpiredRound)
 		case lookup.ExpiredRound > 0:
-			return fmt.Errorf("bid %s is not stored; this is final if its round is %d to %d, "+
-				"and earlier rounds are past their retention or may be incomplete", id, lookup.ExpiredRound+1, lookup.ClosedRound)
+			return fmt.Errorf("%s; this is final if its round is %d to %d, "+
+				"and earlier rounds are past their retention or may be incomplete", subject, lookup.ExpiredRound+1, lookup.ClosedRound)
 		}
-		return fmt.Errorf("bid %s is not stored; this is final if its round is at most %d", id, lookup.ClosedRound)
+		return fmt.Errorf("%s; this is final if its round is at most %d", subject, lookup.ClosedRound)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -51,15 +52,22 @@ func newBidStreamCommand() *cobra.Command {
 	keepsSealed := addKeepSealedFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "give up on each bid after this time")
 	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout}, func(s *session, _ []string) error {
+		inputContext, endInput := context.WithCancel(s.ctx)
+		defer endInput()
+		answers := &answerWriter{output: command.OutOrStdout(), endInput: endInput}
+		command.SetOut(answers)
 		output := bufferOutput(command)
-		stream := &bidStream{session: s, bidTimeout: *timeout, keepsSealed: *keepsSealed}
-		err := runInOrder(s.ctx, output, maxPendingLines, func(ctx context.Context, start startFunc) error {
+		stream := &bidStream{session: s, bidTimeout: *timeout, keepsSealed: *keepsSealed, answers: answers}
+		err := runInOrder(inputContext, output, maxPendingLines, func(ctx context.Context, start startFunc) error {
 			return readBidLines(newCancellableReader(ctx, command.InOrStdin()), func(line bidLine) error {
 				// Rounds are resolved in order, so that the same +N never selects an earlier round for a later line.
 				round, err := stream.resolveLineRound(ctx, line)
 				return start(func() printFunc { return stream.submitLine(line, round, err) })
 			})
 		})
+		if answers.err != nil {
+			return errors.Join(stream.reportUnwrittenAnswers(), stream.getVerdict())
+		}
 		return errors.Join(ignoreInterrupt(command, err), stream.getVerdict())
 	})
 }
@@ -76,6 +84,9 @@ type bidStream struct {
 
 	// Only the results use these.
 	lineCount, failedCount int
+	answers                *answerWriter
+	// mayHaveStored is set once any line has a receipt or an unknown outcome.
+	mayHaveStored bool
 	// reportedErr is that of the first unknown outcome, or else of the first failure.
 	reportedErr error
 }
@@ -123,9 +134,71 @@ func (s *bidStream) submitLine(line bidLine, round network.Round, err error) pri
 	encoded, encodeErr := json.Marshal(output)
 	return func() error {
 		s.countResult(line.number, err)
+		var pending pendingAnswer
+		if err == nil || errors.As(err, new(*client.UnknownOutcomeError)) {
+			pending = pendingAnswer{lineNumber: line.number, bidID: sealed.ID, round: round, isStored: err == nil}
+			s.mayHaveStored = true
+		}
+		s.answers.addAnswer(pending, len(encoded)+1)
 		_, writeErr := s.command.OutOrStdout().Write(append(encoded, '\n'))
 		return errors.Join(encodeErr, writeErr)
 	}
+}
+
+// answerWriter is the output of "bid stream". After a failed write it ends the input and discards further
+// answers without an error, so that the bids under way still get their verdicts, which it keeps.
+type answerWriter struct {
+	output   io.Writer
+	endInput func()
+	err      error
+	// pending holds the answers about possibly stored bids that are not wholly written.
+	pending                          []pendingAnswer
+	addedByteCount, writtenByteCount int
+}
+
+type pendingAnswer struct {
+	lineNumber int
+	bidID      bid.ID
+	round      network.Round
+	isStored   bool
+	endOffset  int
+}
+
+// addAnswer announces the next size bytes of output. answer is zero for a line that has stored nothing.
+func (w *answerWriter) addAnswer(answer pendingAnswer, size int) {
+	if w.addedByteCount += size; answer.lineNumber > 0 {
+		answer.endOffset = w.addedByteCount
+		w.pending = append(w.pending, answer)
+	}
+}
+
+func (w *answerWriter) Write(data []byte) (int, error) {
+	if w.err == nil {
+		var count int
+		if count, w.err = w.output.Write(data); w.err != nil {
+			w.endInput()
+		}
+		for w.writtenByteCount += count; len(w.pending) > 0 && w.pending[0].endOffset <= w.writtenByteCount; {
+			w.pending = w.pending[1:]
+		}
+	}
+	return len(data), nil
+}
+
+// reportUnwrittenAnswers names on standard error each possibly stored bid whose answer the output lacks.
+func (s *bidStream) reportUnwrittenAnswers() error {
+	for _, answer := range s.answers.pending {
+		verb := "may be"
+		if answer.isStored {
+			verb = "is"
+		}
+		printNote(s.command, "line %d: bid %s %s stored for round %d", answer.lineNumber, answer.bidID, verb, answer.round)
+	}
+	if !s.mayHaveStored {
+		return s.answers.err
+	}
+	return unknownOutcomeError{fmt.Errorf("%w\nof the lines without an answer, only the %d above can be stored; get their receipts with: %s",
+		s.answers.err, len(s.answers.pending), s.formatLookupCommand("BID_ID"))}
 }
 
 func newFailureOutput(lineNumber int, err error) failureOutput {

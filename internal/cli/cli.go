@@ -72,11 +72,16 @@ func Execute(root *cobra.Command) int {
 		return 0
 	}
 	printNote(command, "%s: %v", command.CommandPath(), err)
-	if unknown := (*client.UnknownOutcomeError)(nil); errors.As(err, &unknown) {
+	if errors.As(err, new(*client.UnknownOutcomeError)) || errors.As(err, new(unknownOutcomeError)) {
 		return exitUnknownOutcome
 	}
 	return exitFailure
 }
+
+// unknownOutcomeError gives exitUnknownOutcome to a failure after which the command's subject may have taken effect.
+type unknownOutcomeError struct{ error }
+
+func (e unknownOutcomeError) Unwrap() error { return e.error }
 
 // newGroup returns a command that only has subcommands. Cobra alone would
 // answer a missing or misspelt subcommand with help and exit status 0.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -72,8 +74,22 @@ func (s *session) saveCursor(path string, next network.Round) error {
 }
 
 // advanceCursor syncs the output first: a cursor that outlives the rounds before it would skip them.
-func (s *session) advanceCursor(path string, next network.Round) error {
-	if file, isFile := s.command.OutOrStdout().(interface{ Sync() error }); isFile && path != "" {
+//
+// The reader of a pipe or socket has handled a round only once it reads on. So the stream waits until the round
+// before next has been read, and keeps the cursor at that round, unless isLast says that no other follows.
+func (s *session) advanceCursor(path string, next network.Round, isLast bool) error {
+	if path == "" {
+		return nil
+	}
+	if file, isFile := s.command.OutOrStdout().(*os.File); isFile {
+		hasReader, err := waitUntilRead(s.ctx, file)
+		if err != nil {
+			return ignoreInterrupt(s.command, fmt.Errorf("round %d: %w", next-1, err))
+		} else if hasReader && !isLast {
+			return s.saveCursor(path, next-1)
+		}
+	}
+	if file, isFile := s.command.OutOrStdout().(interface{ Sync() error }); isFile {
 		// A pipe, socket or terminal has nothing to sync, and says so with one of these errors.
 		err := file.Sync()
 		if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.ENOTTY) && !errors.Is(err, errors.ErrUnsupported) {
@@ -81,6 +97,25 @@ func (s *session) advanceCursor(path string, next network.Round) error {
 		}
 	}
 	return s.saveCursor(path, next)
+}
+
+// maxReaderPollInterval bounds the back-off of waitUntilRead. No event reports that a pipe has become empty.
+const maxReaderPollInterval = 5 * time.Millisecond
+
+// waitUntilRead reports whether output is a pipe or a socket, and then waits until it holds no unread byte.
+func waitUntilRead(ctx context.Context, output *os.File) (hasReader bool, err error) {
+	info, err := output.Stat()
+	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return false, err
+	}
+	for interval := 50 * time.Microsecond; ; interval = min(2*interval, maxReaderPollInterval) {
+		if unreadCount, err := countUnreadBytes(output, info.Mode()&fs.ModeSocket != 0); err != nil || unreadCount == 0 {
+			return true, err
+		}
+		if !wakeup.Sleep(ctx, interval) {
+			return true, context.Cause(ctx)
+		}
+	}
 }
 
 // endTornLine ends the last line of an output file if a crash cut it short. The
@@ -111,6 +146,7 @@ func newRoundStreamCommand() *cobra.Command {
 		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
 		Long: "Prints each round with its bids, also empty rounds. The cursor is saved after a round is printed and,\n" +
 			"if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
+			"Into a pipe, the cursor passes a round once the reader has read the next one, so a restart repeats up to two.\n" +
 			"When the credential expires or is revoked, the stream continues with the one that the --key file then holds.",
 	}
 	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
@@ -155,7 +191,9 @@ func newRoundStreamCommand() *cobra.Command {
 			if err := exportRound(s, &opened.OpenedRound); err != nil {
 				return ignoreInterrupt(command, err)
 			}
-			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1); err != nil || isLast() {
+			isLastRound := isLast()
+			// After a signal the cursor may not have moved, and a further round could take it past an unread one.
+			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1, isLastRound); err != nil || isLastRound || s.ctx.Err() != nil {
 				return err
 			}
 		}

@@ -1,0 +1,120 @@
+package cli_test
+
+import (
+	"bufio"
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func newClusterCommand(t *testing.T, cluster *devnet.Cluster, line string) *exec.Cmd {
+	command := exec.CommandContext(devnettest.NewContext(t), "tuvalo", strings.Fields(line+" --network "+devnet.NetworkFileName)...)
+	command.Dir = cluster.Join()
+	return command
+}
+
+func TestStoredBidNeverHasExitStatus1(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Markets: []string{"power"},
+	})
+	unwritable, err := os.Open(os.DevNull)
+	require.NoError(t, err)
+	defer unwritable.Close()
+	// run returns the exit status and the standard error of a command whose output fails.
+	run := func(line, input string) (int, string) {
+		var errorOutput bytes.Buffer
+		command := newClusterCommand(t, cluster, line)
+		command.Stdin, command.Stdout, command.Stderr = strings.NewReader(input), unwritable, &errorOutput
+		require.Error(t, command.Run())
+		return command.ProcessState.ExitCode(), errorOutput.String()
+	}
+	idPattern := regexp.MustCompile(`bid ([0-9a-f]{32}) is stored`)
+
+	status, message := run("bid submit --round +500 --json --key trader.key --timeout 1m", "1250")
+	require.Equal(t, 3, status, message)
+	require.Regexp(t, idPattern, message)
+	lookup := "bid lookup --key trader.key " + idPattern.FindStringSubmatch(message)[1]
+	require.NoError(t, newClusterCommand(t, cluster, lookup).Run())
+	status, message = run(lookup, "")
+	require.Equal(t, 3, status, message)
+
+	status, message = run("bid stream --key trader.key --timeout 1m", strings.Repeat(`{"round": "+500", "payload": "31"}`+"\n", 20))
+	require.Equal(t, 3, status, message)
+	storedIDs := idPattern.FindAllStringSubmatch(message, -1)
+	require.NotEmpty(t, storedIDs, message)
+	for _, match := range storedIDs {
+		require.NoError(t, newClusterCommand(t, cluster, "bid lookup --key trader.key "+match[1]).Run())
+	}
+	status, message = run("bid stream --key trader.key", "nonsense\n")
+	require.Equal(t, 1, status, message)
+
+	status, message = run(lookup+" --market power", "")
+	require.Equal(t, 1, status, message)
+	require.Contains(t, message, `is not stored in market "power"`)
+
+	sealed, err := devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal --round +500 --market power --key trader.key"), "1250")
+	require.NoError(t, err)
+	status, message = run("bid send - --market power --timeout 1m", string(sealed))
+	require.Equal(t, 3, status, message)
+	require.Contains(t, message, "--market power")
+
+	for _, gateway := range cluster.GetNodes(network.RoleGateway) {
+		gateway.Kill()
+	}
+	status, message = run(lookup+" --timeout 300ms", "")
+	require.Equal(t, 3, status, message)
+}
+
+func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: 100 * time.Millisecond,
+	})
+	connection, _ := devnettest.Connect(t, cluster)
+	for name, connect := range map[string]func() (reader, writer *os.File, err error){
+		"pipe": os.Pipe,
+		"socket": func() (reader, writer *os.File, err error) {
+			syscall.ForkLock.RLock()
+			defer syscall.ForkLock.RUnlock()
+			pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+			syscall.CloseOnExec(pair[0])
+			syscall.CloseOnExec(pair[1])
+			return os.NewFile(uintptr(pair[0]), "reader"), os.NewFile(uintptr(pair[1]), "writer"), err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			reader, writer, err := connect()
+			require.NoError(t, err)
+			cursorPath := filepath.Join(t.TempDir(), "cursor.json")
+			stream := newClusterCommand(t, cluster, "round stream --json --key exchange.key --cursor "+cursorPath)
+			stream.Stdout = writer
+			require.NoError(t, stream.Start())
+			require.NoError(t, writer.Close())
+
+			// The reader handles three rounds, and crashes ten rounds after it has read the fourth.
+			lines, unhandledRound := bufio.NewScanner(reader), 0
+			for range 4 {
+				require.True(t, lines.Scan())
+				unhandledRound = readNumber(t, lines.Bytes(), "round")
+			}
+			_, err = connection.GetRelease(devnettest.NewContext(t), network.Round(unhandledRound+10))
+			require.NoError(t, err)
+			require.NoError(t, reader.Close())
+			require.Error(t, stream.Wait())
+			require.Equal(t, unhandledRound, readCursor(t, cursorPath))
+		})
+	}
+}
