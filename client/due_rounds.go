@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -44,6 +45,8 @@ type triggerObservation struct {
 	clockOffset time.Duration
 	// isOffsetApproximate is set if no node gave its trigger's age, so that clockOffset can be wrong by one period.
 	isOffsetApproximate bool
+	// isStale is set if the node may have stopped receiving triggers. Its last one may have been late too.
+	isStale bool
 }
 
 // newTriggerObservation returns what status says about the due rounds. Its query was sent at sentAt.
@@ -53,21 +56,42 @@ func newTriggerObservation(genesis *network.Genesis, status *tuvalov1.NodeStatus
 	if status.TriggerAgeMs != nil && o.round > 0 {
 		age := time.Duration(min(status.GetTriggerAgeMs(), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
 		networkTime := genesis.GetTriggerTime(o.round).Add(age)
+		o.isStale = age > genesis.GetPeriod()+clockTolerance
 		o.round, o.clockOffset = genesis.GetDueRound(networkTime), networkTime.Sub(now)
 		if o.clockOffset < 0 && o.clockOffset > -clockTolerance-now.Sub(sentAt) {
 			o.clockOffset = 0
 		}
 		return o
 	}
+	o.isStale = len(status.GetProblems()) > 0
 	switch local := genesis.GetDueRound(now); {
 	case local < o.round:
 		o.clockOffset, o.isOffsetApproximate = genesis.GetTriggerTime(o.round).Sub(now), true
-	case local > o.round && len(status.GetProblems()) > 0:
-		o.round = local // The node may be stale, and its version does not say.
 	case local > o.round:
 		o.clockOffset, o.isOffsetApproximate = genesis.GetTriggerTime(o.round+1).Sub(now), true
 	}
 	return o
+}
+
+// mergeObservations returns the later of two reports, which is stale only if both are. previous may be nil.
+func mergeObservations(previous, next *triggerObservation) *triggerObservation {
+	if previous == nil {
+		return next
+	}
+	merged := *previous
+	if cmp.Or(cmp.Compare(next.round, previous.round), cmp.Compare(next.clockOffset, previous.clockOffset)) > 0 {
+		merged = *next
+	}
+	merged.isStale = previous.isStale && next.isStale
+	return &merged
+}
+
+// recordObservation keeps o, which it corrects first: stale nodes cannot show that the local clock is fast.
+func (t *triggerTracker) recordObservation(genesis *network.Genesis, o *triggerObservation) {
+	if o.isStale && o.clockOffset < 0 {
+		o.round, o.clockOffset, o.isOffsetApproximate = max(o.round, genesis.GetDueRound(o.receivedAt)), 0, false
+	}
+	t.latest.Store(o)
 }
 
 // recordRelease notes that the key of round is public.

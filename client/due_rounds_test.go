@@ -108,6 +108,14 @@ func TestStaleTriggerDoesNotOverruleTheLocalClock(t *testing.T) {
 		"with its age": func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
 			answer.Status.TriggerAgeMs = new(uint64(time.Since(m.Genesis.GetTriggerTime(7)).Milliseconds()))
 		},
+		"that had arrived late": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			answer.Status.TriggerAgeMs = new(uint64(2000))
+		},
+		"of the gateways alone": func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			if _, isRegistry := m.Genesis.Roster.FindMember(network.RoleRegistry, network.Identity(answer.Status.GetIdentity())); isRegistry {
+				answer.Status.TriggeredRound = uint64(m.Genesis.GetDueRound(time.Now()))
+			}
+		},
 		"without an age": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
 			answer.Status.Problems = []string{"no trigger has been received for 1h"}
 		},

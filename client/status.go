@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,15 +104,20 @@ func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (P
 	var (
 		mutex sync.Mutex
 		// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
-		cutoff      network.Round
-		observation *triggerObservation
-		failed      = map[*endpoint]bool{}
-		startedAt   = time.Now()
+		cutoff, gatewayTrigger network.Round
+		margin                 time.Duration
+		observation            *triggerObservation
+		failed                 = map[*endpoint]bool{}
+		startedAt              = time.Now()
 	)
 	listNodes := func() []*endpoint {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if gateways := c.nodes.listGateways(); observation == nil && len(failed) < len(gateways) && time.Since(startedAt) < cutoffWait {
+		if observation != nil {
+			// The first answer disagrees with the local clock, and all gateways may lag together.
+			return c.nodes.listCandidates(network.RoleRegistry, network.RoleGateway)
+		}
+		if gateways := c.nodes.listGateways(); len(failed) < len(gateways) && time.Since(startedAt) < cutoffWait {
 			return gateways
 		}
 		return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry)
@@ -127,9 +131,10 @@ func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (P
 			failed[node] = true
 			return Progress{}, 0, err
 		}
-		observed := newTriggerObservation(c.genesis, status, sentAt)
-		if observation == nil || cmp.Or(cmp.Compare(observed.round, observation.round), cmp.Compare(observed.clockOffset, observation.clockOffset)) > 0 {
-			observation = observed
+		observation = mergeObservations(observation, newTriggerObservation(c.genesis, status, sentAt))
+		if status.GetCutoffRound() > 0 {
+			gatewayTrigger = max(gatewayTrigger, progress.TriggeredRound)
+			margin = time.Duration(status.GetCutoffMarginMs()) * time.Millisecond
 		}
 		cutoff = max(cutoff, min(network.Round(status.GetCutoffRound()), c.genesis.GetMaxRound()))
 		return progress, progress.TriggeredRound, nil
@@ -137,7 +142,10 @@ func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (P
 	if err != nil {
 		return Progress{}, fmt.Errorf("get the current round: %w", err)
 	}
-	c.triggers.latest.Store(observation)
+	c.triggers.recordObservation(c.genesis, observation)
+	if gatewayTrigger < observation.round && !observation.isOffsetApproximate {
+		cutoff = max(cutoff, c.genesis.GetDueRound(observation.receivedAt.Add(observation.clockOffset+margin)))
+	}
 	progress.CutoffRound = max(cutoff, observation.round, c.triggers.getReleasedRound())
 	return progress, nil
 }

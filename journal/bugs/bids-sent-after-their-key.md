@@ -17,9 +17,12 @@ first for the second, and ignored the releases that they had verified.
 
 - A sealed bid counts its sent copies. While there is none, `CheckSecrecy`, `Submit` and every attempt of a request check its round again.
 - A status has the new field `trigger_age_ms`. The trigger time plus that age gives the network's time, also at a stale node, and `+N` counts from it.
-  A node of the previous version has no such field, and overrules the local clock only while it reports no problem.
+- A node whose trigger is older than one period never shows that the local clock is fast. Nor does a node of the previous version, which has
+  no such field, while it reports a problem. A gateway that is behind the local clock is compared with a registry node.
 - A verified key makes its round, and all earlier ones, due for good.
 - A local clock that is ahead by less than one period and 3 s is not remembered as fast, because a late trigger looks the same.
+
+The first attempt trusted that estimate from any node. In the partition it was two rounds behind the keypers, so `+2` still selected a released round.
 
 ## Cost
 

@@ -74,7 +74,7 @@ export class Client {
     this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
-    this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchStatus(scope));
+    this.#triggers = new TriggerTracker(this.#genesis, async (scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatus(scope)));
   }
 
   getTriggerTime(round: number): Date {
@@ -93,7 +93,7 @@ export class Client {
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
-    const answer = await this.#run(options, (scope) => this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
+    const answer = await this.#run(options, async (scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs)));
     const [{ status }, dueRound] = [answer, this.#triggers.recordStatus(answer)];
     const cutoffRound = offset > 0 ? Math.max(Number(status.cutoffRound), dueRound) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);

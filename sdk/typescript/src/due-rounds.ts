@@ -74,8 +74,11 @@ export class TriggerTracker {
     if (triggerAgeMs !== undefined && round > 0) {
       const networkTimeMs = this.genesis.getTriggerTimeMs(round) + Number(triggerAgeMs);
       const offsetMs = networkTimeMs - Date.now();
-      const isClockCorrect = offsetMs < 0 && -offsetMs < CLOCK_TOLERANCE_MS + latencyMs;
-      this.#latest = { round: this.genesis.getDueRound(networkTimeMs), receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs };
+      // A stale node cannot show that the local clock is fast, because its last trigger may have been late too.
+      const isStale = Number(triggerAgeMs) > this.genesis.periodMs + CLOCK_TOLERANCE_MS;
+      const isClockCorrect = offsetMs < 0 && (isStale || -offsetMs < CLOCK_TOLERANCE_MS + latencyMs);
+      const dueRound = this.genesis.getDueRound(isStale ? Math.max(networkTimeMs, Date.now()) : networkTimeMs);
+      this.#latest = { round: dueRound, receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs };
     } else {
       const untilNextMs = this.genesis.getTriggerTimeMs(round + 1) - Date.now();
       const slownessMs = round === 0 ? 0 : Math.max(untilNextMs - this.genesis.periodMs, 0);

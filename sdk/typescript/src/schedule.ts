@@ -13,6 +13,9 @@ const MAX_CACHED_ENTRIES = 64;
 const REFUSAL_COUNT = 3;
 /** Bounds the wait for another call's fetch, which may be stuck on another round. */
 const SHARED_FETCH_TIMEOUT_MS = 1000;
+const CONFIRMATION_TIMEOUT_MS = 500;
+/** A firewall may hide the registry nodes, so their silence delays only one call in this time. */
+const CONFIRMATION_RETRY_MS = 10_000;
 
 export interface TimedStatus {
   status: NodeStatus;
@@ -23,6 +26,7 @@ export class Schedule {
   readonly #entries: ScheduleEntry[] = [];
   /** Lets one call fetch while the many that need the same entry at a key change wait for its result. */
   #fetching: Promise<unknown> | undefined;
+  #nextConfirmationMs = 0;
 
   constructor(private readonly nodes: NodePool) {}
 
@@ -40,6 +44,22 @@ export class Schedule {
         throw error;
       });
     return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(() => this.fetchStatus(scope));
+  }
+
+  /** Adds a registry node's trigger to an answer that is behind the local clock, because all gateways may lag together. */
+  async confirmTrigger(scope: Scope, answer: TimedStatus): Promise<TimedStatus> {
+    const { status } = answer;
+    const registries = this.nodes.listCandidates(["registries"]);
+    const isBehind = Number(status.triggeredRound) < this.nodes.chain.genesis.getDueRound(Date.now() - answer.latencyMs);
+    if (!isBehind || performance.now() < this.#nextConfirmationMs) return answer;
+    const other = await new Scope(scope.signal)
+      .setTimeout(CONFIRMATION_TIMEOUT_MS)
+      .run((query) => Promise.any(registries.map((registry) => this.#fetchReadyStatus(registry, query.signal))))
+      .catch(() => undefined);
+    scope.signal.throwIfAborted();
+    if (!other) this.#nextConfirmationMs = performance.now() + CONFIRMATION_RETRY_MS;
+    if (!other || other.status.triggeredRound <= status.triggeredRound) return answer;
+    return { ...other, status: { ...status, triggeredRound: other.status.triggeredRound, triggerAgeMs: other.status.triggerAgeMs } };
   }
 
   async #fetchReadyStatus(endpoint: Endpoint, signal: AbortSignal): Promise<TimedStatus> {

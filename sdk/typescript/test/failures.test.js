@@ -277,9 +277,16 @@ test("a retry is not sent after its round has become due", async (context) => {
 });
 
 test("a stale trigger does not overrule the local clock", async (context) => {
-  const { client } = createTradingClient(context, 7, { triggeredRound: 5n, triggerAgeMs: BigInt(2 * genesis.period_ms) });
+  const { client } = createTradingClient(context, 7, { triggeredRound: 2n, triggerAgeMs: BigInt(2 * genesis.period_ms) });
   assert.equal(await client.findRoundAfter(1), 8);
   await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
+});
+
+test("a lagging gateway does not overrule the local clock", async (context) => {
+  const { networkId } = new Genesis(genesis);
+  const getStatus = [5n, 7n].map((triggeredRound) => () => ({ status: { networkId, triggeredRound, triggerAgeMs: 0n } }));
+  const { client } = createTradingClient(context, 7, {}, { getStatus });
+  assert.equal(await client.findRoundAfter(1), 8);
 });
 
 test("a pause of the registry is not remembered as a fast clock", async (context) => {
