@@ -24,6 +24,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -159,13 +160,13 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		return nil, fmt.Errorf("%w: %w", ErrNothingStored, errLagging)
 	}
 	call, outcomes := &request{done: make(chan struct{}), undecidedCount: len(bids)}, make([]Outcome, len(bids))
-	groups := map[flowKey][]*Outcome{}
+	groups, enrolments := map[flowKey][]*Outcome{}, enrolmentCache{}
 	for i, data := range bids {
 		outcome := &outcomes[i]
 		if outcome.request = call; a.parseBid(data, outcome) {
 			key := flowKey{client: client}
 			// Anyone can make up identities, so all that are not enrolled share one flow.
-			if a.Log.IsEnrolled(outcome.Sealed.Trader) {
+			if enrolments.isEnrolled(a.Log, outcome.Sealed.Trader) {
 				key.trader = outcome.Sealed.Trader
 			}
 			groups[key] = append(groups[key], outcome)
@@ -193,7 +194,25 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 		}
 		return nil, err
 	}
+	for i := range outcomes {
+		if outcomes[i].Verdict == bidlog.VerdictUnreadable {
+			return nil, fmt.Errorf("%w: no gateway can read the stored bid with ID %s", bidstore.ErrIncomplete, outcomes[i].Sealed.ID)
+		}
+	}
 	return outcomes, nil
+}
+
+// enrolmentCache gives one answer for each trader. An enrolment that is applied between
+// two of its bids would otherwise send them on different paths, and so reorder them.
+type enrolmentCache map[network.Identity]bool
+
+func (c enrolmentCache) isEnrolled(log *bidlog.Log, trader network.Identity) bool {
+	isEnrolled, isCached := c[trader]
+	if !isCached {
+		isEnrolled = log.IsEnrolled(trader)
+		c[trader] = isEnrolled
+	}
+	return isEnrolled
 }
 
 func (a *Admitter) parseBid(data []byte, outcome *Outcome) (isWellFormed bool) {

@@ -112,9 +112,10 @@ func (a *Admitter) checkBids(outcomes []*Outcome) {
 func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bool) {
 	if !isCurrent {
 		var unknown []*Outcome
+		enrolments := enrolmentCache{}
 		_, lastScheduled := b.Schedule.GetScheduledRange()
 		outcomes = slices.DeleteFunc(outcomes, func(outcome *Outcome) bool {
-			isUnknown := outcome.Sealed.Round > lastScheduled || !b.Log.IsEnrolled(outcome.Sealed.Trader)
+			isUnknown := outcome.Sealed.Round > lastScheduled || !enrolments.isEnrolled(b.Log, outcome.Sealed.Trader)
 			if isUnknown {
 				unknown = append(unknown, outcome)
 			}
@@ -128,7 +129,12 @@ func (b *batch) admitBids(ctx context.Context, outcomes []*Outcome, isCurrent bo
 			return err
 		})
 	}
-	err := b.applyStatuses(outcomes)
+	var err error
+	if isCurrent {
+		err = b.applyStatuses(outcomes)
+	} else {
+		outcomes, err = b.applyStaleStatuses(ctx, outcomes)
+	}
 	if err == nil {
 		err = b.checkSchedule(ctx, outcomes)
 	}
@@ -199,21 +205,47 @@ func getSubmissions(outcomes []*Outcome) []*bidlog.Submission {
 
 // applyStatuses decides the bids that this replica's state decides.
 func (b *batch) applyStatuses(outcomes []*Outcome) error {
-	if len(outcomes) == 0 {
-		return nil
+	statuses, err := b.readStatuses(outcomes)
+	for i, status := range statuses {
+		b.applyStatus(outcomes[i], status)
 	}
-	statuses, err := b.Log.ReadAdmissionStatuses(getSubmissions(outcomes))
+	return err
+}
+
+// applyStaleStatuses is applyStatuses before a catch-up. It takes over the bids of closed rounds,
+// whose IDs may be in use in entries that this replica lacks, and returns the others.
+func (b *batch) applyStaleStatuses(ctx context.Context, outcomes []*Outcome) (others []*Outcome, err error) {
+	statuses, err := b.readStatuses(outcomes)
 	if err != nil {
-		return err
+		return outcomes, err
 	}
-	for i, outcome := range outcomes {
-		if statuses[i].Verdict == bidlog.VerdictAdmissible {
-			outcome.bidsPerSecond = cmp.Or(statuses[i].BidsPerSecond, b.DefaultBidsPerSecond)
+	var late []*Outcome
+	others = outcomes[:0]
+	for i, status := range statuses {
+		if outcome := outcomes[i]; status.Verdict == bidlog.VerdictTooLate || status.Verdict == bidlog.VerdictExpired {
+			late = append(late, outcome)
 		} else {
-			outcome.decideByLog(statuses[i].Verdict)
+			b.applyStatus(outcome, status)
+			others = append(others, outcome)
 		}
 	}
-	return nil
+	b.refuseAfterClose(ctx, late)
+	return others, nil
+}
+
+func (b *batch) readStatuses(outcomes []*Outcome) ([]bidlog.AdmissionStatus, error) {
+	if len(outcomes) == 0 {
+		return nil, nil
+	}
+	return b.Log.ReadAdmissionStatuses(getSubmissions(outcomes))
+}
+
+func (b *batch) applyStatus(outcome *Outcome, status bidlog.AdmissionStatus) {
+	if status.Verdict == bidlog.VerdictAdmissible {
+		outcome.bidsPerSecond = cmp.Or(status.BidsPerSecond, b.DefaultBidsPerSecond)
+	} else {
+		outcome.decideByLog(status.Verdict)
+	}
 }
 
 // checkSchedule refuses the undecided bids whose (round, epoch) is not in the schedule.
@@ -246,9 +278,16 @@ func (b *batch) refuseUnlessStored(ctx context.Context, outcomes []*Outcome, ver
 		if err := b.Log.WaitCurrent(ctx); err != nil {
 			return err
 		}
-		err := b.applyStatuses(outcomes)
-		for _, outcome := range outcomes {
-			if err == nil && outcome.Verdict == 0 {
+		statuses, err := b.readStatuses(outcomes)
+		dependsOnRate := verdict == bidlog.VerdictRateLimited || verdict == bidlog.VerdictRoundShareUsed
+		for i, status := range statuses {
+			outcome, appliedRate := outcomes[i], outcomes[i].bidsPerSecond
+			switch b.applyStatus(outcome, status); {
+			case status.Verdict != bidlog.VerdictAdmissible:
+			case dependsOnRate && outcome.bidsPerSecond > appliedRate:
+				// Admitting the bid now could put it behind later bids of its request, so the caller repeats that.
+				outcome.request.fail(fmt.Errorf("%w: it had yet to learn the new rate of trader %s", errLagging, outcome.Sealed.Trader))
+			default:
 				outcome.decide(verdict, outcome.Explanation)
 			}
 		}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"sync"
@@ -21,24 +22,31 @@ const (
 
 // limiter holds each trader's budgets at this gateway: bids per second, bytes per second and bytes per round.
 //
-// A bid reserves its part while it is in flight and pays only once it has been
-// stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
+// A bid pays at its arrival, so the budgets keep growing while bids wait. It is refunded unless it
+// is stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
 type limiter struct {
-	mutex   sync.Mutex
-	budgets map[network.Identity]*budget
-	// inFlight counts the copies of each bid, which share one reservation.
-	inFlight map[network.Hash]int
+	mutex    sync.Mutex
+	budgets  map[network.Identity]*budget
+	inFlight map[network.Hash]reservation
 	prunedAt time.Time
 }
 
+// reservation is shared by the copies of one bid.
+type reservation struct {
+	copyCount int
+	isStored  bool
+}
+
 type budget struct {
-	bids, bytes                  *rate.Limiter
-	reservedCount, reservedBytes int
-	rounds                       map[network.Round]*roundShare
+	bids, bytes *rate.Limiter
+	// updatedAt is the time of both buckets. It never decreases, or they would earn an interval twice.
+	updatedAt     time.Time
+	reservedCount int
+	rounds        map[network.Round]*roundShare
 }
 
 func newLimiter() *limiter {
-	return &limiter{budgets: map[network.Identity]*budget{}, inFlight: map[network.Hash]int{}}
+	return &limiter{budgets: map[network.Identity]*budget{}, inFlight: map[network.Hash]reservation{}}
 }
 
 // reserveBudgets splits outcomes by whether their traders' budgets allow them, and explains the others: limited
@@ -59,42 +67,48 @@ func (l *limiter) reserveBudgets(
 			current = &budget{rounds: map[network.Round]*roundShare{}}
 			l.budgets[outcome.Sealed.Trader] = current
 		}
-		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid, now)
-		if l.inFlight[outcome.Hash] == 0 {
+		if arrivedAt := cmp.Or(outcome.request.arrivedAt, now); arrivedAt.After(current.updatedAt) {
+			current.updatedAt = arrivedAt
+		}
+		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid)
+		shared := l.inFlight[outcome.Hash]
+		if shared.copyCount == 0 {
 			if share := current.getRoundShare(outcome); !share.hasRoom(outcome, current.getShareWeight(), now) {
 				share.openReserve()
 				outcome.Explanation, excess = share.explainRefusal(outcome, current.getShareWeight()), append(excess, outcome)
 				continue
 			}
-			if limit := current.findExceededLimit(outcome, now); limit != "" {
+			if limit := current.findExceededLimit(outcome); limit != "" {
 				outcome.Explanation = fmt.Sprintf("trader %s exceeds its limit of %s", outcome.Sealed.Trader, limit)
 				limited = append(limited, outcome)
 				continue
 			}
 			current.addReservations(outcome, 1)
+			current.takeTokens(outcome, 1)
 		}
-		l.inFlight[outcome.Hash]++
+		shared.copyCount++
+		l.inFlight[outcome.Hash] = shared
 		reserved = append(reserved, outcome)
 	}
 	return reserved, limited, excess
 }
 
-func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64, now time.Time) {
+func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64) {
 	bytesPerSecond := rate.Limit(float64(bidsPerSecond) * bytesPerBid)
 	if b.bids == nil || b.bids.Burst() != bidsPerSecond {
 		b.bids = rate.NewLimiter(rate.Limit(bidsPerSecond), bidsPerSecond)
 		b.bytes = rate.NewLimiter(bytesPerSecond, bidsPerSecond*bid.MaxSealedSize)
 	} else if b.bytes.Limit() != bytesPerSecond {
-		b.bytes.SetLimitAt(now, bytesPerSecond)
+		b.bytes.SetLimitAt(b.updatedAt, bytesPerSecond)
 	}
 }
 
 // findExceededLimit describes the limit that outcome would exceed, or returns "".
-func (b *budget) findExceededLimit(outcome *Outcome, now time.Time) string {
+func (b *budget) findExceededLimit(outcome *Outcome) string {
 	switch {
-	case b.bids.TokensAt(now) < float64(b.reservedCount+1):
+	case b.bids.TokensAt(b.updatedAt) < 1:
 		return fmt.Sprintf("%d bids per second", b.bids.Burst())
-	case b.bytes.TokensAt(now) < float64(b.reservedBytes+len(outcome.Sealed.Bytes())):
+	case b.bytes.TokensAt(b.updatedAt) < float64(len(outcome.Sealed.Bytes())):
 		return fmt.Sprintf("%.0f bytes per second, which follows from its bid rate and the free disk space", b.bytes.Limit())
 	}
 	return ""
@@ -116,24 +130,33 @@ func (b *budget) getRoundShare(outcome *Outcome) *roundShare {
 
 func (b *budget) addReservations(outcome *Outcome, count int) {
 	b.reservedCount += count
-	b.reservedBytes += count * len(outcome.Sealed.Bytes())
 	b.getRoundShare(outcome).inFlightWeight += count * getWeight(outcome)
 }
 
-// settleBudgets ends the reservations, and charges those of them that were stored as new.
+// takeTokens returns the tokens of a bid if count is -1. A bucket never holds more than its burst.
+func (b *budget) takeTokens(outcome *Outcome, count int) {
+	b.bids.ReserveN(b.updatedAt, count)
+	b.bytes.ReserveN(b.updatedAt, count*len(outcome.Sealed.Bytes()))
+}
+
+// settleBudgets ends the reservations, and refunds those of them that were not stored as new.
 func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough network.Round, now time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, outcome := range stored {
 		current := l.budgets[outcome.Sealed.Trader]
-		current.bids.ReserveN(now, 1)
-		current.bytes.ReserveN(now, len(outcome.Sealed.Bytes()))
+		l.inFlight[outcome.Hash] = reservation{l.inFlight[outcome.Hash].copyCount, true}
 		current.getRoundShare(outcome).chargeBid(outcome, current.getShareWeight(), now)
 	}
 	for _, outcome := range reserved {
-		if l.inFlight[outcome.Hash]--; l.inFlight[outcome.Hash] == 0 {
-			delete(l.inFlight, outcome.Hash)
-			l.budgets[outcome.Sealed.Trader].addReservations(outcome, -1)
+		current, shared := l.budgets[outcome.Sealed.Trader], l.inFlight[outcome.Hash]
+		if shared.copyCount--; shared.copyCount > 0 {
+			l.inFlight[outcome.Hash] = shared
+			continue
+		}
+		delete(l.inFlight, outcome.Hash)
+		if current.addReservations(outcome, -1); !shared.isStored {
+			current.takeTokens(outcome, -1)
 		}
 	}
 	if now.Sub(l.prunedAt) > limiterPruneInterval {

@@ -80,24 +80,36 @@ func (b *batch) getWindowTimeout(outcomes []*Outcome) time.Duration {
 // refuseLate takes over the bids for rounds up to lastLateRound, and returns the others.
 func (b *batch) refuseLate(ctx context.Context, outcomes []*Outcome, lastLateRound network.Round) (timely []*Outcome) {
 	var late []*Outcome
-	var awaitedRound network.Round
 	timely = make([]*Outcome, 0, len(outcomes))
 	for _, outcome := range outcomes {
-		if round := outcome.Sealed.Round; round > lastLateRound {
+		if outcome.Sealed.Round > lastLateRound {
 			timely = append(timely, outcome)
 		} else {
-			late, awaitedRound = append(late, outcome), max(awaitedRound, round)
+			late = append(late, outcome)
 		}
 	}
 	b.settleBudgets(late, nil)
+	b.refuseAfterClose(ctx, late)
+	return timely
+}
+
+// refuseAfterClose takes over bids whose rounds are closed or about to be.
+func (b *batch) refuseAfterClose(ctx context.Context, late []*Outcome) {
 	b.startTask(late, func() error {
+		var awaitedRound network.Round
+		for _, outcome := range late {
+			awaitedRound = max(awaitedRound, outcome.Sealed.Round)
+		}
+		// A bid of a later round may have the same ID.
+		if err := b.Log.WaitCurrent(ctx); err != nil {
+			return err
+		}
 		// An earlier copy of a late bid may be in flight until the close. After it, the state decides them all.
 		if err := b.Log.WaitClosed(ctx, awaitedRound); err != nil {
 			return err
 		}
 		return b.applyStatuses(late)
 	})
-	return timely
 }
 
 // proposeBids takes over outcomes and their charge.

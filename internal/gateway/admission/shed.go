@@ -68,7 +68,7 @@ func (a *Admitter) reviewShedBids(ctx context.Context, outcomes []Outcome, arriv
 		round := shed[i].Sealed.Round
 		isClosed := progress.ExpiredThrough < round && round <= progress.ClosedThrough && status.Verdict != bidlog.VerdictExpired
 		switch {
-		case status.Verdict == bidlog.VerdictDuplicate:
+		case status.Verdict == bidlog.VerdictDuplicate, status.Verdict == bidlog.VerdictUnreadable:
 			shed[i].Verdict = status.Verdict
 		case isClosed && finalVerdictCount < maxFinalVerdicts:
 			// A final verdict ends the retries of a client that has another copy unanswered.

@@ -36,7 +36,7 @@ func (l *Log) FindLocalBids(ctx context.Context, names []bidstore.BidName, minSe
 		if findings, err = store.FindBids(ctx, names); err == nil && findings.Sequence < minSequence {
 			return fmt.Errorf("the history ends at sequence %d, expected at least %d", findings.Sequence, minSequence)
 		}
-		return err
+		return cmp.Or(err, findings.CheckReadable())
 	})
 	return findings, err
 }
@@ -58,6 +58,7 @@ func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
 		for i, record := range found.Records {
 			findings.Records[i] = cmp.Or(record, findings.Records[i])
 		}
+		findings.Unreadable = found.Unreadable
 		findings.Sequence, progress.ExpiredThrough = sequence, max(progress.ExpiredThrough, found.ExpiredThrough)
 		return err
 	})
@@ -68,6 +69,12 @@ func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names [
 ) (bidstore.Findings, error) {
 	for {
 		findings, err := store.FindBids(ctx, names)
+		if len(findings.Unreadable) > 0 && l.peerLookup != nil {
+			// One attempt must do, because the other names wait.
+			if complete, err := l.peerLookup(ctx, names, minSequence); err == nil {
+				return complete, nil
+			}
+		}
 		if !errors.Is(err, bidstore.ErrIncomplete) || l.peerLookup == nil {
 			return findings, err
 		}
@@ -95,7 +102,7 @@ func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID)
 		return Lookup{}, err
 	}
 	findings, progress, err := l.findBids(ctx, []bidstore.BidName{{Trader: trader, ID: id}})
-	if err != nil {
+	if err := cmp.Or(err, findings.CheckReadable()); err != nil {
 		return Lookup{}, err
 	}
 	record := findings.Records[0]
@@ -121,7 +128,9 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	statuses := make([]AdmissionStatus, len(submissions))
 	for i, submission := range submissions {
 		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
-		if submission.absence = (absence{}); findings.Records[i].Round == 0 {
+		if submission.absence = (absence{}); findings.Unreadable[i] != nil {
+			statuses[i] = AdmissionStatus{Verdict: VerdictUnreadable}
+		} else if findings.Records[i].Round == 0 {
 			submission.absence = absence{progress.Format, findings.Sequence}
 		}
 	}

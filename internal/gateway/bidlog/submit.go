@@ -72,7 +72,7 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 		}
 		for i, status := range statuses {
 			// This replica may lag, so only a stored ID decides here.
-			if status.Verdict == VerdictDuplicate || status.Verdict == VerdictIDConflict {
+			if status.Verdict == VerdictDuplicate || status.Verdict == VerdictIDConflict || status.Verdict == VerdictUnreadable {
 				verdicts[indexes[i]] = status.Verdict
 			}
 		}

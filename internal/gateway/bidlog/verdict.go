@@ -36,6 +36,8 @@ const (
 	VerdictLowOnSpace
 	VerdictMarketRetiring
 	VerdictRoundShareUsed
+	// VerdictUnreadable is no refusal: a stored bid has the same ID, and no gateway can read it.
+	VerdictUnreadable
 )
 
 // IsStored reports whether the bid is in the log.

@@ -28,11 +28,21 @@ type Record struct {
 	Hash  network.Hash
 }
 
-// Findings is the result of FindBids. A bid without a record was not appended up to Sequence, or has expired.
+// Findings is the result of FindBids. A bid without a record is unreadable, was not appended up to Sequence, or has expired.
 type Findings struct {
 	Records        []Record
 	Sequence       uint64
 	ExpiredThrough network.Round
+	// Unreadable holds the error for the index of each name whose record could be neither read nor repaired.
+	Unreadable map[int]error
+}
+
+// CheckReadable fails with ErrIncomplete if any record is unreadable.
+func (f Findings) CheckReadable() error {
+	for _, err := range f.Unreadable {
+		return err
+	}
+	return nil
 }
 
 // FindBids returns the record of each name. It fails with ErrIncomplete while the ID index lacks a round.
@@ -44,16 +54,25 @@ func (s *Store) FindBids(ctx context.Context, names []BidName) (Findings, error)
 		return Findings{}, fmt.Errorf("%w: the ID index lacks %d rounds", ErrIncomplete, unindexed.Count())
 	}
 	records := make([]Record, len(names))
+	var unreadable map[int]error
 	for i, name := range names {
 		locations, err := s.ids.Find(idindex.ComputeKey(name.Trader, name.ID))
 		if datadir.IsLost(err) {
 			wakeup.Signal(s.flushDue)
 			err = fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
 		}
+		if err != nil {
+			return Findings{}, err
+		}
 		for ; err == nil && len(locations) > 0 && records[i].Round == 0; locations = locations[1:] {
 			records[i], err = s.readRecord(ctx, name, locations[0])
 		}
-		if err != nil {
+		if errors.Is(err, ErrIncomplete) {
+			if unreadable == nil {
+				unreadable = map[int]error{}
+			}
+			unreadable[i] = err
+		} else if err != nil {
 			return Findings{}, err
 		}
 	}
@@ -61,7 +80,7 @@ func (s *Store) FindBids(ctx context.Context, names []BidName) (Findings, error)
 	if view.generation != generation {
 		return Findings{}, fmt.Errorf("%w: the ID index changed during the lookup", ErrIncomplete)
 	}
-	return Findings{records, sequence, view.ExpiredThrough}, nil
+	return Findings{records, sequence, view.ExpiredThrough, unreadable}, nil
 }
 
 // readRecord returns the zero record unless the retained bid at location has name.
