@@ -207,6 +207,9 @@ func (c *Cluster) loadNode(directory string) (*Node, error) {
 }
 
 func loadOrGenerateKey(path string) (ed25519.PrivateKey, error) {
+	if err := keyfile.RemoveIfEmpty(path); err != nil {
+		return nil, err
+	}
 	key, err := keyfile.Generate(path)
 	if errors.Is(err, fs.ErrExist) {
 		return keyfile.Load(path)

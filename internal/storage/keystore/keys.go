@@ -65,21 +65,33 @@ func (k Keys) Format(state fmt.State, _ rune) {
 // MarshalText keeps the secrets out of structured logs.
 func (k Keys) MarshalText() ([]byte, error) { return fmt.Append(nil, k), nil }
 
-// Generate creates new keys in directory, creating it if necessary. If either
-// key file exists, it changes nothing and the error wraps fs.ErrExist.
+// Generate creates new keys in directory, creating it if necessary. If the identity key exists, it changes
+// nothing and the error wraps fs.ErrExist. That key is written last, so Generate completes an interrupted call.
 func Generate(directory string) (*Keys, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create key directory: %w", err)
 	}
-	keys := new(Keys)
-	rand.Read(keys.DecryptionSeed[:])
-	decryptionPath := filepath.Join(directory, decryptionFileName)
-	if err := keyfile.CreatePEM(decryptionPath, decryptionBlockType, encodeSeed(keys.DecryptionSeed)); err != nil {
+	identityPath, decryptionPath := filepath.Join(directory, IdentityFileName), filepath.Join(directory, decryptionFileName)
+	if err := keyfile.RemoveIfEmpty(identityPath); err != nil {
 		return nil, err
 	}
-	var err error
-	if keys.Identity, err = keyfile.Generate(filepath.Join(directory, IdentityFileName)); err != nil {
-		return nil, errors.Join(err, os.Remove(decryptionPath))
+	if _, err := os.Lstat(identityPath); err == nil {
+		return nil, fmt.Errorf("create key file %s: %w, and a key is never overwritten", identityPath, fs.ErrExist)
+	}
+	if err := keyfile.RemoveIfEmpty(decryptionPath); err != nil {
+		return nil, err
+	}
+	keys := new(Keys)
+	rand.Read(keys.DecryptionSeed[:])
+	err := keyfile.CreatePEM(decryptionPath, decryptionBlockType, encodeSeed(keys.DecryptionSeed))
+	if errors.Is(err, fs.ErrExist) {
+		keys.DecryptionSeed, err = keyfile.LoadPEM(decryptionPath, decryptionBlockType, parseSeed)
+	}
+	if err == nil {
+		keys.Identity, err = keyfile.Generate(identityPath)
+	}
+	if err != nil {
+		return nil, err
 	}
 	// The parent may be searchable but not readable, and then cannot be synced.
 	if err := datadir.SyncDirectory(vfs.Default, filepath.Join(directory, "..")); err != nil && !errors.Is(err, fs.ErrPermission) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -51,4 +52,25 @@ func FuzzKeyFile(f *testing.F) {
 			t.Fatalf("accepted the non-canonical seed %x", contents)
 		}
 	})
+}
+
+func TestGenerateCompletesAnInterruptedCreation(t *testing.T) {
+	for name, interrupt := range map[string]func(identityPath, decryptionPath string) error{
+		"no identity":    func(identityPath, _ string) error { return os.Remove(identityPath) },
+		"empty identity": func(identityPath, _ string) error { return os.Truncate(identityPath, 0) },
+		"empty seed": func(identityPath, decryptionPath string) error {
+			return errors.Join(os.Remove(identityPath), os.Truncate(decryptionPath, 0))
+		},
+	} {
+		directory := t.TempDir()
+		first, err := Generate(directory)
+		require.NoError(t, err)
+		require.NoError(t, interrupt(filepath.Join(directory, IdentityFileName), filepath.Join(directory, decryptionFileName)))
+		second, err := Generate(directory)
+		require.NoError(t, err, name)
+		loaded, err := Load(directory)
+		require.NoError(t, err, name)
+		require.Equal(t, second, loaded, name)
+		require.Equal(t, name != "empty seed", first.DecryptionSeed == second.DecryptionSeed, name)
+	}
 }
