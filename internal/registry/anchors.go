@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,18 +29,19 @@ const (
 	// AnchorSubdirectory holds the latest countersignatures, in the format that datadir.VerifyFiles checks.
 	AnchorSubdirectory   = "anchors"
 	countersignatureFile = AnchorSubdirectory + "/countersignatures"
-	// savedRoundCount countersignatures of each market outlast a restart. They cover the anchors that are not committed
-	// when all nodes lose power. Without a leader those span one cutoff margin: at most 60 rounds of the default period.
-	savedRoundCount = 64
-	// saveSpacing lets the countersignatures of many markets share one write.
-	saveSpacing = 10 * time.Millisecond
+	// A node whose write has taken maxWriteDuration countersigns nothing, which bounds the unsaved countersignatures.
+	maxWriteDuration = anchor.Window
 )
 
-// anchorService countersigns the gateways' bid sets. Like the ticks, it waits for neither Raft nor the disk.
+// anchorService countersigns the gateways' bid sets. Nobody sees a countersignature before it is synced,
+// because a gateway serves an anchor before it commits it. Those that arrive during a write share the next.
+// A full disk is the exception: it can last for hours, and would leave all those rounds unanchored.
 type anchorService struct {
 	*clock
-	// countersigner is guarded by the clock's mutex.
+	// countersigner and unsaved are guarded by the clock's mutex.
 	countersigner *anchor.Countersigner
+	unsaved       []anchor.Countersignature
+	write         node.StallTimer
 	slack         prometheus.Histogram
 	saveDue       chan struct{}
 }
@@ -58,6 +59,7 @@ func registerAnchorService(c *clock) {
 	c.runtime.Mesh.Handle(transport.KindBidSet, s.handleOffer)
 	c.runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, s.serveFetch)
 	c.runtime.Go("countersignature writer", s.runWriter)
+	c.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { s.write.AddProblem(status, "the countersignatures") })
 	c.runtime.Public.Handle(tuvalov1connect.NewAnchorServiceHandler(s, node.HandlerOptions))
 }
 
@@ -79,6 +81,10 @@ func (s *anchorService) countersignOffer(offer proof.SignedBidSet) error {
 	if triggered, _ := s.follower.GetTrigger(); offer.Round <= triggered.GetRound() {
 		return errors.New("the round has been triggered")
 	}
+	isDiskFull := s.runtime.Data.IsFull()
+	if duration := s.write.GetDuration(); duration > maxWriteDuration && !isDiskFull {
+		return fmt.Errorf("the last write has not finished for %s", duration)
+	}
 	entry, err := s.follower.GetEntry(offer.Round)
 	if err != nil {
 		return err
@@ -88,18 +94,29 @@ func (s *anchorService) countersignOffer(offer proof.SignedBidSet) error {
 		if signed, err = s.countersigner.Countersign(chain, entry.Epoch.Roster, offer, now); err == nil {
 			_, upper, _ := s.ticker.BoundTrueTime(entry.Epoch.Roster, now)
 			s.slack.Observe(chain.Genesis.GetTriggerTime(offer.Round).Sub(upper).Seconds())
+			if wakeup.Signal(s.saveDue); !isDiskFull {
+				s.unsaved = append(s.unsaved, signed)
+			}
 		}
 	})
-	if err != nil {
-		return err
+	if err == nil && isDiskFull {
+		s.sendCountersignature(signed)
 	}
-	wakeup.Signal(s.saveDue)
-	// Every gateway assembles the anchor itself, so it has the anchor before the round key, without a commit.
+	return err
+}
+
+// sendCountersignature lets every gateway assemble the anchor itself, so that it has it before the round key, without a commit.
+func (s *anchorService) sendCountersignature(signed anchor.Countersignature) {
 	encoded := anchor.EncodeMessage(signed)
-	for _, gateway := range s.selectMarketOf(offer.Gateway).GetGateways() {
+	for _, gateway := range s.selectMarketOf(signed.Offer.Gateway).GetGateways() {
 		s.runtime.Mesh.Send(gateway.Identity, transport.KindCountersignature, encoded)
 	}
-	return nil
+}
+
+// findSaved requires the clock's mutex.
+func (s *anchorService) findSaved(market *network.Chain, round network.Round) (anchor.Countersignature, bool) {
+	signed, found := s.countersigner.FindCountersignature(market, round)
+	return signed, found && !slices.Contains(s.unsaved, signed)
 }
 
 // selectMarketOf returns the chain for the market of peer. It selects no market unless peer is a gateway.
@@ -126,21 +143,29 @@ func (s *anchorService) loadLatest() error {
 }
 
 func (s *anchorService) runWriter(ctx context.Context) error {
-	for ; ; wakeup.Sleep(ctx, saveSpacing) {
+	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-s.saveDue:
 		}
 		s.mutex.Lock()
-		latest := s.countersigner.ListLatest(savedRoundCount)
+		latest, added := s.countersigner.ListLatest(anchor.SavedRoundCount), s.unsaved
 		s.mutex.Unlock()
 		data, err := proto.Marshal(&peerpb.Countersignatures{Countersignatures: convert.Map(latest, anchor.EncodeMessage)})
 		if err == nil {
-			err = s.runtime.Data.WriteFile(countersignatureFile, data)
+			err = s.write.RunWrite(func() error { return s.runtime.Data.WriteFile(countersignatureFile, data) })
 		}
-		if err != nil {
+		if err != nil && ctx.Err() != nil {
+			return nil // The write has stopped waiting for space.
+		} else if err != nil {
 			return err
+		}
+		s.mutex.Lock()
+		s.unsaved = s.unsaved[len(added):]
+		s.mutex.Unlock()
+		for _, signed := range added {
+			s.sendCountersignature(signed)
 		}
 	}
 }
@@ -158,7 +183,7 @@ func (s *anchorService) serveFetch(_ context.Context, from network.Identity, pay
 	s.useTicker(func(chain *network.Chain, now trigger.Reading) {
 		response.FirstKnownRound = uint64(s.countersigner.GetFirstKnownRound(chain.Genesis, now))
 		for _, round := range request.GetRounds() {
-			if signed, isSigned := s.countersigner.FindCountersignature(market, network.Round(round)); isSigned {
+			if signed, isSigned := s.findSaved(market, network.Round(round)); isSigned {
 				found = append(found, signed)
 			}
 		}
@@ -177,7 +202,7 @@ func (s *anchorService) GetCountersignature(_ context.Context, request *connect.
 		}
 	}
 	s.mutex.Lock()
-	signed, found := s.countersigner.FindCountersignature(chain, network.Round(request.Msg.GetRound()))
+	signed, found := s.findSaved(chain, network.Round(request.Msg.GetRound()))
 	s.mutex.Unlock()
 	response := &tuvalov1.GetCountersignatureResponse{}
 	if found {

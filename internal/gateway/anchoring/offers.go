@@ -68,9 +68,19 @@ func (s *Service) listPendingSets(last network.Round) (sets []proof.BidSet) {
 	return sets
 }
 
+// wouldDisplaceUnstored reports whether the countersignatures of round could push those of an unstored anchor
+// off the registry's disks. One that the registry's memory has lost too holds up no offer.
+func (s *Service) wouldDisplaceUnstored(round network.Round) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.unstored, func(item completedAnchor) bool {
+		return round >= item.Round+anchor.SavedRoundCount && round < item.Round+anchor.RecentRoundCount
+	})
+}
+
 func (s *Service) sendOffer(set proof.BidSet) {
 	chain := s.follower.GetChain()
-	if !anchor.IsVoter(chain, s.runtime.Self) {
+	if !anchor.IsVoter(chain, s.runtime.Self) || s.wouldDisplaceUnstored(set.Round) {
 		return
 	}
 	signed := proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)

@@ -44,11 +44,14 @@ const (
 	// OfferLead by the amount by which the lower bound of the true time may lag.
 	Window = OfferLead + trigger.ClockTolerance
 	// Abstention is how long a node countersigns nothing after its start. Every round that an earlier
-	// process countersigned is due by then, so no signature waits for the disk. The excess allows for clock drift.
+	// process countersigned is due by then, so it does not matter what the disk holds. The excess allows for clock drift.
 	Abstention = Window + Window/10
 	// RecentRoundCount rounds keep their countersignatures: over an hour at one round a second,
 	// and far more than Window at the shortest period.
 	RecentRoundCount = 4096
+	// SavedRoundCount countersignatures of each market outlast a restart. A gateway offers no
+	// round that would displace those of an anchor that it has not stored yet.
+	SavedRoundCount = 64
 )
 
 // ErrRepeated marks the offer of a bid set that the node has already countersigned. Every voter offers each set.
