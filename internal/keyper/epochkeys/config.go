@@ -33,7 +33,7 @@ type Schedule interface {
 
 // Releases is the part of releasedriver.Releaser that a Manager uses.
 type Releases interface {
-	// GetDurableThrough returns a round up to which every release is synced.
+	// GetDurableThrough returns a round up to which every release of the epochs that are not erased is synced.
 	GetDurableThrough() network.Round
 	GetReleasedThrough() network.Round
 	CheckArchived(ctx context.Context, round network.Round) error

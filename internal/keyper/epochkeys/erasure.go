@@ -48,8 +48,8 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 	return nil
 }
 
-// checkCommitteesArchived fails while an erasure of epoch would end a committee
-// whose attestations the gateways still need. Nobody else can make those.
+// checkCommitteesArchived fails while an erasure of epoch would end a committee whose releases
+// this keyper still needs, or whose attestations the gateways do. Nobody else can make those.
 func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
 	first, _ := m.config.Schedule.GetScheduledRange()
 	entry, err := m.config.Schedule.GetEntry(max(first, m.config.Schedule.GetErasure().LastRound+1))
@@ -61,7 +61,7 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 		}
 		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
 		if err = m.config.Releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > deadlineRound {
-			m.config.Log.Warn("voting for an erasure although no gateway has confirmed the old committee's attestations",
+			m.config.Log.Warn("voting for an erasure although the old committee's releases or attestations are not handed over",
 				"last_round", lastRound, "error", err)
 			err = nil
 		}

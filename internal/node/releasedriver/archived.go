@@ -2,11 +2,13 @@ package releasedriver
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -41,16 +43,22 @@ func (r *Releaser) admitArchiveCheck(from network.Identity, payload []byte) (net
 	return round, r.calls.chargeBudget(from, archiveCheckRounds)
 }
 
-// CheckArchived returns nil if a gateway of the default market confirms that it has archived every
-// attestation, up to round, of a threshold of that round's committee.
+// CheckArchived returns nil if nothing up to round depends on that round's committee any more: this node holds every
+// release, and a gateway of the default market confirms that it has archived the attestations of a threshold.
 func (r *Releaser) CheckArchived(ctx context.Context, round network.Round) error {
+	first, _ := r.follower.GetScheduledRange()
+	if missing := roundset.New(first, round).Subtract(r.store.getDurable()); len(missing) > 0 {
+		return fmt.Errorf("this node lacks the releases of %s", missing[0])
+	}
+	// A removed gateway is still a peer, but its keys may be in anyone's hands.
+	gateways := convert.Map(r.follower.GetChain().GetLatestRoster().Gateways, func(member network.Member) network.Identity { return member.Identity })
 	ctx, cancel := context.WithTimeout(ctx, archiveCheckTimeout)
 	defer cancel()
 	request := &peerpb.RoundRangeRequest{FirstRound: uint64(round), Count: 1}
 	return registrysync.CallAny(
 		ctx,
 		r.config.Mesh,
-		slices.DeleteFunc(r.follower.ListPeers(network.RoleGateway), r.isInNamedMarket),
+		gateways,
 		transport.KindCheckArchived,
 		request,
 		registrysync.HedgeDelay,

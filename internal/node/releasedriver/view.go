@@ -54,11 +54,12 @@ func (r *Releaser) publish(keys []release.RoundKey, records []release.Record) {
 // has released every round up to it, but the node may still be fetching some.
 func (r *Releaser) GetReleasedThrough() network.Round { return r.view.Load().releasedThrough }
 
-// GetDurableThrough returns the round up to which every release since the first
-// scheduled round is synced in the round log, or 0.
+// GetDurableThrough returns the round up to which every release since the erased epochs is synced in the round log, or 0.
+// A release of an erased epoch cannot be made again, so its loss must not hold up later erasures.
 func (r *Releaser) GetDurableThrough() network.Round {
 	first, _ := r.follower.GetScheduledRange()
-	if durable := r.store.getDurable(); first > 0 && durable.Contains(first) {
+	first = max(first, r.follower.GetErasure().LastRound+1)
+	if durable := r.store.getDurable(); durable.Contains(first) {
 		return durable.Intersect(roundset.New(first, roundset.MaxRound))[0].Last
 	}
 	return 0
