@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ type committeeOutput struct {
 	KeyperCount      int    `json:"keyper_count"`
 	Threshold        int    `json:"threshold"`
 	SpareKeyperCount int    `json:"spare_keypers"`
-	// IsServing is set for the committee of the current round. The others take over later.
+	// IsServing is set for the committee of the first unreleased round. The others take over later.
 	IsServing bool `json:"serving"`
 }
 
@@ -35,7 +36,23 @@ func (c committeeOutput) String() string {
 	)
 }
 
-// fetchRemovedNodes returns the roster version of the current round's committee, and the
+// findServingRound returns the scheduled round nearest to the trigger, or an earlier one that no node has released.
+func findServingRound(reports []client.NodeReport) (round uint64) {
+	var releasedRound uint64
+	for _, report := range reports {
+		releasedRound = max(releasedRound, report.Status.GetReleasedRound())
+		// Keypers may lie, so none can move the result beyond the trigger.
+		if status := report.Status; status != nil && report.Role != network.RoleKeyper {
+			round = max(round, min(max(status.GetTriggeredRound(), status.GetFirstScheduledRound()), status.GetLastScheduledRound()))
+		}
+	}
+	if releasedRound > 0 && releasedRound < round {
+		return releasedRound + 1
+	}
+	return round
+}
+
+// fetchRemovedNodes returns the roster version of the committee of findServingRound, and the
 // reports of the nodes that the latest roster lacks although they are not retired yet.
 func fetchRemovedNodes(
 	ctx context.Context,
@@ -43,18 +60,12 @@ func fetchRemovedNodes(
 	reports []client.NodeReport,
 ) (servingVersion uint64, removed []client.NodeReport) {
 	servingVersion = s.client.GetChain().GetLatestRoster().Version
-	var round uint64
+	round := findServingRound(reports)
 	var oldestVersions []uint64
 	for _, report := range reports {
 		// Keypers may lie, so they supply no figure of the whole network.
-		if status := report.Status; status != nil && report.Role != network.RoleKeyper {
-			round = max(
-				round,
-				min(max(status.GetTriggeredRound(), status.GetFirstScheduledRound()), status.GetLastScheduledRound()),
-			)
-			if status.OldestRosterVersion != nil {
-				oldestVersions = append(oldestVersions, status.GetOldestRosterVersion())
-			}
+		if status := report.Status; status != nil && report.Role != network.RoleKeyper && status.OldestRosterVersion != nil {
+			oldestVersions = append(oldestVersions, status.GetOldestRosterVersion())
 		}
 	}
 	if servingVersion == 0 || round == 0 {
@@ -67,7 +78,9 @@ func fetchRemovedNodes(
 	}
 	oldestVersion := servingVersion
 	if len(oldestVersions) > 0 {
-		oldestVersion = min(servingVersion, slices.Max(oldestVersions))
+		// The rounds of erased epochs are released, even if only nodes that lag have answered.
+		oldestVersion = min(slices.Max(oldestVersions), s.client.GetChain().GetLatestRoster().Version)
+		servingVersion = max(servingVersion, oldestVersion)
 	}
 	return servingVersion, s.client.GetStatusOfRemovedNodes(ctx, oldestVersion)
 }
@@ -83,12 +96,29 @@ func listCommittees(chain *network.Chain, servingVersion uint64, reports []clien
 		if roster.Threshold == previous.Threshold && slices.Equal(roster.Keypers, previous.Keypers) {
 			continue
 		}
-		committee := committeeOutput{version, len(roster.Keypers), roster.Threshold, -roster.Threshold, version == servingVersion}
-		for _, report := range reports {
-			if _, isMember := roster.FindMember(network.RoleKeyper, report.Member.Identity); isMember && report.Err == nil {
-				committee.SpareKeyperCount++
-			}
-		}
+		isServing := version == servingVersion
+		committee := committeeOutput{version, len(roster.Keypers), roster.Threshold, countSpareKeypers(roster, isServing, reports), isServing}
 		committees, previous = append(committees, committee), *roster
 	}
+}
+
+// countSpareKeypers counts the members that are ready. If none is, the cause is shared, such as a lack of
+// triggers or of keypers. It then counts those that answer, as far as any of them reaches the others.
+func countSpareKeypers(roster *network.Roster, isServing bool, reports []client.NodeReport) int {
+	var answerCount, readyCount int
+	var reportedCounts []int
+	for _, report := range reports {
+		if _, isMember := roster.FindMember(network.RoleKeyper, report.Member.Identity); !isMember || report.Err != nil {
+			continue
+		}
+		if answerCount++; isReady(report.Status) {
+			readyCount++
+		} else if isServing && report.Status.SpareKeyperCount != nil {
+			reportedCounts = append(reportedCounts, int(report.Status.GetSpareKeyperCount()))
+		}
+	}
+	if readyCount == 0 && len(reportedCounts) > 0 {
+		return max(min(answerCount-roster.Threshold, slices.Max(reportedCounts)), -roster.Threshold)
+	}
+	return cmp.Or(readyCount, answerCount) - roster.Threshold
 }

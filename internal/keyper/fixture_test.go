@@ -30,6 +30,7 @@ type fixture struct {
 	t        *testing.T
 	ctx      context.Context
 	keypers  []*testNode
+	gateway  *testNode
 	registry *devnettest.InProcessNode
 	observer *releasedriver.Releaser
 	follower *registrysync.Follower
@@ -55,6 +56,7 @@ func startFixture(t *testing.T, epochDuration time.Duration) *fixture {
 	c.registry.Environment.FS = faultfs.NewCrashFS(1)
 	gateway := cluster.GetNodes(network.RoleGateway)[0]
 	gateway.Environment.FS, gateway.Setup = faultfs.NewCrashFS(1), c.setupObserver
+	c.gateway = &testNode{gateway}
 	cluster.StartNodes()
 	c.waitForRounds(1)
 	return c

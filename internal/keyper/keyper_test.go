@@ -17,6 +17,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -270,4 +271,44 @@ func TestStalledAndAbandonedStreamsBlockAndLeakNothing(t *testing.T) {
 	c.WaitUntil("the streams' end", func() bool {
 		return c.readMetric(target, "tuvalo_round_requests_open") == 0 && c.countGoroutines() < goroutineCount+streamCount/20
 	})
+}
+
+func TestKeyperWithAHungDiskIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := startFixture(t, time.Hour)
+	target, blocked := c.keypers[0], make(chan struct{})
+	unblock := sync.OnceFunc(func() { close(blocked) })
+	defer unblock()
+	target.getDisk().SetHook(func(operation errorfs.Op) error {
+		if faultfs.IsSync(operation) {
+			<-blocked
+		}
+		return nil
+	})
+	listProblems := func() string { return strings.Join(target.Server.Runtime.GetStatus().GetProblems(), "\n") }
+	require.NoError(t, wait.Poll(30*time.Second, wait.NewCheck("a report of the disk", func() bool {
+		return strings.Contains(listProblems(), "a write of the round log has not finished")
+	})))
+	unblock()
+	c.WaitUntil("readiness", func() bool { return listProblems() == "" })
+}
+
+func TestErasureGoesOnAfterAnErasedReleaseIsLostEverywhere(t *testing.T) {
+	t.Parallel()
+	c := startFixture(t, time.Second)
+	first, _ := c.follower.GetScheduledRange()
+	c.WaitUntil("an erasure", func() bool { return c.follower.GetErasure().LastRound > first+10 })
+	_, last := c.follower.GetScheduledRange()
+	nodes := append(c.keypers[:4:4], c.gateway)
+	for _, target := range nodes {
+		target.Stop()
+	}
+	for _, target := range nodes {
+		require.NoError(t, target.getDisk().RemoveAll(target.getDisk().PathJoin(target.Config.DataDirectory, "rounds")))
+		target.Start()
+	}
+	require.NoError(t, wait.Poll(time.Minute, wait.NewCheck("a further erasure", func() bool {
+		return c.follower.GetErasure().LastRound > last
+	})))
+	require.NotZero(t, c.observer.GetStatus().MissingRounds, "round %d is lost", first)
 }

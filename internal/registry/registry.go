@@ -80,15 +80,22 @@ func Setup(runtime *node.Runtime) error {
 		InitialMembers: replicaadmin.ListMembers(runtime.Chain, &runtime.Chain.Genesis.Roster, network.RoleRegistry),
 		Bootstrap:      runtime.Config.Bootstrap,
 		MaxFormat:      replication.CurrentFormat,
+		// An entry that a later leader replaced may contradict what was published, and all of that is imported again.
+		RebuildsFromCommit: true,
+		RetriesOpen:        true,
 	})
 	if err != nil {
 		return err
 	}
 	runtime.OnClose(s.group.Close)
 	// The clock needs no disk, so a node whose writes wait for space still ticks, answers probes and countersigns.
+	// They must wait from before the first task starts.
+	retryContext, stopRetries := context.WithCancel(context.Background())
+	runtime.Data.RetryWhileFull(retryContext)
+	runtime.OnClose(func() error { stopRetries(); return nil })
 	runtime.Go("disk space", func(ctx context.Context) error {
-		runtime.Data.RetryWhileFull(ctx)
 		<-ctx.Done()
+		stopRetries()
 		return nil
 	})
 	horizon.Register(runtime, source, s.group)
@@ -156,6 +163,12 @@ func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
 	}
 	if readState(s.machine, (*schedule.State).IsRestoring) {
 		status.Problems = append(status.Problems, schedule.ErrRestoring.Error())
+	}
+	_, isListed := s.follower.GetChain().GetLatestRoster().FindMember(network.RoleRegistry, s.runtime.Self)
+	if isListed && status.GetRaftState() == "learner" {
+		status.Problems = append(status.Problems, "the replica does not vote yet")
+	} else if isListed && s.group.GetCommitPath().IsLagging {
+		status.Problems = append(status.Problems, "the replica lags behind its leader; check its disk and its links")
 	}
 	if s.runtime.Data.IsFull() {
 		status.Problems = append(status.Problems, "the disk is full; free some bytes or inodes")

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -13,13 +15,8 @@ import (
 
 func TestNodesWithFullDisksKeepTickingAndRejoinWithoutARestart(t *testing.T) {
 	t.Parallel()
-	c, disks := newFixture(t, 3, 4, 10), map[*testNode]*faultfs.FS{}
-	for _, n := range c.registries {
-		n.Config.DataDirectory = n.Config.KeyDirectory + "-data"
-		disk, err := faultfs.NewFS(n.Config.DataDirectory)
-		require.NoError(t, err)
-		n.Environment.FS, disks[n] = disk, disk
-	}
+	c := newFixture(t, 3, 4, 10)
+	disks := c.useFaultyDisks()
 	setDisksFull := func(isFull bool, nodes ...*testNode) {
 		for _, n := range nodes {
 			disks[n].SetDiskFull(isFull)
@@ -54,4 +51,88 @@ func TestNodesWithFullDisksKeepTickingAndRejoinWithoutARestart(t *testing.T) {
 	setDisksFull(false, c.registries...)
 	stopNodes(others[0]) // Every majority now needs the first leader.
 	waitForNewEpoch()
+}
+
+// useFaultyDisks gives each registry node a disk whose faults the test controls.
+func (c *fixture) useFaultyDisks() map[*testNode]*faultfs.FS {
+	disks := map[*testNode]*faultfs.FS{}
+	for _, n := range c.registries {
+		n.Config.DataDirectory = n.Config.KeyDirectory + "-data"
+		disk, err := faultfs.NewFS(n.Config.DataDirectory)
+		require.NoError(c.t, err)
+		n.Environment.FS, disks[n] = disk, disk
+	}
+	return disks
+}
+
+func TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	n := c.registries[0]
+	disk := c.useFaultyDisks()[n]
+	c.startAll()
+	c.waitForSecondEpoch()
+	stopNodes(n)
+	disk.SetDiskFull(true)
+	startNodes(n)
+	c.checkTriggersAndProbes(c.gateways[0])
+	c.WaitUntil("a report of the full disk", func() bool { return n.hasProblem("the disk is full") })
+
+	epoch := c.gateways[0].getLastEntry().Assignment.Epoch
+	disk.SetDiskFull(false)
+	c.waitForEpochAfter(epoch + 1)
+}
+
+// blockSyncs makes every fsync on disk wait until unblock is called, which the test's end does at the latest.
+func blockSyncs(t *testing.T, disk *faultfs.CrashFS) (unblock func()) {
+	blocked := make(chan struct{})
+	unblock = sync.OnceFunc(func() { close(blocked) })
+	t.Cleanup(unblock)
+	disk.SetHook(func(operation errorfs.Op) error {
+		if faultfs.IsSync(operation) {
+			<-blocked
+		}
+		return nil
+	})
+	return unblock
+}
+
+func TestFollowerWithAHungDiskIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, 10)
+	for index, n := range c.registries {
+		n.Environment.FS = faultfs.NewCrashFS(uint64(index))
+	}
+	c.startAll()
+	c.waitForSecondEpoch()
+	var follower *testNode
+	c.WaitUntil("a ready follower", func() bool {
+		index := slices.IndexFunc(c.registries, func(n *testNode) bool {
+			status := n.runtime.GetStatus()
+			return status.GetRaftState() == "follower" && len(status.GetProblems()) == 0
+		})
+		follower = c.registries[max(index, 0)]
+		return index >= 0
+	})
+	unblock := blockSyncs(t, follower.Environment.FS.(*faultfs.CrashFS))
+	c.WaitUntil("a report of the lag", func() bool { return follower.hasProblem("lags behind its leader") })
+	unblock()
+	c.WaitUntil("readiness", func() bool { return len(follower.runtime.GetStatus().GetProblems()) == 0 })
+}
+
+func TestWipedNodeIsNotReadyBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	c.startAll()
+	c.waitForSecondEpoch()
+	for _, n := range slices.Concat(c.registries, c.registries) {
+		wipeNodes(n)
+		startNodes(n)
+		c.WaitUntil("readiness", func() bool {
+			status := n.runtime.GetStatus()
+			isReady := len(status.GetProblems()) == 0
+			require.False(t, isReady && status.GetRaftState() == "learner", "a learner is ready")
+			return isReady
+		})
+	}
 }

@@ -76,6 +76,9 @@ type Config struct {
 	IsReproducible func(command []byte) bool
 	// RebuildsFromCommit makes Rebuild drop the entries that this replica does not know to be committed.
 	RebuildsFromCommit bool
+	// RetriesOpen leaves a second attempt to Run if Open cannot open the files, which takes writes.
+	// So a node starts on a full disk, if its writes wait for space from then on.
+	RetriesOpen bool
 	// IsBackground reports whether command is left out of the traffic that leadership follows. It may be nil.
 	IsBackground func(command []byte) bool
 	// History is nil if Machine keeps everything in the state database.
@@ -119,6 +122,8 @@ type Group struct {
 	repairer *repairer
 	// openDamage is what Open has found, for Run to repair.
 	openDamage error
+	// isOpenPending is set if Run has to open the files.
+	isOpenPending bool
 
 	assembler lockedAssembler
 	inbox     chan envelope
@@ -183,6 +188,9 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 	g.oldVersionWarning.Interval = time.Minute
 	if err := g.store.openAndLoad(maxCheckedFileSize); isDamage(err) {
 		g.openDamage = err
+	} else if err != nil && config.RetriesOpen {
+		g.log.Warn("cannot open the replica's files yet", "error", errors.Join(err, g.store.closeFiles()))
+		g.isOpenPending = true
 	} else if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s replica: %w", config.Name, err), g.Close())
 	}
@@ -204,6 +212,12 @@ func openWithLimits(config Config, limits limits) (*Group, error) {
 // returns an error if a write, an fsync or the state machine fails. Call it once.
 func (g *Group) Run(ctx context.Context) error {
 	defer close(g.stopped)
+	if g.isOpenPending {
+		// The loop handles any error like one of a running replica.
+		if g.openDamage = g.store.openAndLoad(maxCheckedFileSize); ctx.Err() != nil {
+			return nil
+		}
+	}
 	for {
 		err := g.openDamage
 		if g.openDamage = nil; err == nil {

@@ -40,6 +40,7 @@ func (r *Releaser) fillStatus(target *tuvalov1.NodeStatus) {
 			target.Problems = append(target.Problems, fmt.Sprintf("%d keypers are reachable, threshold %d", status.LiveKeypers, status.Committee.Threshold))
 		}
 	}
+	r.writer.timer.AddProblem(target, "the round log")
 	if status.LagRounds > 1+uint64(maxReadyLag/r.config.Chain.Genesis.GetPeriod()) {
 		target.Problems = append(target.Problems, fmt.Sprintf("%d triggered rounds are not released", status.LagRounds))
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -20,6 +21,7 @@ type writer struct {
 	log                *slog.Logger
 	metrics            *metrics
 	getReleasedThrough func() network.Round
+	timer              node.StallTimer
 
 	// isDeferring is true if the last pass left releases unsaved.
 	isDeferring bool
@@ -42,11 +44,13 @@ func (w *writer) run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		releasedThrough := w.getReleasedThrough()
-		if err := w.saveRecords(ctx.Err() == nil && w.attester.key != nil && !w.store.isClockUnavailable.Load()); err != nil {
-			return err
-		}
-		w.queueLateAttestations()
-		if err := w.store.saveShares(releasedThrough); err != nil {
+		if err := w.timer.RunWrite(func() error {
+			if err := w.saveRecords(ctx.Err() == nil && w.attester.key != nil && !w.store.isClockUnavailable.Load()); err != nil {
+				return err
+			}
+			w.queueLateAttestations()
+			return w.store.saveShares(releasedThrough)
+		}); err != nil {
 			return err
 		}
 	}
