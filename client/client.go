@@ -51,8 +51,12 @@ type Options struct {
 	// AcceptIncomplete returns rounds that may lack acknowledged bids, with
 	// proof.BidRoot.MayBeIncomplete set, instead of failing with ErrIncomplete.
 	AcceptIncomplete bool
-	// Openers add their cores to the opening of rounds. See LoadOpeners.
+	// Openers add their cores to the opening of rounds, and are trusted as with TrustGatewayKeys. See LoadOpeners.
 	Openers []Opener
+	// TrustGatewayKeys adds the gateways' cores to the opening of rounds. It is off by default, because a gateway that
+	// colludes with a trader can then choose between two payloads of that trader's bid after the round key is public.
+	// Set it if the client has too few cores and the gateways are trusted. See journal/bugs/two-outcomes-of-a-bid.md.
+	TrustGatewayKeys bool
 	// Logger gets a warning if a round is overdue, if an opener fails or lies, or if a bid is stored
 	// in a round that is marked as incomplete. The default is slog.Default.
 	Logger *slog.Logger

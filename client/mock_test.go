@@ -93,7 +93,8 @@ func startMockNetworkAt(t *testing.T, genesisTime time.Time, fault mockFault, fa
 	m.trader = m.DeriveKey("trader")
 	m.sealBids(t)
 	var err error
-	if m.client, err = client.New(m.Genesis, client.Options{}); err != nil {
+	// Only a client that asks the gateways for keys meets the faults of GetBidKeys.
+	if m.client, err = client.New(m.Genesis, client.Options{TrustGatewayKeys: true}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(m.client.Close)

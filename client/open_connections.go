@@ -69,7 +69,7 @@ func (c *Client) maintainKeyConnections(ctx context.Context) {
 		wakeup.Wait(ctx, c.distances.allKnown, keyConnectionInterval)
 		var probes sync.WaitGroup
 		for _, gateway := range c.nodes.getMembers(network.RoleGateway) {
-			if c.distances.getDistance(gateway) == 0 {
+			if !c.options.TrustGatewayKeys || c.distances.getDistance(gateway) == 0 {
 				c.keyConnections.rotations.Delete(gateway.member)
 				continue
 			}

@@ -73,7 +73,7 @@ func TestKeysOfADistantGatewayFitTheInitialCongestionWindows(t *testing.T) {
 	gateway.status = &tuvalov1.NodeStatus{Identity: member.Identity[:], NetworkId: n.Chain.ID[:]}
 	server.Start()
 	defer server.Close()
-	c, err := New(n.Genesis, Options{})
+	c, err := New(n.Genesis, Options{TrustGatewayKeys: true})
 	require.NoError(t, err)
 	defer c.Close()
 	exchange, err := c.NewExchange(n.ExchangeKey)

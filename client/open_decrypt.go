@@ -39,6 +39,11 @@ func newDecryptedBids(table *bidTable) *decryptedBids {
 	return d
 }
 
+// getWorker returns the worker that supplied the key of the bid at index.
+func (d *decryptedBids) getWorker(index uint32) int {
+	return int(d.keys[d.bids[index].keySource].worker)
+}
+
 // decryptBid reports whether key is that of the bid at index.
 func (d *decryptedBids) decryptBid(index uint32, key bid.Key, decrypter *bid.Decrypter) bool {
 	payload, err := decrypter.Decrypt(d.getBuffer(index), key)
@@ -109,7 +114,7 @@ func (d *decryptedBids) decideFailedBids(ctx context.Context, pool *keypool.Pool
 	lyingWorkers = map[int]bool{}
 	for _, index := range failedIndexes {
 		if d.keys[index].isDecrypted {
-			lyingWorkers[int(d.keys[d.bids[index].keySource].worker)] = true
+			lyingWorkers[d.getWorker(index)] = true
 		}
 	}
 	return lyingWorkers, nil

@@ -73,7 +73,7 @@ type keyAnswer struct {
 
 func newDeriver(o *opening) *deriver {
 	d := &deriver{opening: o, workers: o.listKeyWorkers()}
-	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.gateways)}
+	config := scheduler.Config{MaxRequestCount: maxKeyRequests, RotatingCount: len(o.listKeyGateways())}
 	for _, worker := range d.workers {
 		config.Profiles = append(config.Profiles, worker.profile)
 	}
@@ -143,11 +143,16 @@ func (d *deriver) startDecryptions(ctx context.Context, bids *decryptedBids) {
 
 func (d *deriver) handleError(worker int, err error) error {
 	o, name := d.opening, d.workers[worker].name
-	if worker < len(o.gateways) {
+	if worker < len(o.listKeyGateways()) {
 		return o.fetcher.handleError(worker, err)
 	}
 	o.exchange.logWarning("an opener has failed, and other workers take its share", name, "opener", name, "error", err)
 	return nil
+}
+
+// listUndecidedBids returns those of failedIndexes whose key is not final.
+func (d *deriver) listUndecidedBids(bids *decryptedBids, failedIndexes []uint32) []uint32 {
+	return slices.DeleteFunc(failedIndexes, func(index uint32) bool { return d.workers[bids.getWorker(index)].isFinal })
 }
 
 func (d *deriver) suspendWorker(index int) {

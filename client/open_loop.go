@@ -42,7 +42,8 @@ func newConflictError(format string, values ...any) error {
 //
 //  1. Every gateway reports the round's size, bid set, key, anchor and release (open_watch.go, open_verify.go).
 //  2. The sealed bids are fetched in parts as they are reported (open_fetch.go).
-//  3. Their keys are requested in parts, which wait at the workers for the round key (open_keys.go).
+//  3. Their keys are requested in parts, which wait at the workers for the round key. By default
+//     the only worker is the client itself (open_keys.go, open_workers.go).
 //  4. Each key decrypts its bids, and the client itself decides on those that fail (open_decrypt.go).
 //
 // One goroutine owns the state. The others perform I/O or computation, and send it events.
@@ -233,7 +234,7 @@ func (o *opening) finishDecryption(ctx context.Context) {
 		}
 	}
 	o.deriver.smallDecryptions.Wait()
-	failed := o.bids.decryptRemainingBids()
+	failed := o.deriver.listUndecidedBids(o.bids, o.bids.decryptRemainingBids())
 	// A trader can cause many second checks, so they do not go before the next round's keys.
 	priority := keypool.NewPriority(o.target.Round, false, len(failed), time.Now())
 	lyingWorkers, err := o.bids.decideFailedBids(ctx, o.exchange.keyPool, priority, o.roundKey.Get().Opener, failed)

@@ -68,9 +68,15 @@ func (l logLines) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// connectExchange trusts the gateways' keys, as the mock's own client does.
 func (m *mockNetwork) connectExchange(t *testing.T, openers ...client.Opener) (*client.Exchange, logLines) {
+	return m.connectExchangeWith(t, client.Options{Openers: openers, TrustGatewayKeys: true})
+}
+
+func (m *mockNetwork) connectExchangeWith(t *testing.T, options client.Options) (*client.Exchange, logLines) {
 	lines := make(logLines, 16)
-	connection, err := client.New(m.Genesis, client.Options{Openers: openers, Logger: slog.New(slog.NewTextHandler(lines, nil))})
+	options.Logger = slog.New(slog.NewTextHandler(lines, nil))
+	connection, err := client.New(m.Genesis, options)
 	require.NoError(t, err)
 	t.Cleanup(connection.Close)
 	exchange, err := connection.NewExchange(m.ExchangeKey)

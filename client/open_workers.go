@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/scheduler"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel"
@@ -26,6 +27,8 @@ const (
 type keyWorker struct {
 	name    string
 	profile *scheduler.Profile
+	// isFinal is set if a bid that the worker's key does not decrypt is invalid, without a second pairing.
+	isFinal bool
 	// deriveKeys waits for the round key and returns the concatenated keys of part.
 	// roundContext lasts as long as the opening, and ctx as long as the request.
 	deriveKeys func(roundContext, ctx context.Context, part keyPart, sequence uint32) ([]byte, error)
@@ -43,13 +46,23 @@ func (e *Exchange) getProfile(key profileKey, initialSpeed float64) *scheduler.P
 	return profile.(*scheduler.Profile)
 }
 
-// listKeyWorkers returns the gateways, then the openers, then the client itself.
+// listKeyGateways returns the gateways that may be asked for bid keys. AES-GCM does not commit to its
+// key, so a key that decrypts a bid is not thereby its true one, and whoever supplies it is trusted.
+func (o *opening) listKeyGateways() []*endpoint {
+	if !o.exchange.client.options.TrustGatewayKeys {
+		return nil
+	}
+	return o.gateways
+}
+
+// listKeyWorkers returns the key gateways, then the openers, then the client itself.
 func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	getProfile := func(url string, speed int) *scheduler.Profile {
 		return o.exchange.getProfile(profileKey{url, false, o.isLive}, float64(speed))
 	}
-	distances := convert.Map(o.gateways, o.exchange.client.distances.getDistance)
-	for index, gateway := range o.gateways {
+	gateways := o.listKeyGateways()
+	distances := convert.Map(gateways, o.exchange.client.distances.getDistance)
+	for index, gateway := range gateways {
 		deriveKeys := func(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
 			request := func(ctx context.Context, connection *endpoint, indexes []uint32) ([]byte, error) {
 				return o.deriveAtGateway(ctx, connection, indexes, sequence)
@@ -62,11 +75,22 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 		// All gateways get the round key at about the same time, and the delay counts from the nearest one's copy.
 		profile := getProfile(gateway.member.URL, initialRemoteSpeed)
 		profile.SetMinDelay((distances[index] - slices.Min(distances)) / 2)
-		workers = append(workers, keyWorker{gateway.member.Name, profile, deriveKeys})
+		workers = append(workers, keyWorker{name: gateway.member.Name, profile: profile, deriveKeys: deriveKeys})
 	}
 	for _, opener := range o.exchange.openers {
 		session := &openerSession{opening: o, endpoint: opener}
-		workers = append(workers, keyWorker{opener.member.URL, getProfile(opener.member.URL, initialRemoteSpeed), session.deriveKeys})
+		profile := getProfile(opener.member.URL, initialRemoteSpeed)
+		workers = append(workers, keyWorker{name: opener.member.URL, profile: profile, deriveKeys: session.deriveKeys})
+	}
+	speed := kernelCoreSpeed
+	if len(kernel.Supported) == 0 {
+		speed = portableCoreSpeed
+	}
+	local := keyWorker{name: "this client", profile: getProfile("", speed*keypool.CountClientThreads()), deriveKeys: o.deriveLocally}
+	if len(gateways) == 0 {
+		// No other worker is left if all openers fail.
+		local.isFinal, local.deriveKeys = true, o.deriveFinalKeys
+		return append(workers, local)
 	}
 	// The program's cores are worth taking for a live round's latency. In a replay, or if they
 	// have to keep up with the answers of openers, they are only a last resort.
@@ -74,11 +98,7 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	if (!o.isLive || len(o.exchange.openers) > 0) && slices.ContainsFunc(workers, isAvailable) {
 		return workers
 	}
-	speed := kernelCoreSpeed
-	if len(kernel.Supported) == 0 {
-		speed = portableCoreSpeed
-	}
-	return append(workers, keyWorker{"this client", getProfile("", speed*keypool.CountClientThreads()), o.deriveLocally})
+	return append(workers, local)
 }
 
 // ReserveCores raises GOMAXPROCS above the number of cores, so that the client can compute bid keys on all of
@@ -114,6 +134,27 @@ func (o *opening) deriveAtGateway(ctx context.Context, gateway *endpoint, bidInd
 func (o *opening) deriveLocally(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
 	priority := keypool.NewPriority(o.target.Round, o.isUrgent(), len(part.indexes), time.Now()).WithSequence(sequence)
 	return o.exchange.keyPool.DeriveKeys(ctx, priority, part.encodeEncapsulations(), o.roundKey.WaitOpener)
+}
+
+// deriveFinalKeys costs one pairing per key source even if the bids are wrongly sealed, so no trader can double the client's work.
+func (o *opening) deriveFinalKeys(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
+	bids := make([]*bid.Sealed, len(part.indexes))
+	for position := range bids {
+		id := part.held.getEncapsulation(uint32(position))
+		bids[position] = &bid.Sealed{Round: o.target.Round, Epoch: o.target.Epoch, Trader: id.trader, Point: id.point}
+	}
+	opener, err := o.roundKey.WaitOpener(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// OpenRounds yields in order, so the later rounds of a backlog must not take the cores from the oldest.
+	priority := keypool.NewPriority(o.target.Round, o.isUrgent() && o.throttle.isOldest(), len(bids), o.triggerTime)
+	keys, err := o.exchange.keyPool.DeriveFinalKeys(ctx, priority.WithSequence(sequence), opener, bids)
+	concatenated := make([]byte, 0, len(keys)*keypool.KeySize)
+	for _, key := range keys {
+		concatenated = append(concatenated, key[:]...)
+	}
+	return concatenated, err
 }
 
 // openerSession is one opener's part in one round.

@@ -13,6 +13,7 @@ import (
 
 // RecomputeRound opens every bid again, from the round key alone, and corrects Bids. It returns the indexes
 // of those that have changed, in ascending order. It costs up to one pairing per bid, on all local cores.
+// It can change something only with Options.Openers or Options.TrustGatewayKeys.
 //
 // No gateway or opener can change or invalidate a correctly sealed bid. But a trader can craft a bid that
 // decrypts under two keys, and a colluding gateway or opener can choose between them once it has seen the round

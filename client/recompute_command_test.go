@@ -32,8 +32,9 @@ func TestRecomputeFlagExposesAWronglySealedBid(t *testing.T) {
 		return string(output)
 	}
 	for _, line := range []string{"round open 2", "round stream --from 2 --count 1", "round stream --from 2 --count 1 --early"} {
-		require.Contains(t, runCommand(line), `"status":"ok"`)
-		output := runCommand(line + " --recompute")
+		require.Contains(t, runCommand(line), `"status":"invalid","payload":""`)
+		require.Contains(t, runCommand(line+" --trust-gateway-keys"), `"status":"ok"`)
+		output := runCommand(line + " --trust-gateway-keys --recompute")
 		require.Contains(t, output, `"status":"invalid","payload":""`)
 		require.Contains(t, output, "had opened bid "+m.bids[0].opened.ID.String())
 	}

@@ -10,6 +10,8 @@ import (
 	"log"
 	"os"
 	"os/signal"
+
+	"github.com/tuvalo-exchange/tuvalo/client"
 )
 
 type settings struct {
@@ -27,6 +29,7 @@ func main() {
 	flag.Uint64Var(&settings.supply, "supply", 100, "the units that each round sells")
 	flag.Uint64Var(&settings.reservePrice, "reserve", 100, "the reserve price in cents")
 	flag.Parse()
+	client.ReserveCores()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 	if err := settleRounds(ctx, settings, os.Stdout); ctx.Err() == nil {

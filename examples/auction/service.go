@@ -110,9 +110,6 @@ func (s *service) saveCursor(next network.Round) error {
 
 // settleRound saves the round's evidence and audits it. The sale is computed from the audited
 // bids, so anyone who has the file and network.json arrives at the same one.
-//
-// The audit opens every bid from the round key alone. opened.Bids relies on keys from the gateways, one of which
-// could make a colluding trader's bid win or lose. A service that saves no evidence calls opened.RecomputeRound.
 func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, output io.Writer) error {
 	round := opened.Release.Round
 	subdirectory := fmt.Sprintf("%010d", round-round%roundsPerDirectory)

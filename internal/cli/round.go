@@ -204,9 +204,9 @@ func attachOpening(command *cobra.Command, use func(*session, *client.OpenedRoun
 
 // addRecomputeFlag adds --recompute. The result corrects one round, if the flag is set.
 func addRecomputeFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
-	isSet := command.Flags().Bool("recompute", false, "open every bid again on this machine, so that no gateway or opener is trusted")
+	isSet := command.Flags().Bool("recompute", false, "with --openers or --trust-gateway-keys, open every bid again on this machine")
 	return func(s *session, opened *client.OpenedRound) error {
-		if !*isSet {
+		if !*isSet || !s.hasRemoteWorkers {
 			return nil
 		}
 		changedIndexes, err := opened.RecomputeRound(s.ctx)

@@ -132,7 +132,7 @@ func (load workload) startNetwork(b *testing.B) (gateways []*mockWorker, flags [
 		list.Openers = append(list.Openers, m.startOpener(b, server))
 	}
 	directory := b.TempDir()
-	flags = []string{"--key", filepath.Join(directory, "exchange.key")}
+	flags = []string{"--key", filepath.Join(directory, "exchange.key"), "--trust-gateway-keys"}
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(m.ExchangeKey)
 	require.NoError(b, errors.Join(err, keyfile.CreatePEM(flags[1], "PRIVATE KEY", encodedKey)))
 	for name, value := range map[string]any{"network": m.Genesis, "openers": list} {

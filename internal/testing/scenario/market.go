@@ -14,7 +14,8 @@ import (
 // connectMarket returns the recorder of the market that has this display name.
 func connectMarket(ctx context.Context, options *Options, name string) (r *recorder, err error) {
 	r = &recorder{genesis: options.Genesis, market: name, http: newHTTPClient()}
-	if r.client, err = client.Connect(ctx, r.genesis, client.Options{Market: name, Openers: options.Openers}); err != nil {
+	clientOptions := client.Options{Market: name, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys}
+	if r.client, err = client.Connect(ctx, r.genesis, clientOptions); err != nil {
 		return nil, err
 	}
 	if r.exchange, err = r.client.NewExchange(options.ExchangeKey); err != nil {
