@@ -16,6 +16,8 @@ import (
 //   - No change leaves fewer than a majority of the voters active.
 //   - A working voter is removed only after every desired voter has been promoted.
 //   - A voter that has its data is removed only once a majority of the others holds the history.
+//   - No change lowers the quorum below a majority of the desired voters, and a rebuilt group reaches that quorum
+//     before it accepts commands. A Raft ID that no node has any longer therefore stays a voter if necessary.
 type membershipPlanner struct {
 	current *peerpb.ReplicationMembership
 	desired []Member
@@ -45,7 +47,7 @@ type memberState struct {
 // planChange returns the next change, or nil. A leader never removes itself: if it is the only voter
 // left to remove, isLeaderObsolete asks it to transfer its leadership.
 func (p *membershipPlanner) planChange() (change *raftpb.ConfChange, isLeaderObsolete bool) {
-	if change := cmp.Or(p.planLearnerRemoval(), p.planLearnerAddition(), p.planPromotion()); change != nil {
+	if change := cmp.Or(p.planLearnerRemoval(), p.planLearnerAddition(), p.planPromotion(), p.planPlaceholder()); change != nil {
 		return change, false
 	}
 	return p.planVoterRemoval()
@@ -79,7 +81,7 @@ func (p *membershipPlanner) planPromotion() *raftpb.ConfChange {
 		// The old Raft ID stays until now, so that the quorum does not shrink for
 		// the length of a snapshot transfer.
 		for _, voter := range listVoters(p.current) {
-			if getIdentity(voter) == getIdentity(learner) {
+			if getIdentity(voter) == getIdentity(learner) && p.mayRemoveVoter() {
 				return p.newSafeChange(raftpb.ConfChangeRemoveNode, voter)
 			}
 		}
@@ -88,8 +90,38 @@ func (p *membershipPlanner) planPromotion() *raftpb.ConfChange {
 	return nil
 }
 
+func getQuorum(voterCount int) int { return voterCount/2 + 1 }
+
+func (p *membershipPlanner) getDesiredQuorum() int {
+	return getQuorum(len(slices.DeleteFunc(slices.Clone(p.desired), func(member Member) bool { return member.NonVoting })))
+}
+
+// mayRemoveVoter reports whether one voter fewer keeps the quorum, or at least the desired one.
+func (p *membershipPlanner) mayRemoveVoter() bool {
+	voterCount := len(listVoters(p.current))
+	return getQuorum(voterCount-1) >= min(getQuorum(voterCount), p.getDesiredQuorum())
+}
+
+// planPlaceholder raises the quorum of a rebuilt group that only a bare majority of the desired voters has joined.
+// It gives an absent one a voting Raft ID that no replica has, which leaves that node in the state of a wiped voter.
+func (p *membershipPlanner) planPlaceholder() *raftpb.ConfChange {
+	if !p.current.GetIsRebuilding() || !hasDesiredMajority(p.current, p.desired) {
+		return nil
+	}
+	voters := listVoterIdentities(p.current, 0)
+	for _, member := range p.desired {
+		if !member.NonVoting && !slices.Contains(voters, member.Identity) {
+			return p.newSafeChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: newRandomID(), Identity: member.Identity[:]})
+		}
+	}
+	return nil
+}
+
 // planVoterRemoval also demotes a voter that should become a non-voting member.
 func (p *membershipPlanner) planVoterRemoval() (change *raftpb.ConfChange, isLeaderObsolete bool) {
+	if !p.mayRemoveVoter() {
+		return nil, false
+	}
 	voters := &peerpb.ReplicationMembership{Members: listVoters(p.current)}
 	isPromotionPending := slices.ContainsFunc(p.desired, func(member Member) bool {
 		return !member.NonVoting && !hasIdentity(voters, member.Identity) && !p.isLost(member.Identity)
@@ -99,6 +131,7 @@ func (p *membershipPlanner) planVoterRemoval() (change *raftpb.ConfChange, isLea
 		state, changeType := p.states[voter.GetRaftId()], raftpb.ConfChangeRemoveNode
 		switch {
 		case p.isLost(getIdentity(voter)):
+		case state.isSuperseded && slices.Contains(listVoterIdentities(p.current, voter.GetRaftId()), getIdentity(voter)):
 		case isDesired && !member.NonVoting, isPromotionPending && state.isActive:
 			continue
 		case !state.isSuperseded && !p.isHistoryHeld(listVoterIdentities(p.current, voter.GetRaftId())):
@@ -124,8 +157,8 @@ func (p *membershipPlanner) newSafeChange(
 		RaftId: member.GetRaftId(), Identity: member.GetIdentity(), Settings: p.states[member.GetRaftId()].settings,
 	})
 	next.RosterVersion = p.rosterVersion
-	next.IsRebuilding = next.GetIsRebuilding() && !hasDesiredMajority(next, p.desired)
 	voters, activeCount := listVoters(next), 0
+	next.IsRebuilding = next.GetIsRebuilding() && (!hasDesiredMajority(next, p.desired) || getQuorum(len(voters)) < p.getDesiredQuorum())
 	for _, voter := range voters {
 		if p.states[voter.GetRaftId()].isActive {
 			activeCount++
