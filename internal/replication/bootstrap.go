@@ -21,10 +21,12 @@ import (
 // Raft ID. Empty members cannot tell a new group from a wiped one. Call it before Run.
 func (g *Group) SetFoundingGuard(mayFound func(raftID uint64) bool) { g.mayFound = mayFound }
 
-func (r *replica) isEmpty() bool { return r.membership == nil && !r.hasQuarantine }
+func (r *replica) isEmpty() bool {
+	return r.membership == nil && !r.hasQuarantine && r.group.store.supersededBy == nil
+}
 
 func (r *replica) tryBootstrap() {
-	if r.membership != nil {
+	if r.membership != nil || r.returnToSupersededFiles() {
 		return
 	}
 	genesis := r.peerMembership

@@ -70,6 +70,11 @@ func (m *maintainer) run() error {
 			g.store.hasQuarantine = false
 			m.log.Info("removed the damaged files", "is_caught_up", status.CaughtUp)
 		}
+		if appliedIndex > 0 {
+			if err := g.store.releaseSupersededFiles(); err != nil {
+				return err
+			}
+		}
 		if err := m.receiver.maintainStaging(status); err != nil {
 			return err
 		}

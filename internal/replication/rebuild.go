@@ -24,9 +24,8 @@ import (
 //     replica that returns later cannot bring back a log that contradicts it.
 //   - The new generation accepts only reproducible commands (Config.IsReproducible) until a majority of
 //     the desired voters have joined, so the acknowledgement of any other means as many copies as ever.
-//   - Files that are set aside are never deleted: they may hold the only copy of lost commands.
-
-const supersededPrefix = "superseded-"
+//   - Files that are set aside are never deleted: they may hold the only copy of lost commands. They
+//     return if the new generation is lost before this replica has received any of it (superseded.go).
 
 // Rebuild makes this replica the only source of generation, whose first commands
 // are commands. It changes nothing if check, which gets a current survey, returns an error.
@@ -175,24 +174,7 @@ func (r *replica) isForeign(membership *peerpb.ReplicationMembership) bool {
 func (r *replica) handleForeignPeer(p *peertable.Peer) {
 	own := getGeneration(r.membership)
 	if getPeerGeneration(p).Compare(own) > 0 && p.ClaimsLeadership() && !r.witnessed.isPending && !r.isObsolete(p.Status.GetMembership()) {
-		r.stop(&restartError{change: func() error { return r.group.replaceSupersededStore(own.GroupID) }})
+		source := &supersedingLeader{identity: p.Identity, replacedGeneration: own}
+		r.stop(&restartError{change: func() error { return r.group.store.replaceSupersededFiles(source) }})
 	}
-}
-
-func (g *Group) replaceSupersededStore(groupID uint64) error {
-	name := fmt.Sprintf("%s%016x", supersededPrefix, newRandomID())
-	_, last := g.store.log.GetBounds()
-	g.log.Warn("the group was rebuilt from another replica; setting this one's files aside and rejoining as a learner",
-		"directory", g.store.getPath(name), "group_id", groupID, "last_index", last.Index)
-	g.metrics.rejoins.WithLabelValues("superseded").Inc()
-	if err := g.store.closeFiles(); err != nil {
-		return err
-	}
-	if err := g.config.Directory.FS.Rename(g.store.getPath(currentName), g.store.getPath(name)); err != nil {
-		return fmt.Errorf("set superseded files aside: %w", err)
-	}
-	if err := g.config.Directory.SyncDirectory(rootName); err != nil {
-		return err
-	}
-	return g.store.openAndLoad(maxCheckedFileSize)
 }

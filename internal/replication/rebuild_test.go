@@ -163,3 +163,30 @@ func (c *cluster) dropSnapshots() {
 		return deliverMessage
 	})
 }
+
+func TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot(t *testing.T) {
+	for name, loseSource := range map[string]func(c *cluster){
+		"running":   func(c *cluster) { c.wipeAndStart(0) },
+		"restarted": func(c *cluster) { c.kill(1); c.wipeAndStart(0); c.start(1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, func(c *cluster) {
+				c.propose(0, 10)
+				c.checkConverged()
+				c.kill(0, 1)
+				c.wipeAndStart(2, 3, 4)
+				c.start(0, 1)
+				c.dropSnapshots()
+				c.rebuildFrom(0)
+				c.WaitUntil("an empty replica", func() bool { return c.surveyReplicas(1).Replica.Generation == Generation{} })
+				loseSource(c)
+				c.network.heal()
+				survey := c.surveyReplicas(2)
+				require.Equal(c.t, getTestIdentity(1), survey.Newest)
+				require.True(c.t, survey.IsMajorityLost())
+				c.rebuildFrom(1)
+				c.checkConverged()
+			})
+		})
+	}
+}

@@ -29,6 +29,7 @@ import (
 //	replication/current/state-M/  with M = N+1, a snapshot that is being received
 //	replication/current/state-fetched/  the replacement of a damaged state database
 //	replication/damaged-N/        a former current/ or log/
+//	replication/superseded-N/     the current/ of an older generation; see superseded.go
 //
 // current/ appears by a rename, complete, so anything missing in it is damage.
 const (
@@ -62,6 +63,9 @@ type store struct {
 	isOpen bool
 	// hasQuarantine is true while damaged files are kept.
 	hasQuarantine bool
+	// hasPendingSuperseded is true while pendingSupersededName exists. supersededBy is nil unless this process has created it.
+	hasPendingSuperseded bool
+	supersededBy         *supersedingLeader
 	// hasReadError is true if the disk failed a read in the last attempt to open the files. The error may be transient.
 	hasReadError bool
 	// isTrusted tells the next replica that its Raft ID has forgotten nothing.
@@ -215,9 +219,16 @@ func (s *store) openAndLoad(maxRepairedFileSize int64) (err error) {
 	}
 	s.isOpen = true
 	s.hasQuarantine = slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, damagedPrefix) })
+	s.hasPendingSuperseded = slices.Contains(names, pendingSupersededName)
 	applied, err := s.openFiles(maxRepairedFileSize)
 	if err != nil {
 		return err
+	}
+	if _, last := s.log.GetBounds(); s.hasPendingSuperseded && s.supersededBy == nil && max(last.Index, applied.GetIndex()) == 0 {
+		if err := s.restoreSupersededFiles(); err != nil {
+			return err
+		}
+		return s.openAndLoad(maxRepairedFileSize)
 	}
 	if err := s.log.SyncRecovered(); err != nil {
 		return err

@@ -36,6 +36,9 @@ func ReadView(state pebble.Reader) (view bidstore.View, err error) {
 	if view.Discarded, err = readRoundSet(state, prefixDiscarded); err != nil {
 		return view, err
 	}
+	if view.Incomplete, err = readRoundSet(state, prefixIncomplete); err != nil {
+		return view, err
+	}
 	view.Sequence, err = readUint64(state, sequenceKey)
 	err = errors.Join(err, readValue(state, forkKey, binary.Size(view.Fork), func(value []byte) {
 		_, _ = binary.Decode(value, binary.BigEndian, &view.Fork) // readValue has checked the size.
@@ -64,6 +67,9 @@ func (m *Machine) saveExtent(batch *pebble.Batch, id bidstore.SegmentID) error {
 
 // startFork lets a replica that returns after a rebuild tell which of its segments may differ from the group's.
 func (m *Machine) startFork(batch *pebble.Batch, generation uint64, lastRound network.Round) error {
+	if err := m.store.QuarantineUnnamedRounds(generation); err != nil {
+		return err
+	}
 	value, err := binary.Append(nil, binary.BigEndian, m.store.StartFork(generation, lastRound))
 	return errors.Join(err, batch.Set(forkKey, value, nil))
 }

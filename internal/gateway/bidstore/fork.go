@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"path"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -70,6 +72,7 @@ func (n *Inventory) followFork(fork Fork) {
 
 // QuarantineDivergedRounds runs before the first write for the view of a rebuilt group. It moves away the rounds
 // that were not settled at the fork, because this disk may have the only copy of some of their bids.
+// A disk that has missed several forks does not know what was settled at the first, so it also moves the marked rounds.
 func (s *Store) QuarantineDivergedRounds(view View) error {
 	fork := view.Fork
 	if fork.ID == 0 {
@@ -79,7 +82,8 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 	defer s.syncMutex.Unlock()
 	s.mutex.Lock()
 	// An inventory without a sequence may be a lost one, beside the files of the current generation.
-	hasDiverged := s.held.ForkID < fork.ID && s.held.Sequence > 0
+	heldForkID := s.held.ForkID
+	hasDiverged := heldForkID < fork.ID && s.held.Sequence > 0
 	if hasDiverged {
 		s.resetExpiry(view.ExpiredThrough)
 		s.held.followFork(fork)
@@ -89,24 +93,77 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 	if !hasDiverged {
 		return nil
 	}
-	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
+	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x%s", rootName, rand.Uint64(), formatForkSuffix(heldForkID))
 	s.log.Warn("this gateway may have bids that the rebuilt group lacks; setting their rounds aside", "directory", directory.Join(name))
 	rounds, err := s.listRounds(bidsDirectory)
 	if err := errors.Join(err, directory.MakeDirectory(name), s.syncSegments(s.unsynced.listSegments(0), nil)); err != nil {
 		return err
 	}
 	for _, round := range rounds {
-		if source := GetBidsID(round).String(); round > fork.SettledThrough {
+		mayDiffer := round > fork.SettledThrough || heldForkID != fork.PreviousID && view.Incomplete.Contains(round)
+		if source := GetBidsID(round).String(); mayDiffer {
 			err = errors.Join(err, directory.FS.Rename(directory.Join(source), directory.Join(name, path.Base(source))))
 		}
 	}
 	return directory.RecordFailure(errors.Join(err, directory.SyncDirectory(name), directory.SyncDirectory(bidsDirectory)))
 }
 
-var quarantinePattern = regexp.MustCompile(`^superseded-[0-9a-f]{16}$`)
+// QuarantineUnnamedRounds precedes StartFork. A group that is rebuilt from an empty replica
+// needs no snapshot, and would overwrite the rounds that this disk has from an earlier generation.
+func (s *Store) QuarantineUnnamedRounds(generation uint64) error {
+	s.mutex.Lock()
+	view := s.view
+	s.mutex.Unlock()
+	if view.Sequence > 0 || generation == 0 {
+		return nil
+	}
+	return s.QuarantineDivergedRounds(View{ExpiredThrough: view.ExpiredThrough, Fork: Fork{ID: generationForkBit | generation, PreviousID: view.Fork.ID}})
+}
+
+// formatForkSuffix ends the name of a directory with the quarantined rounds of a fork.
+func formatForkSuffix(forkID uint64) string { return fmt.Sprintf("-fork-%016x", forkID) }
+
+var quarantinePattern = regexp.MustCompile(`^superseded-[0-9a-f]{16}(-fork-[0-9a-f]{16})?$`)
+
+// restoreQuarantinedRounds undoes QuarantineDivergedRounds for a replica that has returned to its own fork,
+// because the rebuilt group was lost before its snapshot was installed.
+func (s *Store) restoreQuarantinedRounds(view View) error {
+	if view.Sequence == 0 {
+		return nil
+	}
+	directory := s.directory
+	names, err := directory.ListFiles(rootName)
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !quarantinePattern.MatchString(name) || !strings.HasSuffix(name, formatForkSuffix(view.Fork.ID))
+	})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	// Segments of the other fork may have been fetched meanwhile, so all are verified again.
+	s.mutex.Lock()
+	s.held = Inventory{ForkID: view.Fork.ID}
+	s.mutex.Unlock()
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	for _, name := range names {
+		name = path.Join(rootName, name)
+		s.log.Warn("the rebuilt group is gone; restoring the rounds that were set aside", "directory", directory.Join(name))
+		rounds, err := s.listRounds(name)
+		for _, round := range rounds {
+			target := GetBidsID(round).String()
+			err = errors.Join(err, directory.FS.Rename(directory.Join(name, path.Base(target)), directory.Join(target)))
+		}
+		if err := errors.Join(err, directory.SyncDirectory(bidsDirectory), directory.SyncDirectory(name)); err != nil {
+			return directory.RecordFailure(err)
+		}
+		_ = directory.FS.Remove(directory.Join(name)) // It stays if an operator has put a file there.
+	}
+	return nil
+}
 
 // removeQuarantinedRounds deletes the files of the rounds up to through that QuarantineDivergedRounds has moved.
-// The store never reads those directories and operators handle them, so an error does not stop it.
+// Operators handle those directories, so an error does not stop it.
 func (s *Store) removeQuarantinedRounds(through network.Round) {
 	names, err := s.directory.ListFiles(rootName)
 	for _, name := range names {

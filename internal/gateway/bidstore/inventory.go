@@ -21,7 +21,9 @@ type View struct {
 	Extents map[SegmentID]Extent
 	// Discarded holds the settled rounds that read as empty, whatever the archive says; see Store.Discard.
 	Discarded roundset.Set
-	Fork      Fork
+	// Incomplete holds the rounds that may lack acknowledged bids, which a disk of an earlier fork may still have.
+	Incomplete roundset.Set
+	Fork       Fork
 }
 
 // Rounds is a set of segments.

@@ -24,7 +24,7 @@
 //	history/archive/ROUND   an archive segment; fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
-//	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; never read, and expired as usual
+//	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
 package bidstore
 
 import (
@@ -155,7 +155,7 @@ func (s *Store) Load(view View) error {
 			return err
 		}
 	}
-	if err := s.QuarantineDivergedRounds(view); err != nil {
+	if err := errors.Join(s.restoreQuarantinedRounds(view), s.QuarantineDivergedRounds(view)); err != nil {
 		return err
 	}
 	s.mutex.Lock()
