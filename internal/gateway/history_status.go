@@ -5,12 +5,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 )
 
 // reportHistory adds no problem to the status, because a gateway that lacks history fetches what a call needs.
 func (g *gateway) reportHistory() {
 	// Before it has caught up, a replica does not know what it lacks.
-	isComplete := func() bool { return g.group.GetStatus().CaughtUp && g.store.IsComplete() }
+	// Operators stop a replaced gateway once its successor is complete, so that also waits for the removal of its vote.
+	isComplete := func() bool {
+		return g.group.GetStatus().CaughtUp && g.store.IsComplete() &&
+			!replicaadmin.HasVotingPredecessor(g.follower.GetChain(), g.group, g.runtime.Self)
+	}
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.HistoryComplete = new(isComplete()) })
 	addGauge := func(name, help string, isSet func() bool) {
 		options := prometheus.GaugeOpts{Name: "tuvalo_gateway_" + name, Help: help}

@@ -11,6 +11,7 @@
 package registrysync
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,7 @@ type Follower struct {
 	triggers *triggers
 	probes   *probes
 	heads    *heads
+	voters   *voterTracker
 	// demands queues rounds whose entries a caller missed.
 	demands         chan network.Round
 	lookupSemaphore *semaphore.Weighted
@@ -99,6 +101,9 @@ func New(config Config) (*Follower, error) {
 		}
 	}
 	f.view.Store(loaded)
+	if f.voters, err = newVoterTracker(f); err != nil {
+		return nil, err
+	}
 	f.setPeers(loaded.oldestRosterVersion)
 	f.triggers, f.probes, f.heads = newTriggers(f), newProbes(f), newHeads(f)
 
@@ -109,7 +114,7 @@ func New(config Config) (*Follower, error) {
 	config.Go("schedule fetch", f.runFetch)
 	config.Go("schedule lookup", f.runDemands)
 	config.Go("schedule store", f.runStore)
-	config.Go("peer list", f.runPeers)
+	config.Go("peer list", func(ctx context.Context) error { return f.runPeers(ctx, loaded.oldestRosterVersion) })
 	config.OnStatus(f.fillStatus)
 	f.registerMetrics()
 	return f, nil
@@ -213,7 +218,7 @@ func (f *Follower) registerMetrics() {
 		"Latest known roster version.",
 		func() float64 { return float64(f.GetChain().GetLatestRoster().Version) },
 	)
-	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster and its last epoch is erased.", func() float64 {
+	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster, has no vote, and its last epoch is erased.", func() float64 {
 		if f.isRetired() {
 			return 1
 		}

@@ -11,10 +11,10 @@ import (
 // enough to fetch the erasure that retires them.
 const retirementDelay = 3 * time.Second
 
-// setPeers makes the members of every roster from oldestVersion on the node's peers.
+// setPeers makes the members of every roster from oldestVersion on the node's peers, and the removed gateways that may vote.
 func (f *Follower) setPeers(oldestVersion uint64) {
-	var rosters []*network.Roster
 	chain := f.GetChain()
+	rosters := f.voters.listVoterRosters(oldestVersion)
 	for version := oldestVersion; ; version++ {
 		roster, err := chain.GetRoster(version)
 		if err != nil {
@@ -27,7 +27,7 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 }
 
 // ListPeers returns the other nodes with one of roles that are peers of this
-// node: the latest roster's, and those of rosters with an epoch that is not erased.
+// node: the latest roster's, those of rosters with an epoch that is not erased, and removed voters.
 // A gateway's peers exclude the gateways of other markets.
 func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	var peers []network.Identity
@@ -52,8 +52,11 @@ func (f *Follower) listPeerMembers(roster *network.Roster, role network.Role) []
 	return roster.ListAllMembers(role)
 }
 
-// isRetired reports whether the newest roster that lists this node has no epoch left that is not erased.
-func (f *Follower) isRetired() bool {
+// isRetired reports whether the network no longer needs this node.
+func (f *Follower) isRetired() bool { return f.isLastEpochErased() && !f.voters.mayVote(f.config.Self) }
+
+// isLastEpochErased reports whether the newest roster that lists this node has no epoch left that is not erased.
+func (f *Follower) isLastEpochErased() bool {
 	current := f.view.Load()
 	for count := current.chain.GetLatestRoster().Version + 1; count > 0; count-- {
 		if roster, err := current.chain.GetRoster(count - 1); err == nil {
@@ -71,12 +74,12 @@ func (f *Follower) isRegistry(peer network.Identity) bool {
 }
 
 // runPeers adds the members of a new roster at once and removes those of a retired one after a delay.
-func (f *Follower) runPeers(ctx context.Context) error {
+// oldestVersion is the argument of the first setPeers.
+func (f *Follower) runPeers(ctx context.Context, oldestVersion uint64) error {
 	var retire <-chan time.Time
 	var retiredVersion uint64
 	for {
 		current, rosters := f.view.Load(), *f.peerRosters.Load()
-		oldestVersion := rosters[0].Version
 		if rosters[len(rosters)-1].Version != current.chain.GetLatestRoster().Version {
 			f.setPeers(oldestVersion)
 		}
@@ -87,9 +90,11 @@ func (f *Follower) runPeers(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-current.replaced:
+		case <-f.voters.changed:
+			f.setPeers(oldestVersion)
 		case <-retire:
-			retire = nil
-			f.setPeers(retiredVersion)
+			retire, oldestVersion = nil, retiredVersion
+			f.setPeers(oldestVersion)
 		}
 	}
 }

@@ -53,14 +53,17 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 	client.Timeout = retirementCheckTimeout
 	defer client.CloseIdleConnections()
 	startedAt, attemptCount := time.Now(), 0
-	for wakeup.Sleep(ctx, retirementCheckInterval) && !f.isRetired() {
+	for checkCount := 0; wakeup.Sleep(ctx, retirementCheckInterval) && !f.isRetired(); checkCount++ {
+		if f.isLastEpochErased() {
+			f.voters.fetchReport(ctx, client, checkCount)
+		}
 		_, receivedAt := f.GetTrigger()
 		if min(time.Since(startedAt), time.Since(receivedAt)-f.GetChain().Genesis.GetPeriod()) < triggerTimeout {
 			continue
 		}
 		// Gateways come first, because a firewall may close the other public listeners.
 		roster := f.GetChain().GetLatestRoster()
-		members := slices.Concat(roster.Gateways, roster.Registries, roster.Keypers)
+		members := slices.Concat(roster.ListAllMembers(network.RoleGateway), roster.Registries, roster.Keypers)
 		member := members[attemptCount%len(members)]
 		attemptCount++
 		service := peerpbconnect.NewRetirementServiceClient(

@@ -119,6 +119,9 @@ const (
 	KindCheckArchived
 )
 
+// KindVoterReport names the removed gateways that still vote. A node that does not know the kind drops it.
+const KindVoterReport Kind = 107
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -184,6 +187,8 @@ var kindSpecs = [256]kindSpec{
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 2},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
+
+	KindVoterReport: {"voter report", Live, gateways, 16 << 10, 3},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},

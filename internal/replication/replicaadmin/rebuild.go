@@ -68,7 +68,7 @@ func (s *recoveryService) newUnreachableError(survey replication.Survey) error {
 // describePending names the members that run without reporting a replica.
 func (s *recoveryService) describePending(survey replication.Survey) string {
 	isDown := func(member network.Identity) bool { return !s.runtime.Mesh.IsConnected(member) }
-	return fmt.Sprintf("wait for %s, which may hold newer data and is starting or repairing its replica; its /readyz says what it needs",
+	return fmt.Sprintf("wait for %s, which may hold newer data and is starting or repairing its replica; its /readyz says what it needs, and stopping it ends this wait",
 		s.formatNames(slices.DeleteFunc(slices.Clone(survey.Unreachable), isDown)...))
 }
 

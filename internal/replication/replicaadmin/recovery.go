@@ -56,7 +56,13 @@ type recoveryService struct {
 	// mutex serializes calls, so that each decides on a current survey.
 	mutex sync.Mutex
 	// loss is the status problem of a group that has lost a majority, or nil.
-	loss atomic.Pointer[string]
+	loss atomic.Pointer[lossReport]
+}
+
+type lossReport struct {
+	problem string
+	// isPending is true while a running member may yet show that it has data, so that no recovery can start.
+	isPending bool
 }
 
 // RegisterRecovery keeps a wiped group from being founded again, reports a lost majority in the
@@ -68,9 +74,9 @@ func RegisterRecovery(
 	runtime.Admin.Handle(tuvalov1connect.NewRecoveryServiceHandler(s, node.HandlerOptions))
 	runtime.Go("loss monitor", s.monitorLoss)
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
-		if problem := s.loss.Load(); problem != nil {
+		if loss := s.loss.Load(); loss != nil {
 			// The replica's other problems follow from this one, and their advice would not help.
-			status.NeedsRecovery, status.Problems = true, []string{*problem}
+			status.NeedsRecovery, status.Problems = !loss.isPending, []string{loss.problem}
 		} else if group.IsRebuilding() {
 			status.Problems = append(status.Problems, "the rebuilt group waits for a majority of its voters to catch up")
 		}
@@ -98,7 +104,7 @@ func (s *recoveryService) monitorLoss(ctx context.Context) error {
 			}
 			s.runtime.Log.Error("the recovery from the rollback has failed", "error", err)
 		}
-		if s.loss.Swap(&problem) == nil {
+		if s.loss.Swap(&lossReport{problem, survey.IsPending}) == nil {
 			s.runtime.Log.Error("the group needs a recovery", "problem", problem)
 		}
 	}

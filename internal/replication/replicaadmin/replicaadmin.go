@@ -43,6 +43,9 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 		}
 		return 1
 	})
+	if runtime.Role == network.RoleGateway {
+		source.ReportVoters(group.ListPossibleVoters)
+	}
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
 	setMembers := func() {
 		// The gateways of a removed market keep their last membership until they are stopped.
@@ -98,6 +101,19 @@ func findLastListing(chain *network.Chain, role network.Role, identity network.I
 		}
 	}
 	return network.Member{}, nil
+}
+
+// HasVotingPredecessor reports whether a gateway that left the roster before self joined it still votes.
+func HasVotingPredecessor(chain *network.Chain, group *replication.Group, self network.Identity) bool {
+	voters, _ := group.ListPossibleVoters()
+	return slices.ContainsFunc(voters, func(voter network.Identity) bool {
+		_, roster := findLastListing(chain, network.RoleGateway, voter)
+		if roster == nil || roster.Version == chain.GetLatestRoster().Version {
+			return false
+		}
+		_, hasServedWithSelf := chain.FindMember(roster, network.RoleGateway, self)
+		return !hasServedWithSelf
+	})
 }
 
 // resolveMember returns the Raft member that has name, or name as its identity. A group without

@@ -12,7 +12,8 @@ import (
 
 // Server is a node inside the test's process, so that the test can replace its disk, clock, dialer or setup.
 type Server struct {
-	// Runtime is nil if the node failed before its setup was complete.
+	// Runtime is nil if the node failed before its setup was complete. It is that of the first setup,
+	// which a gateway outside the genesis repeats once it knows its market.
 	Runtime *node.Runtime
 	// Cancel begins the shutdown without waiting for it.
 	Cancel context.CancelFunc
@@ -34,8 +35,10 @@ func StartServer(
 			if err := setup(runtime); err != nil {
 				return err
 			}
-			server.Runtime = runtime
-			close(started)
+			if server.Runtime == nil {
+				server.Runtime = runtime
+				close(started)
+			}
 			return nil
 		})
 	}()

@@ -1,0 +1,144 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// startSmallNetwork runs one keyper and one registry node, whose epochs last a second.
+func startSmallNetwork(t *testing.T, gatewayCount int) *fixture {
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: gatewayCount, Period: 100 * time.Millisecond, EpochDuration: time.Second,
+	})
+	cluster.StartNodes()
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	require.NoError(t, n.exchange.EnrollTraders(n.ctx, client.Trader{Identity: network.GetIdentity(n.TraderKey)}))
+	requireValue(n.client.GetLatestRelease(n.ctx))(t)
+	return n
+}
+
+func (n *fixture) replaceGateway(removed, successor *devnettest.InProcessNode) {
+	added := []descriptor.Descriptor{successor.Descriptor}
+	roster := requireValue(descriptor.DeriveRoster(n.client.GetChain(), []string{removed.Name}, added, 0))(n.t)
+	requireValue(n.client.ApproveRoster(n.ctx, n.ExchangeKey, roster))(n.t)
+	wait.Until(n.t, func() error {
+		_, err := n.client.GetProgress(n.ctx)
+		if version := n.client.GetChain().GetLatestRoster().Version; err == nil && version < roster.Version {
+			return fmt.Errorf("the client has roster version %d", version)
+		}
+		return err
+	})
+}
+
+func (n *fixture) fetchStatus(member *devnettest.InProcessNode) (status *tuvalov1.NodeStatus) {
+	wait.Until(n.t, func() error {
+		service := tuvalov1connect.NewNodeServiceClient(http.DefaultClient, member.URL)
+		response, err := service.GetStatus(n.ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{}))
+		if err == nil {
+			status = response.Msg.GetStatus()
+		}
+		return err
+	})
+	return status
+}
+
+func (n *fixture) waitForStatus(member *devnettest.InProcessNode, description string, condition func(*tuvalov1.NodeStatus) bool) {
+	n.t.Helper()
+	wait.Until(n.t, wait.NewCheck(description+" at "+member.Name, func() bool { return condition(n.fetchStatus(member)) }))
+}
+
+// waitForDisconnection returns once every node would have disconnected a retired member of the first roster.
+func (n *fixture) waitForDisconnection() {
+	const roundCount = 50
+	registry := n.GetNodes(network.RoleRegistry)[0]
+	n.waitForStatus(registry, "an erasure", func(status *tuvalov1.NodeStatus) bool {
+		return status.GetOldestRosterVersion() > 0 && status.GetTriggeredRound() > 0
+	})
+	expected := n.fetchStatus(registry).GetTriggeredRound() + roundCount
+	n.waitForStatus(registry, "a later round", func(status *tuvalov1.NodeStatus) bool { return status.GetTriggeredRound() >= expected })
+}
+
+func isRetired(status *tuvalov1.NodeStatus) bool {
+	return strings.Contains(strings.Join(status.GetProblems(), " "), "retired")
+}
+
+func TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 1)
+	removed, successor := n.gateways[0], n.AddNode(network.RoleGateway)
+	stored := n.storeBid([]byte("before"))
+	requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t)
+	n.replaceGateway(removed, successor)
+
+	// The successor has never run, so no gateway of the roster has named the voters.
+	n.waitForDisconnection()
+	devnettest.StopNodes(n.GetNodes()...)
+	blocked, resumeBackfill := context.WithCancel(n.ctx)
+	defer resumeBackfill()
+	successor.Environment.FS = errorfs.Wrap(successor.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.Contains(operation.Path, bidstore.GetBidsID(stored.Round).String()) {
+			<-blocked.Done()
+		}
+		return nil
+	}))
+	n.StartNodes()
+	n.waitForDisconnection()
+	n.waitForStatus(removed, "readiness", func(status *tuvalov1.NodeStatus) bool {
+		require.False(t, isRetired(status))
+		return len(status.GetProblems()) == 0
+	})
+	require.False(t, n.fetchStatus(successor).GetHistoryComplete())
+
+	resumeBackfill()
+	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
+	removed.Stop()
+	requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t)
+	token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+	require.Equal(t, [][]byte{[]byte("before")}, requireValue(n.openRound(successor, stored.Round, token))(t))
+
+	// The mesh refuses it by then, so it learns of its removal from a public listener.
+	n.waitForDisconnection()
+	for _, member := range n.GetNodes(network.RoleKeyper, network.RoleRegistry) {
+		require.Zero(t, member.Server.Runtime.Mesh.GetPeerMarket(removed.Identity), member.Name)
+	}
+	removed.Start()
+	n.waitForStatus(removed, "the retirement", isRetired)
+}
+
+func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3)
+	stored, dead, successor := n.storeBid([]byte("before")), n.gateways[0], n.AddNode(network.RoleGateway)
+	devnettest.StopNodes(n.gateways...)
+	n.gateways[1].Start()
+	n.gateways[2].Start()
+	successor.Name = dead.Name
+	successor.Start()
+	n.replaceGateway(dead, successor)
+
+	service := tuvalov1connect.NewReplicaAdminServiceClient(http.DefaultClient, n.gateways[1].AdminURL)
+	n.waitForStatus(n.gateways[1], "the new roster", func(status *tuvalov1.NodeStatus) bool { return status.GetRosterVersion() == 1 })
+	n.waitForProblem(n.gateways[1], "declare them lost", true)
+	requireValue(service.DeclareReplicaLost(n.ctx, connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: dead.Name})))(t)
+	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
+	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t).Bids, 1)
+}

@@ -1,0 +1,259 @@
+package registrysync
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A removed gateway keeps its vote until the others hold the history, which can take longer than the erasure of its
+// roster's epochs. So each gateway reports the removed voters of its group, and every node keeps those as peers.
+//
+//   - A removed gateway is retired only after a complete report that omits it. Without reports nothing
+//     changes, also across a restart, because its successor may be down or may never have started.
+//   - Only the gateways of the latest roster report. A removed one's key may be stolen, and must not extend its own access.
+
+const (
+	voterFileName       = Subdirectory + "/voters"
+	voterReportInterval = time.Second
+	voterReportLifetime = 3 * voterReportInterval
+	maxVoterReportSize  = 16 << 10
+)
+
+// removedGateway is one that the latest roster does not list, although it lists the gateway's market.
+type removedGateway struct {
+	member network.Member
+	market network.Market
+	// lastVersion is that of the newest roster that lists member.
+	lastVersion uint64
+	mayVote     bool
+}
+
+type receivedVoterReport struct {
+	*peerpb.VoterReport
+	receivedAt time.Time
+}
+
+// voterTracker knows which removed gateways may still vote.
+type voterTracker struct {
+	follower *Follower
+	// listOwnVoters is nil unless the node is a gateway with a replica.
+	listOwnVoters func() (voters []network.Identity, isComplete bool)
+	// changed is signalled when a mayVote has changed.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	// chain is the one from which removed was computed.
+	chain   *network.Chain
+	removed map[network.Identity]removedGateway
+	reports map[network.Identity]receivedVoterReport
+}
+
+func newVoterTracker(f *Follower) (*voterTracker, error) {
+	t := &voterTracker{follower: f, changed: make(chan struct{}, 1), reports: map[network.Identity]receivedVoterReport{}}
+	var file peerpb.VoterFile
+	if err := f.store.readFile(voterFileName, &file); err != nil && !datadir.IsLost(err) {
+		return nil, err
+	}
+	t.followChain()
+	for identity, gateway := range t.removed {
+		gateway.mayVote = gateway.lastVersion >= f.GetOldestRosterVersion() || containsIdentity(file.GetRemovedVoters(), identity)
+		t.removed[identity] = gateway
+	}
+	f.config.Mesh.Handle(transport.KindVoterReport, func(from network.Identity, payload []byte) {
+		if report := (&peerpb.VoterReport{}); protolimit.Unmarshal(payload, report) == nil {
+			t.recordReport(from, report)
+		}
+	})
+	f.config.Go("removed voters", t.run)
+	f.config.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if t.mayVote(f.config.Self) {
+			status.Warnings = append(status.Warnings, "the gateway is removed from the roster, but may still vote; keep it running")
+		}
+	})
+	return t, nil
+}
+
+// ReportVoters makes a gateway tell its peers the voters of its group. It may be called only during setup.
+func (f *Follower) ReportVoters(listVoters func() (voters []network.Identity, isComplete bool)) {
+	f.voters.listOwnVoters = listVoters
+	f.config.Public.Handle(peerpbconnect.NewVoterServiceHandler(f.voters, node.HandlerOptions))
+}
+
+func containsIdentity(identities [][]byte, identity network.Identity) bool {
+	return slices.ContainsFunc(identities, func(other []byte) bool { return bytes.Equal(other, identity[:]) })
+}
+
+// followChain requires the mutex. A gateway that has just been removed may vote.
+func (t *voterTracker) followChain() {
+	chain, config := t.follower.GetChain(), &t.follower.config
+	if chain == t.chain {
+		return
+	}
+	latest, removed := chain.GetLatestRoster(), map[network.Identity]removedGateway{}
+	for roster, err := chain.GetRoster(0); err == nil; roster, err = chain.GetRoster(roster.Version + 1) {
+		for _, market := range roster.ListMarkets() {
+			current, isListed := latest.FindMarket(market.Name)
+			if !isListed || current.CreatedVersion != market.CreatedVersion ||
+				config.Role == network.RoleGateway && market.ComputeID(chain.ID) != chain.MarketID {
+				continue
+			}
+			for _, member := range market.Gateways {
+				if removed[member.Identity] = (removedGateway{member, current, roster.Version, true}); roster.Version == latest.Version {
+					delete(removed, member.Identity)
+				}
+			}
+		}
+	}
+	for identity, previous := range t.removed {
+		if gateway, isRemoved := removed[identity]; isRemoved && gateway.lastVersion == previous.lastVersion {
+			gateway.mayVote = previous.mayVote
+			removed[identity] = gateway
+		}
+	}
+	t.chain, t.removed = chain, removed
+}
+
+// mayVote is false for a node that is not a removed gateway.
+func (t *voterTracker) mayVote(identity network.Identity) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.followChain()
+	return t.removed[identity].mayVote
+}
+
+// listVoterRosters returns a partial roster for each possible voter that no roster from oldestVersion on lists.
+func (t *voterTracker) listVoterRosters(oldestVersion uint64) (rosters []*network.Roster) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.followChain()
+	for _, gateway := range t.removed {
+		if !gateway.mayVote || gateway.lastVersion >= oldestVersion {
+			continue
+		}
+		roster, market := &network.Roster{Version: gateway.lastVersion}, gateway.market
+		if market.Gateways = []network.Member{gateway.member}; market.Name == "" {
+			roster.Gateways = market.Gateways
+		} else {
+			roster.Markets = []network.Market{market}
+		}
+		rosters = append(rosters, roster)
+	}
+	return rosters
+}
+
+func (t *voterTracker) buildReport() *peerpb.VoterReport {
+	chain := t.follower.GetChain()
+	voters, isComplete := t.listOwnVoters()
+	report := &peerpb.VoterReport{RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete}
+	for _, voter := range voters {
+		_, isListed := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, voter)
+		if !isListed && !containsIdentity(report.RemovedVoters, voter) {
+			report.RemovedVoters = append(report.RemovedVoters, voter[:])
+		}
+	}
+	return report
+}
+
+// GetVoterReport implements VoterService.
+func (t *voterTracker) GetVoterReport(
+	context.Context, *connect.Request[peerpb.GetVoterReportRequest],
+) (*connect.Response[peerpb.VoterReport], error) {
+	return connect.NewResponse(t.buildReport()), nil
+}
+
+func (t *voterTracker) recordReport(from network.Identity, report *peerpb.VoterReport) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.reports[from] = receivedVoterReport{report, time.Now()}
+}
+
+// fetchReport lets a removed gateway that the mesh refuses ask the gateway with the given index, modulo their number.
+// The answer is not authenticated, so it never replaces a report from the mesh, and only changes this node's own view.
+func (t *voterTracker) fetchReport(ctx context.Context, client *http.Client, index int) {
+	gateways := t.follower.GetChain().GetGateways()
+	if len(gateways) == 0 || slices.ContainsFunc(gateways, func(gateway network.Member) bool {
+		return t.follower.config.Mesh.IsConnected(gateway.Identity)
+	}) {
+		return
+	}
+	gateway := gateways[index%len(gateways)]
+	service := peerpbconnect.NewVoterServiceClient(client, gateway.URL, protolimit.ClientOption, connect.WithReadMaxBytes(maxVoterReportSize))
+	if response, err := service.GetVoterReport(ctx, connect.NewRequest(&peerpb.GetVoterReportRequest{})); err == nil {
+		t.recordReport(gateway.Identity, response.Msg)
+	} else {
+		t.follower.config.Log.Debug("fetch the voters from a public listener", "node", gateway.Name, "error", err)
+	}
+}
+
+// applyReports returns the resulting file, or nil while no gateway has been removed.
+func (t *voterTracker) applyReports() *peerpb.VoterFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.reports, func(_ network.Identity, report receivedVoterReport) bool {
+		return time.Since(report.receivedAt) > voterReportLifetime
+	})
+	if t.followChain(); len(t.removed) == 0 {
+		return nil
+	}
+	file := &peerpb.VoterFile{}
+	for identity, gateway := range t.removed {
+		isNamed, isOmitted := false, false
+		for _, reporter := range gateway.market.Gateways {
+			report := t.reports[reporter.Identity]
+			isNamed = isNamed || containsIdentity(report.GetRemovedVoters(), identity)
+			isOmitted = isOmitted || report.GetIsComplete() && report.GetRosterVersion() > gateway.lastVersion
+		}
+		if mayVote := isNamed || gateway.mayVote && !isOmitted; mayVote != gateway.mayVote {
+			gateway.mayVote = mayVote
+			t.removed[identity] = gateway
+			wakeup.Signal(t.changed)
+		}
+		if gateway.mayVote {
+			file.RemovedVoters = append(file.RemovedVoters, identity[:])
+		}
+	}
+	slices.SortFunc(file.RemovedVoters, bytes.Compare)
+	return file
+}
+
+func (t *voterTracker) run(ctx context.Context) error {
+	f := t.follower
+	var written *peerpb.VoterFile
+	for wakeup.Sleep(ctx, voterReportInterval) {
+		file := t.applyReports()
+		if file == nil {
+			continue
+		}
+		if t.listOwnVoters != nil {
+			// It counts here only after the next interval, so that a retired gateway receives it before the disconnection.
+			report := t.buildReport()
+			t.recordReport(f.config.Self, report)
+			f.config.Broadcast(f.ListPeers(network.Roles...), transport.KindVoterReport, report)
+		}
+		if !proto.Equal(file, written) {
+			if err := f.store.writeFile(voterFileName, file); err != nil {
+				return err
+			}
+			written = file
+		}
+	}
+	return nil
+}

@@ -1,0 +1,24 @@
+# A replaced gateway was retired while it still voted
+
+**Found by** a model that tested roster changes, with no fault.
+
+**How it showed.** A successor's backfill took longer than two epochs. At the erasure every node disconnected the removed gateway, which was still a
+Raft voter and, in some runs, held the only copy of the history. The market had no leader, and that node told its operator to stop it and delete its keys.
+The runbook's other condition for stopping it, `history_complete` at the successor, held about a second before its vote was removed.
+
+**Cause.** Retirement followed only the keypers' erasure. The Raft leader keeps a removed voter until a majority of the others holds every round. Nothing connected the two.
+
+**Fix.** Once a second, each gateway tells its peers which removed gateways may still vote (`registrysync/voters.go`). Every node keeps those as peers, and
+stores the list. A removed gateway is retired only after a gateway of the latest roster that is caught up and has a leader omits it. One that the mesh already
+refuses asks the public listeners. A successor's `history_complete` also waits until its predecessor has no vote.
+
+**Designs that were rejected** (on paper).
+
+- Delaying the erasure: a long backfill would stop the DKGs.
+- Taking the voters from the registry's generation record: a removed gateway can write that record, so a stolen key could keep itself connected for good.
+  Keypers do not read it either, and a removed gateway that leads needs them.
+
+**Cost.** A stolen gateway key can connect for as long as it votes, not only until the erasure. `admin declare-lost` now accepts a removed gateway that runs, and ends that.
+A market that has ever removed a gateway sends one small message a second from each gateway to each peer.
+
+**Tests.** `TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory`, `TestRemovedVoterIsDeclaredLostWhileItRuns`.
