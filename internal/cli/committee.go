@@ -26,6 +26,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "propose", Short: "Propose the next roster, with your approval", Args: cobra.NoArgs,
 		Long: "A change of the gateways needs the exchange's approval. Any other change needs a threshold of the keypers.\n" +
+			"A new gateway joins the market of --market or of its descriptor, or else that of the gateways that it replaces.\n" +
 			"New keypers take over after the rounds that are already scheduled: 1.2 to 2.2 epochs after the last approval, by default.\n" +
 			"To rotate a node's keys, create a new node and replace the old one with it.",
 		Example: "  tuvalo committee propose --network network.json --key keys --remove acme --add acme-2/descriptor.json",
@@ -41,7 +42,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
 		}
-		if err := assignGateways(s.client.GetChain(), added); err != nil {
+		if err := assignGateways(s.client.GetChain(), *removed, added); err != nil {
 			return err
 		}
 		next, err := descriptor.DeriveRoster(s.client.GetChain(), *removed, added, *threshold)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -184,17 +185,58 @@ func checkBidsExpired(s *session, market network.Market) error {
 }
 
 // assignGateways puts the gateways that "committee propose" adds into the market of --market, which must exist.
-func assignGateways(chain *network.Chain, added []descriptor.Descriptor) error {
+// Without that, a gateway whose descriptor names no market joins that of the removed ones.
+func assignGateways(chain *network.Chain, removed []string, added []descriptor.Descriptor) error {
 	if !chain.IsDefaultMarket() {
-		return descriptor.AssignMarket(added, chain.GetMarketName())
+		if err := descriptor.AssignMarket(added, chain.GetMarketName()); err != nil {
+			return err
+		}
 	}
-	for _, member := range added {
-		if _, exists := chain.GetLatestRoster().FindMarket(member.Market); !exists {
+	roster, growth := chain.GetLatestRoster(), map[string]int{}
+	for _, market := range append([]network.Market{{Gateways: roster.Gateways}}, roster.Markets...) {
+		for _, gateway := range market.Gateways {
+			if slices.Contains(removed, gateway.Name) {
+				growth[market.Name]--
+			}
+		}
+	}
+	vacatedMarkets := slices.Collect(maps.Keys(growth))
+	for index := range added {
+		member := &added[index]
+		if member.Role != network.RoleGateway {
+			continue
+		}
+		if member.Market == "" && len(vacatedMarkets) == 1 {
+			member.Market = vacatedMarkets[0]
+		}
+		if _, exists := roster.FindMarket(member.Market); !exists {
 			return fmt.Errorf(`gateway %q belongs to market %q, which does not exist; see "tuvalo market create"`,
 				member.Name, member.Market)
 		}
+		growth[member.Market]++
 	}
-	return nil
+	return checkGrowth(growth)
+}
+
+// checkGrowth refuses a replacement that ends in another market, where the successor's key would have to stay.
+// growth maps a market's name to the change of its gateway count.
+func checkGrowth(growth map[string]int) error {
+	var shrinking, growing string
+	for _, name := range slices.Sorted(maps.Keys(growth)) {
+		description := fmt.Sprintf("market %q", name)
+		if name == "" {
+			description = "the default market"
+		}
+		if growth[name] < 0 {
+			shrinking = description
+		} else if growth[name] > 0 {
+			growing = description
+		}
+	}
+	if shrinking == "" || growing == "" {
+		return nil
+	}
+	return fmt.Errorf("%s would lose a gateway and %s would gain one; change one market in each proposal", shrinking, growing)
 }
 
 // describeMarketChanges tells an approver what next does to the markets, apart from their members.
