@@ -8,6 +8,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -45,7 +46,11 @@ func (s bidService) LookupBid(ctx context.Context, request *connect.Request[tuva
 		if err != nil {
 			return nil, err
 		}
-		lookup, err := s.log.LookupBid(ctx, trader, id)
+		var lookup bidlog.Lookup
+		err = s.witness.Confirm(ctx, func() (_ bool, err error) {
+			lookup, err = s.log.LookupBid(ctx, trader, id)
+			return true, err
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"sync"
 
@@ -98,6 +99,24 @@ func (g callGuard) checkAct(ctx context.Context, source *caller, request any) er
 	return g.checkInForce(source)
 }
 
+// serveAct acknowledges an act only once no restore of the gateways' disks can undo it undetected.
+func (g callGuard) serveAct(ctx context.Context, request connect.AnyRequest, act connect.UnaryFunc) (response connect.AnyResponse, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*replicationTimeout)
+	defer cancel()
+	err = g.witness.Confirm(ctx, func() (_ bool, err error) {
+		if response != nil {
+			// Only the caller's guard makes a repetition harmless.
+			return false, errors.New("the gateways' leader changed during the call, whose outcome is unknown")
+		}
+		response, err = act(ctx, request)
+		return true, err
+	})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return response, nil
+}
+
 func (g callGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		if source := getCaller(ctx); source != nil && isAdministrative(source.procedure) {
@@ -108,7 +127,7 @@ func (g callGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 				return nil, err
 			}
 			g.audit.logAct(source, request.Any())
-			return next(replication.WithProposalCheck(ctx, check), request)
+			return g.serveAct(replication.WithProposalCheck(ctx, check), request, next)
 		}
 		err = g.serveRead(ctx, func(ctx context.Context) (err error) {
 			response, err = next(ctx, request)

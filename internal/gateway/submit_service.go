@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -81,7 +82,7 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
 	}
-	outcomes, err := s.admitter.SubmitBids(ctx, node.GetClient(ctx), request.GetBids())
+	outcomes, err := s.admitAndConfirm(ctx, request.GetBids())
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,29 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 		s.metrics.acknowledgeSeconds.Observe(elapsed)
 	}
 	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: incompleteRounds}, nil
+}
+
+// admitAndConfirm returns the outcomes once those that are stored may get a receipt.
+func (s bidService) admitAndConfirm(ctx context.Context, bids [][]byte) (outcomes []admission.Outcome, err error) {
+	var stored []*bidlog.Submission
+	err = s.witness.Confirm(ctx, func() (_ bool, err error) {
+		if len(stored) > 0 {
+			// A second admission could store a refused bid behind its trader's later ones.
+			statuses, err := s.log.ReadAdmissionStatuses(stored)
+			if slices.ContainsFunc(statuses, func(status bidlog.AdmissionStatus) bool { return !status.Verdict.IsStored() }) {
+				err = errors.New("the gateways were restored or recovered while they stored the bids")
+			}
+			return true, err
+		}
+		outcomes, err = s.admitter.SubmitBids(ctx, node.GetClient(ctx), bids)
+		for i := range outcomes {
+			if outcomes[i].Verdict.IsStored() {
+				stored = append(stored, &outcomes[i].Submission)
+			}
+		}
+		return len(stored) > 0, err
+	})
+	return outcomes, err
 }
 
 func (s bidService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -27,7 +28,12 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
-	founding.ServeGenerationCopies(runtime.Mesh)
+	listRegistries := func() []network.Identity { return source.ListPeers(network.RoleRegistry) }
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, listRegistries)
+	if err != nil {
+		return err
+	}
+	runtime.Go("generation copies", runWriter)
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err

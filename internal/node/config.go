@@ -50,6 +50,9 @@ type Config struct {
 type RegistryConfig struct {
 	// EpochsAhead is the number of epoch durations that are scheduled beyond the due round. The voters' lowest value applies.
 	EpochsAhead uint64 `toml:"epochs_ahead,omitempty"`
+	// StartWithoutKeypers lets gateways start although the keypers cannot say whether this node's disk is an old copy.
+	// It is for reading the history of a network that has lost its keypers, because a restore then goes undetected.
+	StartWithoutKeypers bool `toml:"start_without_keypers,omitempty"`
 }
 
 // Duration is a time.Duration that is written like "1h30m" or "30d" in TOML.

@@ -119,6 +119,12 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil || n.Role == network.RoleGateway {
 		return err
 	}
+	listRegistries := func() []network.Identity { return n.follower.ListPeers(network.RoleRegistry) }
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, listRegistries)
+	if err != nil {
+		return err
+	}
+	runtime.Go("generation copies", runWriter)
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err
 	}

@@ -20,6 +20,8 @@ import (
 //     anyway, unless a majority of the disks is rolled back.
 //   - A replica that lacks an entry that it had synced gives up its Raft ID, and so its vote. A rolled-back majority
 //     therefore elects nobody, not even a current replica, which may lack entries from after the checkpoint.
+//   - An entry survives every rollback, or its loss is detected, if the witness took it while it had no higher fence
+//     term. A voter that restarts without a leader records such a term before it acts (package recovery).
 
 // Generation identifies one history of a group. Number is 0 until the first rebuild.
 type Generation struct{ Number, GroupID uint64 }
@@ -49,6 +51,13 @@ type Checkpoint struct {
 	Committed  raftlog.Position
 	// Synced maps each voter's identity, in hexadecimal, to a committed entry that it has acknowledged.
 	Synced map[string]raftlog.Position
+	// FenceTerm is the highest term that a majority of the voters has reached at the request of a restarted one, or 0.
+	FenceTerm uint64
+}
+
+// Compare orders checkpoints by generation and entry.
+func (c Checkpoint) Compare(other Checkpoint) int {
+	return cmp.Or(c.Generation.Compare(other.Generation), c.Committed.Compare(other.Committed))
 }
 
 // provesRollback reports whether voter once had more than a log of generation that ends at last.
@@ -65,21 +74,37 @@ func (c Checkpoint) IsAheadOf(generation Generation, last raftlog.Position) bool
 // witnessState is what a replica has heard from the witness. The zero value, for a group without one, fences nothing.
 type witnessState struct {
 	Checkpoint
-	isPending bool
+	isPending         bool
+	recordedFenceTerm uint64
 }
 
 // sharedWitnessState passes the state from the witness's client to the replica.
-type sharedWitnessState struct{ atomic.Pointer[witnessState] }
+type sharedWitnessState struct {
+	atomic.Pointer[witnessState]
+	// fenceReached is nil for a group without a witness.
+	fenceReached      chan struct{}
+	recordedFenceTerm atomic.Uint64
+	committed         committedEntry
+}
 
 func (s *sharedWitnessState) get() witnessState {
-	if state := s.Load(); state != nil {
-		return *state
-	}
-	return witnessState{}
+	// This order makes the checkpoint at least as new as the fence.
+	recordedFenceTerm := s.recordedFenceTerm.Load()
+	state := *cmp.Or(s.Load(), &witnessState{})
+	state.recordedFenceTerm = recordedFenceTerm
+	return state
 }
 
 // RequireWitness fences the replica until the first call of SetWitnessed. Call it before Run.
-func (g *Group) RequireWitness() { g.witnessed.Store(&witnessState{isPending: true}) }
+// After a signal on fenceReached, the replica waits for a call of SetRecordedFence with the FenceTerm of GetCheckpoint.
+func (g *Group) RequireWitness() (fenceReached <-chan struct{}) {
+	g.witnessed.Store(&witnessState{isPending: true})
+	g.witnessed.fenceReached = make(chan struct{}, 1)
+	return g.witnessed.fenceReached
+}
+
+// SetRecordedFence states that the witness has term, and that SetWitnessed has all that the witness took before it.
+func (g *Group) SetRecordedFence(term uint64) { g.witnessed.recordedFenceTerm.Store(term) }
 
 // SetWitnessed sets the newest known checkpoint.
 func (g *Group) SetWitnessed(checkpoint Checkpoint) {
@@ -91,6 +116,7 @@ func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err e
 	err = g.callReplica(ctx, func(r *replica) error {
 		checkpoint.Generation = getGeneration(r.applied.GetMembership())
 		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
+		checkpoint.FenceTerm = r.recovery.GetReachedFenceTerm()
 		if r.isLeaderReady() {
 			checkpoint.Synced = r.listSyncedEntries()
 		}
@@ -138,5 +164,19 @@ func (r *replica) followWitness() bool {
 	if r.isLeader() && !r.mayLead(r.last) {
 		r.advanceTerm(max(r.term+1, r.witnessed.Committed.Term))
 	}
+	if r.witnessed.Generation == getGeneration(r.membership) {
+		// Nothing that a leader commits below the fence can be confirmed.
+		r.advanceTerm(r.witnessed.FenceTerm)
+	}
 	return !r.isFenced()
+}
+
+// viewWitness returns nil for a group without a witness.
+func (r *replica) viewWitness() *recovery.ExternalWitness {
+	if r.group.witnessed.fenceReached == nil {
+		return nil
+	}
+	return &recovery.ExternalWitness{
+		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
+	}
 }

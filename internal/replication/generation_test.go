@@ -20,7 +20,7 @@ func (c *cluster) requireNoLeader() {
 
 func TestReplicaWaitsForItsWitness(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
-		c.beforeRun = func(_ int, group *Group) { group.RequireWitness() }
+		c.recordFences()
 		c.kill(0, 1, 2)
 		c.start(0, 1, 2)
 		c.requireNoLeader()

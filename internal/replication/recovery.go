@@ -65,7 +65,7 @@ func (r *replica) rejoinAsLearner(reason recovery.RejoinReason) {
 func (r *replica) buildRecoveryView() recovery.View {
 	view := recovery.View{
 		RaftID: r.id, Term: r.term, Horizon: r.getHorizon(), Last: r.last,
-		HasLeader: r.leaderID != raft.None, IsLeader: r.isLeader(), Uptime: time.Since(r.startedAt),
+		HasLeader: r.leaderID != raft.None, IsLeader: r.isLeader(), Uptime: time.Since(r.startedAt), External: r.viewWitness(),
 	}
 	for _, membership := range r.listPossibleMemberships() {
 		var voters []recovery.Voter

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -139,6 +140,7 @@ func (g *Group) newReplica() (*replica, error) {
 	}
 	_, r.last = r.raftLog.GetBounds()
 	r.witnessed = g.witnessed.get()
+	g.witnessed.committed.raiseToApplied(applied)
 	r.recovery = recovery.NewMachine(g.store.isTrusted)
 	r.hasQuarantine = g.store.hasQuarantine
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest
@@ -248,7 +250,11 @@ func (r *replica) reviewPeers() {
 		return
 	}
 	r.tryBootstrap()
+	previousFenceTerm := r.recovery.GetReachedFenceTerm()
 	r.advanceRecovery()
+	if r.recovery.GetReachedFenceTerm() != previousFenceTerm {
+		wakeup.Signal(r.group.witnessed.fenceReached)
+	}
 	r.handleReady()
 	r.tryCampaign()
 }

@@ -32,6 +32,8 @@ const (
 	outcomeNotLeader
 	outcomeOverloaded
 	outcomeUnknown
+	// outcomeCommitted is outcomeDone with a committedEntry before the result.
+	outcomeCommitted
 )
 
 type response struct {
@@ -180,6 +182,11 @@ func (g *Group) forwardRequest(ctx context.Context, target route, kind transport
 		return response{outcome: outcomeNotLeader}
 	case errors.Is(err, transport.ErrOverloaded):
 		return response{outcome: outcomeOverloaded}
+	case err == nil && len(reply) > 0 && outcome(reply[0]) == outcomeCommitted:
+		if result, err := g.witnessed.committed.raiseToEncoded(reply[1:]); err == nil {
+			return response{outcomeDone, result}
+		}
+		return response{outcome: outcomeUnknown}
 	case err != nil || len(reply) == 0 || outcome(reply[0]) > outcomeUnknown:
 		return response{outcome: outcomeUnknown}
 	}
@@ -200,6 +207,11 @@ func (g *Group) registerRequestHandler(kind transport.Kind, queue chan *request)
 			pending.reference = new(relay.NewReference(from, command))
 		}
 		reply := g.submitRequest(ctx, queue, pending)
+		// The level is 0 while only the peer's connection is up. An earlier version then takes the outcome for unknown.
+		level := g.config.Mesh.GetWireLevel(from)
+		if reply.outcome == outcomeDone && len(command) > 0 && (level == 0 || level >= committedWireLevel) {
+			return slices.Concat([]byte{byte(outcomeCommitted)}, g.witnessed.committed.encode(), reply.result), nil
+		}
 		return slices.Concat([]byte{byte(reply.outcome)}, reply.result), nil
 	})
 }

@@ -39,6 +39,8 @@ func (r *replica) describeWaiting() string {
 		return "this disk is from before a recovery; waiting for a leader of the current generation"
 	case r.getNewestMembership() == nil:
 		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
+	case !r.recovery.IsAdmitted() && r.recovery.GetReachedFenceTerm() != 0:
+		return "waiting for a majority of the registry to record the restart of the group"
 	case !r.recovery.IsAdmitted():
 		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"
 	case r.leaderID == raft.None:

@@ -48,14 +48,18 @@ func (f *Follower) extendSurvey(ctx context.Context, answers survey) {
 	}
 }
 
-func (f *Follower) checkAnswers(answers survey) (silentNames []string, err error) {
+// GetNewestCommittee returns the roster of the last scheduled epoch, or without one the latest roster.
+// The keypers of a later roster hold nothing before their first DKG, and may not run yet.
+func (f *Follower) GetNewestCommittee() *network.Roster {
 	current := f.view.Load()
-	// The keypers of a later roster hold nothing before their first DKG, and may not run yet.
-	roster := current.chain.GetLatestRoster()
-	committee := roster
-	if len(current.recent) > 0 {
-		committee = current.recent[len(current.recent)-1].Epoch.Roster
+	if len(current.recent) == 0 {
+		return current.chain.GetLatestRoster()
 	}
+	return current.recent[len(current.recent)-1].Epoch.Roster
+}
+
+func (f *Follower) checkAnswers(answers survey) (silentNames []string, err error) {
+	roster, committee := f.GetChain().GetLatestRoster(), f.GetNewestCommittee()
 	keyperCount := 0
 	for _, member := range committee.Keypers {
 		if answers[member.Identity] != nil {

@@ -11,8 +11,8 @@ import (
 // TLS handshake, so a network can be upgraded one node at a time.
 const (
 	// WireLevel is the level of this version.
-	WireLevel = 3
-	// minWireLevel is the level of the previous version. An older node fails the handshake.
+	WireLevel = 4
+	// minWireLevel is the level of the second version. An older node fails the handshake.
 	minWireLevel = 2
 )
 

@@ -31,4 +31,9 @@
 // because only the MsgTimeoutNow of an absent leader can be unseen. It asks all to advance to the
 // fence H+2. Once enough witnesses have done so durably, no forgotten vote or acknowledgement can
 // complete a majority, and every committed entry is in the best of their logs, whose end is the floor.
+//
+// That argument fails if those witnesses were rolled back too. A group with an external witness therefore
+// acknowledges an entry only once that has recorded it, and has no higher fence. The replica records its fence
+// there and reads the entries back before it is admitted, so it either knows of an entry that it has forgotten, or
+// nobody will acknowledge that entry. This fence is far above H, because all of them may have forgotten terms.
 package recovery

@@ -11,6 +11,8 @@ const (
 	fenceDelay = 300 * time.Millisecond
 	// leaderFenceDelay is how long a leader lets a replica try admission with a leader, which needs no election.
 	leaderFenceDelay = 500 * time.Millisecond
+	// unrecordedTermCount exceeds the elections that a group can hold while it is cut off from its external witness.
+	unrecordedTermCount = 1 << 24
 )
 
 // RejoinReason says why a replica must give up its Raft ID. It is a metric's label.
@@ -39,6 +41,7 @@ type Machine struct {
 	// it would rise each time that they advanced to it.
 	fenceTerm          uint64
 	requestedFenceTerm uint64
+	reachedFenceTerm   uint64
 	catchUpIndex       uint64
 }
 
@@ -56,6 +59,9 @@ func (m *Machine) IsVerified() bool { return m.isVerified }
 
 // GetRequestedFenceTerm returns the term to which the replica asks its peers to advance, or 0.
 func (m *Machine) GetRequestedFenceTerm() uint64 { return m.requestedFenceTerm }
+
+// GetReachedFenceTerm returns the fence once enough witnesses have reached it, or 0. An external witness must record it.
+func (m *Machine) GetReachedFenceTerm() uint64 { return m.reachedFenceTerm }
 
 // MayVote reports whether Raft may see the request of a candidate for term whose log ends at last.
 func (m *Machine) MayVote(term uint64, last raftlog.Position) bool {
@@ -122,6 +128,9 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		for _, witness := range witnesses {
 			horizon = max(horizon, witness.Horizon)
 		}
+		if view.External != nil {
+			horizon = max(horizon, view.External.Term) + unrecordedTermCount
+		}
 		m.fenceTerm = horizon + 2
 	}
 	if !hasAllAnswers && view.Uptime < fenceDelay {
@@ -129,6 +138,9 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	}
 	m.requestedFenceTerm = m.fenceTerm
 	if !isSufficient(filterPeers(witnesses, func(peer Peer) bool { return peer.DurableTerm >= m.fenceTerm })) {
+		return 0
+	}
+	if m.reachedFenceTerm = m.fenceTerm; view.External != nil && view.External.RecordedFenceTerm != m.fenceTerm {
 		return 0
 	}
 	// The floor is recomputed until the replica is verified, because the only holder of an

@@ -21,6 +21,16 @@ type View struct {
 	Memberships [][]Voter
 	// Peers holds the reachable replicas whose status was built after this one started.
 	Peers []Peer
+	// External is nil for a group whose progress nobody outside it records.
+	External *ExternalWitness
+}
+
+// ExternalWitness is what the replica has heard from outside its group since it started.
+type ExternalWitness struct {
+	// Term is the highest of a recorded entry or fence.
+	Term uint64
+	// RecordedFenceTerm is the last result of GetReachedFenceTerm that it has recorded.
+	RecordedFenceTerm uint64
 }
 
 // Voter is one voter of a membership.

@@ -15,7 +15,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const callTimeout = 5 * time.Second
+const (
+	callTimeout = 5 * time.Second
+	// fullDiskDelay is how long a node with a full disk waits before it confirms a record from memory.
+	fullDiskDelay = 100 * time.Millisecond
+)
 
 type response = peerpb.GenerationResponse
 
@@ -48,14 +52,13 @@ func handleCall[R any, P interface {
 	})
 }
 
-func (s *Server) serveReport(_ context.Context, from caller, request *peerpb.GenerationRequest) (*response, error) {
+func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.GenerationRequest) (*response, error) {
 	if err := checkRecord(request.GetRecord()); err != nil {
 		return nil, err
 	}
 	generation := replication.Generation{Number: request.GetReplicaNumber(), GroupID: request.GetReplicaGroupId()}
 	rounds := decodeRounds(request.GetReservedRounds())
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	// Concurrent calls can overtake each other, and a gateway's generation falls only with a restart.
 	if generation.Compare(s.announced[from.identity]) > 0 {
 		s.announced[from.identity] = generation
@@ -63,9 +66,22 @@ func (s *Server) serveReport(_ context.Context, from caller, request *peerpb.Gen
 	reserved := s.reservations[from.market]
 	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
 	s.reservations[from.market] = reserved
-	return &response{
+	result := &response{
 		Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete, IsCatchingUp: !s.isCaughtUp(),
-	}, nil
+	}
+	changeCount := s.changeCount
+	s.mutex.Unlock()
+	if !request.GetAwaitsSync() {
+		return result, nil
+	}
+	// A full disk must not stop the markets. The delay lets the nodes that can write form the majority, if there are enough.
+	for {
+		syncContext, cancel := context.WithTimeout(ctx, fullDiskDelay)
+		err := s.waitForSync(syncContext, changeCount)
+		if cancel(); err == nil || ctx.Err() != nil || s.runtime.Data.IsBlocked() {
+			return result, ctx.Err()
+		}
+	}
 }
 
 // serveClaim merges the claim before it reads anything. A reservation or a revocation

@@ -19,13 +19,9 @@ import (
 //
 //   - If it has no records, because it is new or wiped, it has merged those of enough peers. It can tell that from
 //     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
-//   - It has asked the keypers for the copy that it left with them, because its disk may be restored from a backup.
+//   - It has the copy that it left with the keypers (keyper_copy.go), because its disk may be restored from a backup.
 
 const (
-	// keyperTimeout is how long after its start a node waits for keypers that are down.
-	keyperTimeout = 2 * time.Second
-	// copyInterval is the age below which a copy of the disks of both groups can pass for current.
-	copyInterval = 2 * time.Second
 	// pullInterval bounds how long a connected node lacks a write that a majority has without it.
 	pullInterval      = time.Minute
 	catchUpRetryDelay = 50 * time.Millisecond
@@ -36,7 +32,9 @@ func listIdentities(members []network.Member) []network.Identity {
 }
 
 // isCaughtUp requires the mutex.
-func (s *Server) isCaughtUp() bool { return s.table.GetHasMergedPeers() && s.hasAskedKeypers }
+func (s *Server) isCaughtUp() bool {
+	return s.table.GetHasMergedPeers() && s.table.GetHasMergedKeyperCopy()
+}
 
 func (s *Server) waitUntilCaughtUp(ctx context.Context) error {
 	for {
@@ -81,6 +79,9 @@ func (s *Server) pullFrom(ctx context.Context, peer network.Identity) error {
 			return err
 		}
 	}
+	if table.GetHasMergedKeyperCopy() {
+		s.vouchingPeers.Store(peer, true)
+	}
 	return nil
 }
 
@@ -103,7 +104,7 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) error {
 	for interval := time.Duration(0); wakeup.Wait(ctx, connections, interval); {
 		s.pullFromAll(ctx)
-		if interval = pullInterval; !s.hasMergedPeers() {
+		if interval = pullInterval; !s.hasMergedPeers() || !s.hasMergedKeyperCopy() {
 			interval = reportInterval
 		}
 	}
@@ -149,47 +150,4 @@ func (s *Server) recordMergedPeers() {
 		s.table.HasMergedPeers = true
 		s.recordChange()
 	}
-}
-
-// runKeyperCopies renews the keypers' copy only after it has read it.
-func (s *Server) runKeyperCopies(ctx context.Context) error {
-	startContext, cancel := context.WithTimeout(ctx, keyperTimeout)
-	defer cancel()
-	for !s.mergeKeyperCopy(startContext) && wakeup.Sleep(startContext, catchUpRetryDelay) {
-	}
-	s.mutex.Lock()
-	s.hasAskedKeypers = true
-	s.mutex.Unlock()
-	for wakeup.Sleep(ctx, copyInterval) {
-		data, _, err := s.encodeTable()
-		if err != nil {
-			return err
-		}
-		for _, keyper := range s.follower.GetChain().GetLatestRoster().Keypers {
-			s.runtime.Mesh.Send(keyper.Identity, transport.KindGenerationCopy, data)
-		}
-	}
-	return nil
-}
-
-// mergeKeyperCopy reports whether a threshold of the keypers has answered. It merges
-// a copy that more of them return than may be lying, because a false one would stop the gateways.
-func (s *Server) mergeKeyperCopy(ctx context.Context) bool {
-	roster, answerCount, holderCounts := s.follower.GetChain().GetLatestRoster(), 0, map[string]int{}
-	fetch := func(ctx context.Context, keyper network.Identity) ([]byte, error) {
-		return s.runtime.Mesh.Call(ctx, keyper, transport.KindFetchGenerationCopy, nil)
-	}
-	for result := range transport.CallAll(ctx, listIdentities(roster.Keypers), fetch) {
-		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
-			continue
-		}
-		answerCount++
-		if holderCounts[string(result.Value)]++; holderCounts[string(result.Value)] != len(roster.Keypers)-roster.Threshold+1 {
-			continue
-		}
-		if _, err := s.mergeTable(result.Value); err != nil {
-			s.runtime.Log.Warn("ignoring the keypers' copy of the generation records", "error", err)
-		}
-	}
-	return answerCount >= roster.Threshold
 }

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// reportInterval is the age below which a copy of all the gateways' disks can pass for current.
+	// reportInterval bounds the time until a gateway hears of a newer generation.
 	reportInterval = time.Second
 	// reportSpacing combines the reports that a burst of connections, status changes or reservations causes.
 	reportSpacing = 10 * time.Millisecond
@@ -48,11 +48,14 @@ type Client struct {
 	reserver *reserver
 	// fullReportDue is signalled when a registry node may lack what was reported before its start.
 	fullReportDue    chan struct{}
+	confirmationDue  chan struct{}
 	hasHeardMajority atomic.Bool
 	witnessedRound   prometheus.Gauge
 
 	mutex sync.Mutex
 	known *record
+	// unsent collects the callers that share the next confirmation.
+	unsent *confirmation
 }
 
 func isRegistryNode(follower *registrysync.Follower, peer network.Identity) bool {
@@ -65,11 +68,12 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c := &Client{
 		runtime: runtime, follower: follower, group: group, log: log,
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
+		confirmationDue: make(chan struct{}, 1),
 	}
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
-	group.RequireWitness()
+	fenceReached := group.RequireWitness()
 	handleConnectionChange := func(peer network.Identity) {
 		if isRegistryNode(follower, peer) {
 			c.reserver.forgetConfirmations()
@@ -88,6 +92,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			select {
 			case <-ctx.Done():
 			case <-statusChanges:
+			case <-fenceReached:
 			case <-c.reserver.reportDue:
 			case <-time.After(c.getReportInterval() - reportSpacing):
 			}
@@ -95,6 +100,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		return nil
 	})
 	runtime.Go("full generation reports", c.runFullReports)
+	runtime.Go("commit confirmations", c.runConfirmations)
 	return c
 }
 
@@ -127,21 +133,21 @@ func (c *Client) learnRecord(other *record) {
 	}
 }
 
-// learnFromReplica returns the generation for which this gateway takes bids.
-func (c *Client) learnFromReplica(ctx context.Context) replication.Generation {
+// learnFromReplica returns the generation for which this gateway takes bids, and the fence that its replica has reached.
+func (c *Client) learnFromReplica(ctx context.Context) (generation replication.Generation, fenceTerm uint64) {
 	closedRound, isLeader := c.log.GetClosedRound(), c.group.IsLeader()
 	applied, err := c.group.GetCheckpoint(ctx)
 	if err == nil && applied.Generation.GroupID == 0 {
-		return getGeneration(c.getRecord()) // An empty replica joins no older one.
+		return getGeneration(c.getRecord()), applied.FenceTerm // An empty replica joins no older one.
 	}
-	// Only the leader reports progress, which costs each registry node a write.
-	own := newRecord(replication.Checkpoint{Generation: applied.Generation})
+	// Only the leader reports progress unasked, which costs each registry node a write.
+	own := newRecord(replication.Checkpoint{Generation: applied.Generation, FenceTerm: applied.FenceTerm})
 	if isLeader && err == nil {
 		own = newRecord(applied)
 		own.ClosedRound = uint64(closedRound)
 	}
 	c.learnRecord(own)
-	return applied.Generation
+	return applied.Generation, applied.FenceTerm
 }
 
 // runFullReports makes the leader teach each registry node that has started, because it may be new, wiped or restored.
@@ -173,7 +179,8 @@ func (c *Client) sendFullReport(ctx context.Context) error {
 
 // sendReport returns no error, because the next report repeats a failed one. Only a full report has atRisk.
 func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull bool) {
-	generation, requested := c.learnFromReplica(ctx), c.reserver.requestThrough(c.log.GetClosedRound())
+	generation, fenceTerm := c.learnFromReplica(ctx)
+	requested := c.reserver.requestThrough(c.log.GetClosedRound())
 	request := &peerpb.GenerationRequest{
 		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
 		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
@@ -193,6 +200,9 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 		if caughtUpCount++; caughtUpCount == majority {
 			c.hasHeardMajority.Store(true)
 			c.learnRecord(nil)
+			if fenceTerm != 0 {
+				c.group.SetRecordedFence(fenceTerm)
+			}
 			c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
 		}
 	}

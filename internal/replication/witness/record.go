@@ -7,6 +7,7 @@
 //   - A recovery rebuilds the group only after a majority has synced its generation. A node that has it refuses the
 //     probes and offers of older generations, and no bid is acknowledged without a majority's answers to a probe.
 //   - A starting gateway hears a majority before it votes or answers, and so learns of every such generation.
+//   - No write is acknowledged before a majority has synced a record that covers it (confirm.go).
 //   - No node lowers a record. A wiped or restored one relearns it (catchup.go), also from the gateways.
 //
 // For each market a registry node keeps on disk the generation, the first round that each recovery marked, the last
@@ -23,6 +24,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,6 +52,7 @@ func newRecord(checkpoint replication.Checkpoint) *record {
 	r := &record{
 		Number: checkpoint.Generation.Number, GroupId: checkpoint.Generation.GroupID,
 		Term: checkpoint.Committed.Term, Index: checkpoint.Committed.Index, Synced: map[string]*peerpb.LogPosition{},
+		FenceTerm: checkpoint.FenceTerm,
 	}
 	for voter, position := range checkpoint.Synced {
 		r.Synced[voter] = &peerpb.LogPosition{Term: position.Term, Index: position.Index}
@@ -64,7 +67,7 @@ func getGeneration(r *record) replication.Generation {
 func getCheckpoint(r *record) replication.Checkpoint {
 	checkpoint := replication.Checkpoint{
 		Generation: getGeneration(r), Committed: raftlog.Position{Term: r.GetTerm(), Index: r.GetIndex()},
-		Synced: map[string]raftlog.Position{},
+		Synced: map[string]raftlog.Position{}, FenceTerm: r.GetFenceTerm(),
 	}
 	for voter, position := range r.GetSynced() {
 		checkpoint.Synced[voter] = raftlog.Position{Term: position.GetTerm(), Index: position.GetIndex()}
@@ -100,6 +103,13 @@ func mergeRecords(own, other *record) *record {
 	}
 	merged := &record{}
 	proto.Merge(merged, newer)
+	if getGeneration(older) == getGeneration(newer) {
+		merged.FenceTerm, merged.ClosedRound = max(own.GetFenceTerm(), other.GetFenceTerm()), max(own.GetClosedRound(), other.GetClosedRound())
+		// Only a leader knows the voters' progress, but any gateway reports entries.
+		if len(merged.GetSynced()) == 0 {
+			merged.Synced = maps.Clone(older.GetSynced())
+		}
+	}
 	// A new leader knows nothing of a voter that is down.
 	for voter, position := range merged.GetSynced() {
 		if earlier := older.GetSynced()[voter]; getGeneration(older) == getGeneration(newer) && earlier.GetIndex() > position.GetIndex() {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -26,13 +25,11 @@ const (
 	// Subdirectory holds a registry node's records, in the format that datadir.VerifyFiles checks.
 	Subdirectory = "generations"
 	fileName     = Subdirectory + "/records"
-	// writeSpacing lets the reports of many markets share one write.
-	writeSpacing = 100 * time.Millisecond
 	// announcingWireLevel is the first at which a gateway says which generation it has.
 	announcingWireLevel = 3
 )
 
-// Server is a registry node's side. Only a claim and a revocation wait for the disk.
+// Server is a registry node's side. Only a claim, a revocation and a confirmation wait for the disk.
 type Server struct {
 	runtime     *node.Runtime
 	follower    *registrysync.Follower
@@ -40,12 +37,13 @@ type Server struct {
 	writeDue    chan struct{}
 	synced      wakeup.Broadcast
 	revocations revocationFiles
+	// vouchingPeers has the network.Identity of each node whose records were pulled after it had the keypers' copy as a key.
+	vouchingPeers sync.Map
 
 	mutex sync.Mutex
 	table peerpb.GenerationTable
 	// changeCount counts the changes of table, and syncedCount those that are on the disk.
 	changeCount, syncedCount uint64
-	hasAskedKeypers          bool
 	// announced holds the generation of each connected gateway.
 	announced map[network.Identity]replication.Generation
 	// reservations has the keys of table.
@@ -70,6 +68,10 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		if !s.hasMergedPeers() && !status.GetNeedsRecovery() {
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
+		}
+		if !s.hasMergedKeyperCopy() {
+			status.Problems = append(status.Problems, "gateways cannot start until a threshold of the keypers has returned this node's "+
+				"records of them; start the keypers or, if they are lost for good, set registry.start_without_keypers")
 		}
 	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -178,7 +180,7 @@ func (s *Server) waitForSync(ctx context.Context, changeCount uint64) error {
 
 // runWriter writes once more after ctx has ended, so that a shutdown keeps the last report.
 func (s *Server) runWriter(ctx context.Context) error {
-	for isRunning := true; isRunning; wakeup.Sleep(ctx, writeSpacing) {
+	for isRunning := true; isRunning; {
 		select {
 		case <-s.writeDue:
 		case <-ctx.Done():

@@ -35,7 +35,9 @@ type GenerationRecord struct {
 	// The recoveries up to this generation, in order of `number`.
 	Starts []*GenerationStart `protobuf:"bytes,6,rep,name=starts,proto3" json:"starts,omitempty"`
 	// The last entry that each voter is known to have synced. The keys are identities in hexadecimal.
-	Synced        map[string]*LogPosition `protobuf:"bytes,7,rep,name=synced,proto3" json:"synced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Synced map[string]*LogPosition `protobuf:"bytes,7,rep,name=synced,proto3" json:"synced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A restarted voter may have forgotten entries of lower terms, so a later report of one confirms nothing.
+	FenceTerm     uint64 `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *GenerationRecord) GetSynced() map[string]*LogPosition {
 		return x.Synced
 	}
 	return nil
+}
+
+func (x *GenerationRecord) GetFenceTerm() uint64 {
+	if x != nil {
+		return x.FenceTerm
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -236,8 +245,10 @@ type GenerationRequest struct {
 	ReservedRounds []uint64 `protobuf:"varint,5,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
 	// `reserved_rounds` includes the rounds of all bids that are stored.
 	HasAllReservations bool `protobuf:"varint,6,opt,name=has_all_reservations,json=hasAllReservations,proto3" json:"has_all_reservations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node answers only once `record` is on its disk, unless that is full.
+	AwaitsSync    bool `protobuf:"varint,7,opt,name=awaits_sync,json=awaitsSync,proto3" json:"awaits_sync,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationRequest) Reset() {
@@ -301,6 +312,13 @@ func (x *GenerationRequest) GetReservedRounds() []uint64 {
 func (x *GenerationRequest) GetHasAllReservations() bool {
 	if x != nil {
 		return x.HasAllReservations
+	}
+	return false
+}
+
+func (x *GenerationRequest) GetAwaitsSync() bool {
+	if x != nil {
+		return x.AwaitsSync
 	}
 	return false
 }
@@ -515,8 +533,10 @@ type GenerationTable struct {
 	Records map[string]*GenerationRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The node has merged the records of enough peers since its disk was empty.
 	HasMergedPeers bool `protobuf:"varint,2,opt,name=has_merged_peers,json=hasMergedPeers,proto3" json:"has_merged_peers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node has merged the keypers' copy since it started, or the records of a peer that has. Ignored in a file.
+	HasMergedKeyperCopy bool `protobuf:"varint,3,opt,name=has_merged_keyper_copy,json=hasMergedKeyperCopy,proto3" json:"has_merged_keyper_copy,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GenerationTable) Reset() {
@@ -563,11 +583,64 @@ func (x *GenerationTable) GetHasMergedPeers() bool {
 	return false
 }
 
+func (x *GenerationTable) GetHasMergedKeyperCopy() bool {
+	if x != nil {
+		return x.HasMergedKeyperCopy
+	}
+	return false
+}
+
+// A keyper's file.
+type GenerationCopies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each registry node's last encoded GenerationTable. The keys are identities in hexadecimal.
+	Tables        map[string][]byte `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GenerationCopies) Reset() {
+	*x = GenerationCopies{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenerationCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenerationCopies) ProtoMessage() {}
+
+func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
+func (*GenerationCopies) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GenerationCopies) GetTables() map[string][]byte {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe9\x02\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x88\x03\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -575,7 +648,9 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12!\n" +
 	"\fclosed_round\x18\x05 \x01(\x04R\vclosedRound\x127\n" +
 	"\x06starts\x18\x06 \x03(\v2\x1f.tuvalo.peer.v1.GenerationStartR\x06starts\x12D\n" +
-	"\x06synced\x18\a \x03(\v2,.tuvalo.peer.v1.GenerationRecord.SyncedEntryR\x06synced\x1aV\n" +
+	"\x06synced\x18\a \x03(\v2,.tuvalo.peer.v1.GenerationRecord.SyncedEntryR\x06synced\x12\x1d\n" +
+	"\n" +
+	"fence_term\x18\b \x01(\x04R\tfenceTerm\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"7\n" +
@@ -585,13 +660,15 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0fGenerationStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\"\xf9\x01\n" +
+	"firstRound\"\x9a\x02\n" +
 	"\x11GenerationRequest\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0ereplica_number\x18\x02 \x01(\x04R\rreplicaNumber\x12(\n" +
 	"\x10replica_group_id\x18\x03 \x01(\x04R\x0ereplicaGroupId\x12'\n" +
 	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
-	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\"\xb4\x02\n" +
+	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\x12\x1f\n" +
+	"\vawaits_sync\x18\a \x01(\bR\n" +
+	"awaitsSync\"\xb4\x02\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
@@ -608,13 +685,19 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
 	"\vRevocations\x12<\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\xe1\x01\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x96\x02\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
-	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x1a\\\n" +
+	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x123\n" +
+	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01B8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\"\x93\x01\n" +
+	"\x10GenerationCopies\x12D\n" +
+	"\x06tables\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationCopies.TablesEntryR\x06tables\x1a9\n" +
+	"\vTablesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_generation_proto_rawDescOnce sync.Once
@@ -628,7 +711,7 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*LogPosition)(nil),        // 1: tuvalo.peer.v1.LogPosition
@@ -638,24 +721,27 @@ var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*Revocation)(nil),         // 5: tuvalo.peer.v1.Revocation
 	(*Revocations)(nil),        // 6: tuvalo.peer.v1.Revocations
 	(*GenerationTable)(nil),    // 7: tuvalo.peer.v1.GenerationTable
-	nil,                        // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	(*GenerationCopies)(nil),   // 8: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 11: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	2, // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	8, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	0, // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0, // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	5, // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	5, // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	9, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	1, // 7: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0, // 8: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	2,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	9,  // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	0,  // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	5,  // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	5,  // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	10, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	11, // 7: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	1,  // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -669,7 +755,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// maxConfirmationCount bounds the confirmations in flight, and leaves half of a connection's calls to the reports.
+const maxConfirmationCount = 16
+
+var errObsolete = errors.New("this gateway's data is from before a recovery")
+
+// confirmation is one report that waits for the registry's disks.
+type confirmation struct {
+	// The other fields are valid once done is closed.
+	done      chan struct{}
+	committed replication.Checkpoint
+	err       error
+}
+
+// Confirm runs decide, which proposes commands or reads their effect. If decide needs a confirmation, Confirm returns nil
+// only once the group is of the current generation and no restore of its disks can lose that effect undetected.
+// It repeats decide after an election, so decide must be idempotent. An error leaves the outcome unknown.
+func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation bool, err error)) error {
+	for {
+		before := c.group.GetCommitted()
+		if needsConfirmation, err := decide(); err != nil || !needsConfirmation {
+			return err
+		}
+		after, err := c.storeCommitted(ctx)
+		if err != nil {
+			return err
+		}
+		if c.isSuperseded(after.Generation) {
+			return errObsolete
+		}
+		// An entry of a later term does not stand for earlier ones that a rollback may have removed in between.
+		isOneTerm := before.Generation == after.Generation && before.Committed.Term == after.Committed.Term
+		if isOneTerm && c.getRecord().GetFenceTerm() <= after.Committed.Term {
+			return nil
+		}
+		if err := c.group.WaitReadIndex(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// storeCommitted returns an entry that was committed after the call, once a registry majority has synced it.
+func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, error) {
+	for {
+		c.mutex.Lock()
+		if c.unsent == nil {
+			c.unsent = &confirmation{done: make(chan struct{})}
+			wakeup.Signal(c.confirmationDue)
+		}
+		shared := c.unsent
+		c.mutex.Unlock()
+		select {
+		case <-shared.done:
+			if shared.err == nil {
+				return shared.committed, nil
+			}
+		case <-ctx.Done():
+		}
+		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
+			return replication.Checkpoint{}, fmt.Errorf(
+				"no registry majority stored the bid log's position; check the registry nodes' links and disks: %w", ctx.Err())
+		}
+	}
+}
+
+func (c *Client) runConfirmations(ctx context.Context) error {
+	var calls errgroup.Group
+	calls.SetLimit(maxConfirmationCount)
+	for {
+		select {
+		case <-ctx.Done():
+			return calls.Wait()
+		case <-c.confirmationDue:
+		}
+		calls.Go(func() error {
+			c.sendConfirmation(ctx)
+			return nil
+		})
+		wakeup.Sleep(ctx, reportSpacing)
+	}
+}
+
+func (c *Client) sendConfirmation(ctx context.Context) {
+	c.mutex.Lock()
+	sent := c.unsent
+	c.unsent = nil
+	c.mutex.Unlock()
+	defer close(sent.done)
+	sent.committed = c.group.GetCommitted()
+	c.learnRecord(newRecord(sent.committed))
+	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
+	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
+}

@@ -1,0 +1,81 @@
+package recoverytest
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// copyDuration is more than a registry node takes to ask the keypers for its copy, and then to renew that.
+const copyDuration = 5 * time.Second
+
+func (r *run) waitForRoundsOf(duration time.Duration) {
+	last := r.Genesis.GetDueRound(time.Now().Add(duration))
+	wait.Until(r, wait.NewCheck("later rounds", func() bool { return r.Genesis.GetDueRound(time.Now()) > last }))
+}
+
+func TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ begin, end func(*devnet.Node) error }{
+		"paused":    {(*devnet.Node).Pause, (*devnet.Node).Resume},
+		"restarted": {func(keyper *devnet.Node) error { keyper.Kill(); return nil }, (*devnet.Node).Start},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, startCluster(t, 1), "", 1)
+			r.backUpDisks()
+			r.submitBids()
+			r.waitForRoundsOf(copyDuration)
+			keyper := r.GetNodes(network.RoleKeyper)[0]
+			require.NoError(t, fault.begin(keyper))
+			r.restartNodes(r.GetNodes(network.RoleGateway, network.RoleRegistry), func(node *devnet.Node) { r.restoreDisk(node, r.backups[0]) })
+			r.waitForRoundsOf(copyDuration)
+			require.NoError(t, fault.end(keyper))
+			r.checkInvariants()
+		})
+	}
+}
+
+func TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	r.submitBids()
+	registries := r.GetNodes(network.RoleRegistry)
+	wait.Until(t, func() error { return r.checkReady(registries) })
+	r.GetNodes(network.RoleKeyper)[0].Kill()
+	for index := range registries {
+		r.restartNodes(registries[index:index+1], keepDisk)
+		wait.Until(t, func() error { return r.checkReady(registries) })
+	}
+	r.restartNodes(r.gateways, keepDisk)
+	r.submitBids()
+}
+
+func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	r.submitBids()
+	r.GetNodes(network.RoleKeyper)[0].Kill()
+	registries := r.GetNodes(network.RoleRegistry)
+	r.restartNodes(append(registries, r.gateways...), keepDisk)
+	wait.Until(t, wait.NewCheck("the advice", func() bool {
+		problems, _ := devnettest.FetchAdminPage(r.ctx, registries[0], "/readyz")
+		return strings.Contains(problems, "set registry.start_without_keypers")
+	}))
+	r.restartNodes(registries, func(registry *devnet.Node) {
+		registry.Config.Registry.StartWithoutKeypers = true
+		text, err := toml.Marshal(registry.Config)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(r.Join("nodes", registry.Name, "config.toml"), text, 0o600))
+	})
+	require.Len(t, r.listStoredBids(r.client), len(r.listReceipts()))
+}
