@@ -58,7 +58,8 @@ func (g *gateway) reportLastBidRound() {
 
 // findLastBidRound returns the highest round above floor that has bids, or 0. An unreadable round may have some.
 func (g *gateway) findLastBidRound(floor network.Round) network.Round {
-	for _, round := g.follower.GetScheduledRange(); round > floor; round-- {
+	first, last := g.follower.GetScheduledRange()
+	for round := last; round > floor && round >= first; round-- {
 		if bidCount, err := g.log.ReadBidCount(round); bidCount > 0 || err != nil {
 			return round
 		}

@@ -22,7 +22,7 @@ const (
 
 func newRetentionSetting(config node.GatewayConfig) *replicaadmin.Setting {
 	return &replicaadmin.Setting{
-		Key: "bid_retention", Rule: "bids expire only after the longest value of all voters",
+		Key: "bid_retention", Rule: "bids expire only after the longest value of all gateways",
 		Value:       uint64(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)),
 		FormatValue: func(value uint64) string { return time.Duration(value).String() },
 	}
@@ -38,7 +38,7 @@ func (g *gateway) getCloseLead() time.Duration {
 	return max(max(lead, progress.Cutoff.Margin)-maxShortMargin, 0)
 }
 
-// runRetention makes the leader expire the rounds that every voter's bid_retention allows it to.
+// runRetention makes the leader expire the rounds that every gateway's bid_retention allows it to.
 // A deletion cannot be undone, so nothing expires while a voter's value is unknown.
 func (g *gateway) runRetention(ctx context.Context) error {
 	logSchedule := rate.Sometimes{Interval: expiryLogInterval}

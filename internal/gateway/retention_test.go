@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -101,6 +102,39 @@ func TestOutageDoesNotCountTowardTheRetention(t *testing.T) {
 			endOutage()
 			n.waitForExpiry(round)
 			require.GreaterOrEqual(t, usedRoundCount+n.getCurrentRound()-lastOutageRound, network.Round(retentionRoundCount-toleranceRoundCount))
+		})
+	}
+}
+
+func TestLongestRetentionOfTheRosterApplies(t *testing.T) {
+	for name, isVoter := range map[string]bool{"a non-voting gateway's": false, "a lost voter's": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startNetwork(t, 300*time.Millisecond)
+			member := n.gateways[3]
+			if isVoter {
+				member = n.gateways[2]
+			}
+			member.Stop()
+			member.Config.Gateway.BidRetention.Duration = time.Hour
+			member.Start()
+			waitForRounds := func(count network.Round) {
+				requireValue(n.client.GetRelease(n.ctx, n.getCurrentRound()+count))(t)
+			}
+			token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+			wait.Until(t, func() error {
+				_, err := n.openRound(member, n.storeBid(nil).Round, token)
+				return err
+			})
+			sealed := n.storeBid(nil)
+			waitForRounds(10) // The leader records a changed setting at its next tick.
+			if member.Stop(); isVoter {
+				wait.Until(t, func() error {
+					return devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "admin", "declare-lost", member.Name, "--admin", n.gateways[0].AdminURL)
+				})
+			}
+			waitForRounds(40) // The leader looks for expired rounds every second.
+			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, sealed.Round))(t).Bids, 1)
 		})
 	}
 }

@@ -56,6 +56,32 @@ func (g *Group) GetMemberReports() []MemberReport {
 	return g.memberReports
 }
 
+// GetFormerSettings returns the settings that a node had reported when it was last removed from the
+// applied membership, or nil. They still count while the roster lists a voter that was declared lost or left out of a rebuild.
+func (g *Group) GetFormerSettings(identity network.Identity) []byte {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, former := range g.memberships[0].GetFormerMembers() {
+		if getIdentity(former) == identity {
+			return former.GetSettings()
+		}
+	}
+	return nil
+}
+
+// keepFormerSettings precedes the removal of the member with raftID.
+func keepFormerSettings(membership *peerpb.ReplicationMembership, raftID uint64) {
+	for _, member := range membership.GetMembers() {
+		if member.GetRaftId() != raftID || len(member.GetSettings()) == 0 {
+			continue
+		}
+		others := slices.DeleteFunc(membership.FormerMembers, func(former *peerpb.ReplicationMember) bool {
+			return getIdentity(former) == getIdentity(member)
+		})
+		membership.FormerMembers = append(others, &peerpb.ReplicationMember{Identity: member.GetIdentity(), Settings: member.GetSettings()})
+	}
+}
+
 func getFormat(membership *peerpb.ReplicationMembership) uint32 {
 	return max(firstFormat, membership.GetFormat())
 }
@@ -107,6 +133,11 @@ func (r *replica) proposeReports(desired []Member) {
 	if !r.recordReports(next) {
 		return
 	}
+	// A change of the roster alone is no reason for an entry, because readers ignore the members that it does not list.
+	next.FormerMembers = slices.DeleteFunc(next.FormerMembers, func(former *peerpb.ReplicationMember) bool {
+		_, isDesired := findMember(desired, getIdentity(former))
+		return !isDesired
+	})
 	isJoiningWithOldVersion := func(member Member) bool {
 		p := r.peers.FindByIdentity(member.Identity)
 		return r.peers.IsLive(p) && max(firstFormat, p.Status.GetMaxFormat()) < getFormat(next)

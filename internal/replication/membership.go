@@ -211,6 +211,9 @@ func newSuccessor(current *peerpb.ReplicationMembership, change raftpb.ConfChang
 	next := &peerpb.ReplicationMembership{}
 	proto.Merge(next, current)
 	next.Version++
+	if change == raftpb.ConfChangeRemoveNode {
+		keepFormerSettings(next, member.GetRaftId())
+	}
 	next.Members = slices.DeleteFunc(next.Members, func(other *peerpb.ReplicationMember) bool { return other.GetRaftId() == member.GetRaftId() })
 	if change != raftpb.ConfChangeRemoveNode {
 		added := proto.CloneOf(member)

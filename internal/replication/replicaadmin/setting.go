@@ -18,7 +18,7 @@ import (
 )
 
 // Setting is a value of each node's configuration file that acts on the whole group. The leader
-// decides from the values of all voters, so that an election does not change what the group does.
+// decides from the values of all nodes, so that an election does not change what the group does.
 type Setting struct {
 	// Key is the name in the configuration file, and Rule says which value applies.
 	Key, Rule   string
@@ -30,7 +30,7 @@ type Setting struct {
 	role     network.Role
 }
 
-// SettingRange is the range of the voters' values.
+// SettingRange is the range of the nodes' values.
 type SettingRange struct {
 	Lowest, Highest uint64
 	// IsComplete is false while a voter has never reported its value.
@@ -49,7 +49,7 @@ func (s *Setting) Register(runtime *node.Runtime, follower *registrysync.Followe
 		}
 	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tuvalo_settings_differ", Help: "1 if the voters' values of bid_retention or epochs_ahead differ or are unknown.",
+		Name: "tuvalo_settings_differ", Help: "1 if the nodes' values of bid_retention or epochs_ahead differ or are unknown.",
 	}, func() float64 {
 		if s.describeMismatch() == "" {
 			return 0
@@ -68,20 +68,33 @@ func (s *Setting) Register(runtime *node.Runtime, follower *registrysync.Followe
 	})
 }
 
-// GetRange includes the last value of a voter that is down.
+// GetRange covers the voters and every node that the roster lists, each with its last value if it is down or lost.
 func (s *Setting) GetRange() SettingRange {
-	reports, roster := s.group.GetMemberReports(), s.follower.GetChain().GetLatestRoster()
-	values := SettingRange{s.Value, s.Value, len(reports) > 0}
-	for _, report := range reports {
-		// A wiped voter is a learner for a while, and its value must not lapse meanwhile.
-		member, isListed := s.follower.GetChain().FindMember(roster, s.role, report.Identity)
-		switch isVoter := report.IsVoter || isListed && !member.NonVoting; {
-		case !isVoter:
-		case len(report.Settings) < 8:
-			values.IsComplete = false
-		default:
-			value := binary.BigEndian.Uint64(report.Settings)
+	reports, chain := s.group.GetMemberReports(), s.follower.GetChain()
+	values, isReported := SettingRange{s.Value, s.Value, len(reports) > 0}, map[network.Identity]bool{}
+	addValue := func(identity network.Identity, settings []byte) (isKnown bool) {
+		if len(settings) < 8 {
+			settings = s.group.GetFormerSettings(identity)
+		}
+		if isKnown = len(settings) >= 8; isKnown {
+			value := binary.BigEndian.Uint64(settings)
 			values.Lowest, values.Highest = min(values.Lowest, value), max(values.Highest, value)
+		}
+		return isKnown
+	}
+	roster := chain.GetLatestRoster()
+	for _, report := range reports {
+		isReported[report.Identity] = true
+		// A wiped voter is a learner for a while, and its value must not lapse meanwhile.
+		member, isListed := chain.FindMember(roster, s.role, report.Identity)
+		isVoter := report.IsVoter || isListed && !member.NonVoting
+		if (isVoter || isListed) && !addValue(report.Identity, report.Settings) && isVoter {
+			values.IsComplete = false
+		}
+	}
+	for _, member := range ListMembers(chain, roster, s.role) {
+		if !isReported[member.Identity] {
+			addValue(member.Identity, nil)
 		}
 	}
 	return values

@@ -107,7 +107,9 @@ type ReplicationMembership struct {
 	// 0 until an operator rebuilds the group. Each rebuild raises it.
 	Generation uint64 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The rebuilt group has not yet had a majority of the desired voters.
-	IsRebuilding  bool `protobuf:"varint,11,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	IsRebuilding bool `protobuf:"varint,11,opt,name=is_rebuilding,json=isRebuilding,proto3" json:"is_rebuilding,omitempty"`
+	// The identity and last settings of each removed member that the roster may still list.
+	FormerMembers []*ReplicationMember `protobuf:"bytes,20,rep,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *ReplicationMembership) GetIsRebuilding() bool {
 		return x.IsRebuilding
 	}
 	return false
+}
+
+func (x *ReplicationMembership) GetFormerMembers() []*ReplicationMember {
+	if x != nil {
+		return x.FormerMembers
+	}
+	return nil
 }
 
 // Stored in the state database with every applied batch.
@@ -801,7 +810,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\araft_id\x18\x01 \x01(\x04R\x06raftId\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\fR\bidentity\x12\x19\n" +
 	"\bis_voter\x18\x03 \x01(\bR\aisVoter\x12\x1a\n" +
-	"\bsettings\x18\x04 \x01(\fR\bsettings\"\x8d\x02\n" +
+	"\bsettings\x18\x04 \x01(\fR\bsettings\"\xd7\x02\n" +
 	"\x15ReplicationMembership\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12;\n" +
@@ -812,7 +821,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"generation\x18\n" +
 	" \x01(\x04R\n" +
 	"generation\x12#\n" +
-	"\ris_rebuilding\x18\v \x01(\bR\fisRebuilding\"\xcd\x01\n" +
+	"\ris_rebuilding\x18\v \x01(\bR\fisRebuilding\x12H\n" +
+	"\x0eformer_members\x18\x14 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\rformerMembers\"\xcd\x01\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
@@ -913,17 +923,18 @@ var file_tuvalo_peer_v1_replication_proto_goTypes = []any{
 }
 var file_tuvalo_peer_v1_replication_proto_depIdxs = []int32{
 	0, // 0: tuvalo.peer.v1.ReplicationMembership.members:type_name -> tuvalo.peer.v1.ReplicationMember
-	1, // 1: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	4, // 2: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	1, // 3: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	1, // 4: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	4, // 5: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	2, // 6: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0, // 1: tuvalo.peer.v1.ReplicationMembership.former_members:type_name -> tuvalo.peer.v1.ReplicationMember
+	1, // 2: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	4, // 3: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	1, // 4: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	1, // 5: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	4, // 6: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	2, // 7: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_replication_proto_init() }
