@@ -128,20 +128,26 @@ test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
-# Upgrades a running network of the previous version, runs that version's clients against this one,
+# Upgrades running networks of the second and the third version, runs their clients against this one,
 # and repairs damaged data of the first version. Needs the git history.
 FIRST := $(TOOLS)/version-a70d850
-PREVIOUS := $(TOOLS)/version-c75aba3
-.PHONY: test-upgrade test-upgrade-rolling test-upgrade-damage
+SECOND := $(TOOLS)/version-c75aba3
+THIRD := $(TOOLS)/version-a8101f2
+.PHONY: test-upgrade test-upgrade-rolling test-upgrade-third test-upgrade-damage
 test-upgrade:
-	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-damage
+	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-third test-upgrade-damage
 
-test-upgrade-rolling: build $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
-	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -previous-directory $(PREVIOUS)/bin \
+test-upgrade-rolling: build $(FIRST)/bin/tuvalo $(SECOND)/bin/tuvalo
+	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -previous-directory $(SECOND)/bin \
 		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 
-test-upgrade-damage: $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
-	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(PREVIOUS)/bin/tuvalo
+# The tests that it leaves out are about the change of a format.
+test-upgrade-third: build $(THIRD)/bin/tuvalo
+	go test ./internal/testing/upgradetest -count 1 -skip 'Format1|WaitForUpgradedNodes' -previous-directory $(THIRD)/bin -previous-format 3 \
+		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
+
+test-upgrade-damage: $(FIRST)/bin/tuvalo $(SECOND)/bin/tuvalo
+	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(SECOND)/bin/tuvalo
 
 $(TOOLS)/version-%/bin/tuvalo:
 	mkdir -p $(TOOLS)/version-$*/source

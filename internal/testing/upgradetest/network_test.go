@@ -29,12 +29,13 @@ import (
 
 var (
 	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous version's tuvalo and tuvalo-bench")
+	previousFormat    = flag.Int("previous-format", 2, "the highest group format of the previous version")
 	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )
 
 const (
-	// currentFormat is the group format that the previous version cannot read.
+	// currentFormat is the group format that this version activates.
 	currentFormat = 3
 	testTimeout   = 10 * time.Minute
 	// outageFileName lists the power losses for tuvalo-bench.
@@ -147,6 +148,15 @@ func (n *fixture) applyPowerLoss(nodes ...*devnet.Node) {
 		killedAt.Format(time.RFC3339Nano), time.Now().Format(time.RFC3339Nano))
 	require.NoError(n.t, os.WriteFile(n.Join(outageFileName), n.outageText, 0o600))
 	n.startNodes(nodes...)
+}
+
+// downgradeNode is for a previous version that has the current format.
+func (n *fixture) downgradeNode(node *devnet.Node) {
+	n.t.Helper()
+	n.logStep("downgrade %s", node.Name)
+	node.Stop()
+	node.Command[0] = filepath.Join(*previousDirectory, "tuvalo-bench")
+	n.startNodes(node)
 }
 
 // requireDowngradeRefusal also requires that the attempt leaves the data usable.

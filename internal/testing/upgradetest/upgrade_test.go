@@ -108,7 +108,11 @@ func TestRollingUpgrade(t *testing.T) {
 	_, err = n.client.GetRelease(n.ctx, progress.LastScheduledRound+1)
 	require.NoError(t, err)
 	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway} {
-		n.requireDowngradeRefusal(node)
+		if *previousFormat < currentFormat {
+			n.requireDowngradeRefusal(node)
+		} else {
+			n.downgradeNode(node)
+		}
 	}
 	n.submitBid(4)
 	n.requireBids()
