@@ -1,8 +1,8 @@
 // Package archive collects the keypers' attestations in the bid log and reads proofs from it.
 //
-// Only the leader collects. It verifies an attestation against the release before
-// proposing it, so the log holds only valid ones. An attestation that is dropped, by
-// a full inbox, a follower or a failed proposal, is pulled from its keyper later.
+// The leader collects, and a follower only after a proof was overdue. Each verifies an attestation
+// against the release before proposing it, so the log holds only valid ones. An attestation
+// that is dropped, by a full inbox, a follower or a failed proposal, is pulled from its keyper later.
 package archive
 
 import (
@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
@@ -60,6 +61,8 @@ type Archive struct {
 	Config
 	mutex sync.Mutex
 	inbox inbox
+	// overdueAt is when this gateway, as a follower, last found a proof overdue.
+	overdueAt atomic.Pointer[time.Time]
 }
 
 // New returns an Archive. Its owner runs RunCommitter and RunPuller.
@@ -67,7 +70,7 @@ func New(config Config) *Archive { return &Archive{Config: config, inbox: inbox{
 
 // AddAttestations queues a keyper's unverified attestations for consecutive rounds from first. It does not block.
 func (a *Archive) AddAttestations(keyper network.Identity, first network.Round, attestations []network.Attestation) {
-	if !a.IsLeader() {
+	if !a.isCollecting() {
 		return
 	}
 	for i, attestation := range attestations[:min(len(attestations), maxInboxRounds)] {

@@ -60,15 +60,56 @@ func (f *fixture) FetchAttestations(_ context.Context, identity network.Identity
 
 func startFixture(t *testing.T, releasedThrough network.Round, holds func(int, network.Round) bool) *fixture {
 	f := &fixture{Cluster: bidlogtest.NewCluster(t), releasedThrough: releasedThrough, holds: holds}
-	f.archive = New(Config{
-		Log: f.Leader.Log, Releases: f, Schedule: f, Logger: slog.New(slog.DiscardHandler),
-		IsLeader: func() bool { return true }, IsConnected: func(network.Identity) bool { return true },
+	f.archive = f.startArchive(t, f.Leader, func(network.Identity) bool { return true })
+	return f
+}
+
+func (f *fixture) startArchive(t *testing.T, replica *bidlogtest.Replica, isConnected func(network.Identity) bool) *Archive {
+	archive := New(Config{
+		Log: replica.Log, Releases: f, Schedule: f, Logger: slog.New(slog.DiscardHandler),
+		IsLeader: func() bool { return replica == f.Leader }, IsConnected: isConnected,
 	})
 	var tasks sync.WaitGroup
-	tasks.Go(func() { require.NoError(t, f.archive.RunCommitter(t.Context())) })
-	tasks.Go(func() { require.NoError(t, f.archive.RunPuller(t.Context())) })
+	tasks.Go(func() { require.NoError(t, archive.RunCommitter(t.Context())) })
+	tasks.Go(func() { require.NoError(t, archive.RunPuller(t.Context())) })
 	t.Cleanup(tasks.Wait)
+	return archive
+}
+
+// startWithConnections starts a leader and a follower that are connected only to the given keypers.
+func startWithConnections(t *testing.T, leaderKeypers, followerKeypers []int) *fixture {
+	f := &fixture{Cluster: bidlogtest.NewCluster(t), releasedThrough: 10, holds: func(int, network.Round) bool { return true }}
+	connectTo := func(keypers []int) func(network.Identity) bool {
+		return func(identity network.Identity) bool {
+			index, _ := f.Genesis.Roster.FindMember(network.RoleKeyper, identity)
+			return slices.Contains(keypers, index)
+		}
+	}
+	follower := f.AddReplica()
+	f.archive = f.startArchive(t, f.Leader, connectTo(leaderKeypers))
+	f.startArchive(t, follower, connectTo(followerKeypers))
 	return f
+}
+
+func TestFollowerCompletesTheProofsOfALeaderBelowTheThreshold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWithConnections(t, []int{0, 1}, []int{1, 2})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		proofs, err := f.archive.WaitProofs(ctx, 1, 10)
+		require.NoError(t, err)
+		require.Len(t, proofs, 10)
+	})
+}
+
+func TestFollowerCollectsNothingWhileProofsArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startWithConnections(t, []int{0, 1, 2}, []int{0, 1, 2, 3})
+		time.Sleep(time.Minute)
+		rounds, err := f.Leader.ReadAttestations(10, 1)
+		require.NoError(t, err)
+		require.Len(t, rounds[0], 3)
+	})
 }
 
 func (f *fixture) pushAttestation(sender int, attestation network.Attestation) {

@@ -96,7 +96,7 @@ func (a *Archive) commitRounds(ctx context.Context, v *verifier, rounds []*pendi
 ) error {
 	commits, ctx := errgroup.WithContext(ctx)
 	commits.SetLimit(1)
-	for len(rounds) > 0 && a.IsLeader() && ctx.Err() == nil {
+	for len(rounds) > 0 && a.isCollecting() && ctx.Err() == nil {
 		count := 0
 		for size := 0; count < len(rounds) && size < maxCommandAttestations; count++ {
 			pending := rounds[count]

@@ -52,7 +52,8 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 	pullers := map[network.Identity]*keyperPuller{}
 	var rosterCount uint64
 	var releasedHistory [pullDelayIntervals]network.Round
-	savedAt := time.Now()
+	var deadline proofDeadline
+	savedAt, isLeader := time.Now(), false
 	for tick := 0; ; tick++ {
 		select {
 		case <-ctx.Done():
@@ -61,9 +62,16 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 		}
 		limit := releasedHistory[tick%pullDelayIntervals]
 		releasedHistory[tick%pullDelayIntervals] = a.Releases.GetReleasedThrough()
-		if !a.IsLeader() || limit == 0 {
+		wasLeader, isCollecting := isLeader, a.isCollecting()
+		if isLeader = a.IsLeader(); isLeader != wasLeader || !isCollecting || limit == 0 {
 			// A rebuild of the group can take back what the pullers have seen archived.
 			pullers, rosterCount = map[network.Identity]*keyperPuller{}, 0
+		}
+		if !isCollecting {
+			deadline = a.checkProofDeadline(ctx, deadline)
+			continue
+		}
+		if deadline = (proofDeadline{}); limit == 0 {
 			continue
 		}
 		for chain := a.Schedule.GetChain(); rosterCount <= chain.GetLatestRoster().Version; rosterCount++ {
@@ -78,7 +86,8 @@ func (a *Archive) RunPuller(ctx context.Context) error {
 			}
 		}
 		now := time.Now()
-		if age := now.Sub(savedAt); age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper() {
+		// A follower saves no cursor, because it would not notice such a rebuild.
+		if age := now.Sub(savedAt); isLeader && (age > checkpointInterval || age > retiringCheckpointInterval && a.hasRetiringKeyper()) {
 			savedAt = now
 			a.saveCursors(ctx, pullers)
 		}
