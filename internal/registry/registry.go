@@ -49,6 +49,8 @@ type server struct {
 	postBudgets   sync.Map
 	boardPacer    *pacer
 	coverageQueue *fairQueue
+	// remoteKeypers holds the keypers of the other registry nodes, while this one leads and reaches too few.
+	remoteKeypers atomic.Pointer[map[network.Identity]bool]
 }
 
 // Setup builds a registry node on runtime.
@@ -112,6 +114,7 @@ func Setup(runtime *node.Runtime) error {
 	s.publishSchedule()
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
+	runtime.Mesh.HandleCall(transport.KindConnectedKeypers, s.serveConnectedKeypers)
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
@@ -119,6 +122,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
+	runtime.Go("keyper connectivity", s.runConnectivitySurvey)
 	runtime.OnStatus(s.fillStatus)
 	s.registerMetrics()
 	return nil

@@ -51,7 +51,7 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 		idle := readState(s.machine, func(state *schedule.State) time.Duration { return planner.GetIdleDuration(state, now) })
 		wait = min(max(idle, planInterval), idleInterval)
 		observation := schedule.Observation{
-			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.runtime.Mesh.IsConnected,
+			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected,
 		}
 		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
 			if err := s.propose(ctx, command); err != nil {

@@ -102,6 +102,9 @@ const (
 // KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
+// KindConnectedKeypers asks a registry node for the keypers that are connected to it.
+const KindConnectedKeypers Kind = 55
+
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
@@ -159,6 +162,8 @@ var kindSpecs = [256]kindSpec{
 	KindBoardHead:     {"board head", Live, registries, 64 << 10, 2},
 	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 2},
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 2},
+
+	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
 
 	// Opening times, cutoffs and anchors.
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
