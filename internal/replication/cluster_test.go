@@ -215,17 +215,19 @@ func (c *cluster) kill(indexes ...int) {
 		disks[index] = c.nodes[index].disk.LosePower()
 	}
 	for _, index := range indexes {
-		if err := c.shutDown(index); err != nil {
+		if err := c.shutDown(index); err != nil && !errors.Is(err, errKilled) {
 			c.t.Errorf("node %d stopped with: %v", index, err)
 		}
 		c.nodes[index].disk = disks[index]
 	}
 }
 
-// stopIfRunning stops r without a leadership transfer, and so without delay.
+var errKilled = errors.New("killed")
+
+// stopIfRunning stops r without a leadership transfer, and without the flush of a shutdown.
 func (r *replica) stopIfRunning() {
 	if r != nil {
-		r.stop(errShutdown)
+		r.stop(errKilled)
 	}
 }
 
