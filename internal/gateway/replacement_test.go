@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -23,10 +24,10 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// startSmallNetwork runs one keyper and one registry node, whose epochs last a second.
-func startSmallNetwork(t *testing.T, gatewayCount int) *fixture {
+// startSmallNetwork runs one keyper and one registry node.
+func startSmallNetwork(t *testing.T, gatewayCount int, epochDuration time.Duration) *fixture {
 	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
-		KeyperCount: 1, RegistryCount: 1, GatewayCount: gatewayCount, Period: 100 * time.Millisecond, EpochDuration: time.Second,
+		KeyperCount: 1, RegistryCount: 1, GatewayCount: gatewayCount, Period: 100 * time.Millisecond, EpochDuration: epochDuration,
 	})
 	cluster.StartNodes()
 	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
@@ -83,7 +84,7 @@ func isRetired(status *tuvalov1.NodeStatus) bool {
 
 func TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory(t *testing.T) {
 	t.Parallel()
-	n := startSmallNetwork(t, 1)
+	n := startSmallNetwork(t, 1, time.Second)
 	removed, successor := n.gateways[0], n.AddNode(network.RoleGateway)
 	stored := n.storeBid([]byte("before"))
 	requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t)
@@ -126,7 +127,7 @@ func TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory(t *testing.T) {
 
 func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	t.Parallel()
-	n := startSmallNetwork(t, 3)
+	n := startSmallNetwork(t, 3, time.Second)
 	stored, dead, successor := n.storeBid([]byte("before")), n.gateways[0], n.AddNode(network.RoleGateway)
 	devnettest.StopNodes(n.gateways...)
 	n.gateways[1].Start()
@@ -141,4 +142,36 @@ func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	requireValue(service.DeclareReplicaLost(n.ctx, connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: dead.Name})))(t)
 	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
 	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t).Bids, 1)
+}
+
+func TestStatusNamesTheRecoveryOfAGroupWithAWipedAndADeadGateway(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Second)
+	survivor, wiped, dead := n.gateways[0], n.gateways[1], n.gateways[2]
+	n.waitForProblem(survivor, "caught up", false)
+	devnettest.StopNodes(wiped, dead)
+	require.NoError(t, os.RemoveAll(wiped.Config.DataDirectory))
+	wiped.Start()
+	n.waitForProblem(survivor, fmt.Sprintf(`start %s or, if that is impossible, run "tuvalo admin recover --ignore-unreachable" at %s`,
+		dead.Name, survivor.Name), true)
+	require.True(t, n.fetchStatus(survivor).GetNeedsRecovery())
+}
+
+func TestWipedRemovedGatewayAsksForNoRecovery(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 1, time.Hour)
+	removed, successor := n.gateways[0], n.AddNode(network.RoleGateway)
+	successor.Start()
+	n.replaceGateway(removed, successor)
+	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
+	removed.Stop()
+	require.NoError(t, os.RemoveAll(removed.Config.DataDirectory))
+	removed.Start()
+	// A loss is reported after four seconds.
+	lastRound := n.fetchStatus(successor).GetTriggeredRound() + 60
+	n.waitForStatus(removed, "a later round", func(status *tuvalov1.NodeStatus) bool {
+		require.False(t, status.GetNeedsRecovery(), "%s", status.GetProblems())
+		require.NotContains(t, strings.Join(status.GetProblems(), " "), "founded before")
+		return status.GetTriggeredRound() >= lastRound
+	})
 }

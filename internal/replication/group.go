@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -151,8 +150,8 @@ type Group struct {
 	// rosterVersion is the version of desired.
 	rosterVersion uint64
 	memberships   knownMemberships
-	// peerMemberships holds those of the live peers while the replica is empty. Its survey must cover the same nodes as theirs.
-	peerMemberships []*peerpb.ReplicationMembership
+	// isSeekingData is true while the replica is empty and sees no leader.
+	isSeekingData bool
 	// excluded holds the removed members that the operator has declared lost.
 	excluded      map[network.Identity]bool
 	memberReports []MemberReport

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -17,27 +18,20 @@ type knownMemberships [3]*peerpb.ReplicationMembership
 
 func (r *replica) publishMemberships() {
 	current := knownMemberships{r.membership, r.pendingMembership, r.getNewestMembership()}
-	var peerMemberships []*peerpb.ReplicationMembership
-	if r.membership == nil {
-		for _, p := range r.peers.ListLive() {
-			peerMemberships = append(peerMemberships, p.Status.GetMembership())
-		}
-	}
+	isSeekingData := r.membership == nil && !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership)
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
-	r.group.memberships, r.group.peerMemberships = current, peerMemberships
+	r.group.memberships, r.group.isSeekingData = current, isSeekingData
 }
 
-// checkSender accepts a desired member and a member of a known membership. A
-// replica that knows no membership accepts every sender, because the only holder
-// of the group's data may be a voter that it is about to replace.
+// checkSender accepts a desired member and a member of a known membership. An empty replica accepts every
+// sender until it sees a leader, because the only holder of the group's data may be a node that the roster has replaced.
 func (g *Group) checkSender(from network.Identity) error {
 	g.mutex.Lock()
-	desired, memberships, peerMemberships, isExcluded := g.desired, g.memberships, g.peerMemberships, g.excluded[from]
+	desired, memberships, isSeekingData, isExcluded := g.desired, g.memberships, g.isSeekingData, g.excluded[from]
 	g.mutex.Unlock()
 	listsSender := func(membership *peerpb.ReplicationMembership) bool { return hasIdentity(membership, from) }
-	isKnown := memberships == (knownMemberships{}) ||
-		slices.ContainsFunc(memberships[:], listsSender) || slices.ContainsFunc(peerMemberships, listsSender)
+	isKnown := memberships == (knownMemberships{}) || isSeekingData || slices.ContainsFunc(memberships[:], listsSender)
 	if _, isDesired := findMember(desired, from); isDesired || isKnown && !isExcluded {
 		return nil
 	}

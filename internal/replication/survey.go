@@ -63,6 +63,11 @@ func (s Survey) IsMajorityLost() bool {
 	return !s.HasLeader && s.VoterCount > 0 && s.VoterCount-len(s.Wiped) <= s.VoterCount/2
 }
 
+// NeedsUnreachableVoter reports whether lost disks have left the running majority unable to elect a leader by itself.
+func (s Survey) NeedsUnreachableVoter() bool {
+	return !s.HasLeader && s.HasDesiredMajority && len(s.Wiped) > 0 && !s.HasIntactMajority()
+}
+
 // IsRolledBack reports whether a majority of the voters runs with data that the witness knows to be old.
 func (s Survey) IsRolledBack() bool {
 	return !s.HasLeader && (s.RolledBackCount > s.VoterCount/2 || s.HasIntactMajority() && s.CurrentCount == 0)

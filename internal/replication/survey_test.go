@@ -79,3 +79,23 @@ func TestRemovedVoterIsDeclaredLostWhileItRuns(t *testing.T) {
 		c.WaitUntil("the removal", func() bool { return !isVoter() })
 	})
 }
+
+func TestWipedMembersSurveyARemovedOneThatRuns(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(0, 5)
+		c.setMembers(listMembers(1, 2, 3))
+		c.start(3)
+		c.checkConverged()
+		c.WaitUntil("the removal", func() bool { voters, _ := c.getGroup(0).ListVoters(); return slices.Equal(voters, []int{1, 2, 3}) })
+		clear(c.acknowledged)
+		c.wipeAndStart(1, 2, 3)
+		c.requireNoLeader()
+		for index := range 4 {
+			survey := c.surveyReplicas(index)
+			require.Empty(c.t, survey.Unreachable, "node %d", index)
+			require.Equal(c.t, getTestIdentity(0), survey.Newest, "node %d", index)
+		}
+		c.rebuildFrom(0)
+		require.Greater(c.t, len(c.checkConverged()), 5)
+	})
+}

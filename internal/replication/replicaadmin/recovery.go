@@ -122,14 +122,16 @@ func (s *recoveryService) surveyLoss(ctx context.Context) (survey replication.Su
 	return survey, s.describeLoss(survey)
 }
 
-// describeLoss returns "" unless a majority of the voters lacks committed data.
+// describeLoss returns "" unless a majority of the voters lacks committed data, or is partly wiped and partly down.
 func (s *recoveryService) describeLoss(survey replication.Survey) string {
 	var situation string
 	target := "one " + string(s.runtime.Role)
 	switch {
+	case !isInLatestRoster(s.runtime, s.follower) && (survey.Newest != s.runtime.Self || survey.VoterCount == 0 || survey.IsPending):
+		return "" // The members do not answer a removed node, so it can judge the group only if they need its data.
 	case survey.VoterCount == 0 && (s.wasFounded.Load() || survey.IsWitnessed):
 		situation = fmt.Sprintf("the %s group was founded before, but no reachable member has its data", s.runtime.Role)
-	case survey.IsMajorityLost() && !survey.IsRolledBack():
+	case (survey.IsMajorityLost() || survey.NeedsUnreachableVoter()) && !survey.IsRolledBack():
 		situation = fmt.Sprintf(
 			"the %s group has no majority: %s lost their data",
 			s.runtime.Role,

@@ -31,14 +31,18 @@ func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role
 // ReplicaAdminService on the admin listener and fills the node's Raft status.
 func Register(runtime *node.Runtime, source *registrysync.Follower, group *replication.Group) {
 	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions))
-	runtime.OnStatus(func(status *tuvalov1.NodeStatus) { fillStatus(group.GetStatus(), status) })
+	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		replica := group.GetStatus()
+		if _, roster := findLastListing(source.GetChain(), runtime.Role, runtime.Self); roster != nil && !isInLatestRoster(runtime, source) {
+			replica.Waiting = "the node is removed from the roster"
+		}
+		fillStatus(replica, status)
+	})
 	// A removed replica hears from no leader, and is retired no sooner than its roster's last epoch is erased.
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_replica_removed", Help: "1 if this registry node or gateway has a replica, but the latest roster does not list it.",
 	}, func() float64 {
-		chain := source.GetChain()
-		_, isListed := chain.FindMember(chain.GetLatestRoster(), runtime.Role, runtime.Self)
-		if isListed || group.GetStatus().AppliedIndex == 0 {
+		if isInLatestRoster(runtime, source) || group.GetStatus().AppliedIndex == 0 {
 			return 0
 		}
 		return 1
@@ -67,6 +71,12 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 			}
 		}
 	})
+}
+
+func isInLatestRoster(runtime *node.Runtime, follower *registrysync.Follower) bool {
+	chain := follower.GetChain()
+	_, isListed := chain.FindMember(chain.GetLatestRoster(), runtime.Role, runtime.Self)
+	return isListed
 }
 
 func fillStatus(replica replication.Status, status *tuvalov1.NodeStatus) {
