@@ -62,7 +62,7 @@ func (c *Client) ApproveRoster(ctx context.Context, key ed25519.PrivateKey, rost
 	hash, signer := roster.ComputeHash(), network.GetIdentity(key)
 	signature := network.Sign(key, network.ComputeApprovalDigest(c.GetChain().ID, roster))
 	approval := &tuvalov1.RosterApproval{Signer: signer[:], Signature: signature[:]}
-	proposal, err := callNodes(ctx, c, c.planRosterCall(), func(ctx context.Context, registry *endpoint) (RosterProposal, error) {
+	proposal, err := callForChange(ctx, c, c.planRosterCall(), func(ctx context.Context, registry *endpoint) (RosterProposal, error) {
 		approved, err := registry.rosters.ApproveRoster(ctx, connect.NewRequest(&tuvalov1.ApproveRosterRequest{RosterHash: hash[:], Approval: approval}))
 		if err == nil {
 			return c.readProposal(ctx, registry, approved.Msg.GetProposal())
@@ -77,7 +77,7 @@ func (c *Client) ApproveRoster(ctx context.Context, key ed25519.PrivateKey, rost
 		return c.readProposal(ctx, registry, proposed.Msg.GetProposal())
 	})
 	if err == nil && proposal.Hash != hash {
-		err = markInvalid(fmt.Errorf("the registry answered about roster %s", proposal.Hash))
+		err = markUnknownOutcome(markInvalid(fmt.Errorf("the registry answered about roster %s", proposal.Hash)))
 	}
 	if err != nil {
 		return RosterProposal{}, fmt.Errorf("approve roster %s: %w", hash, err)

@@ -32,13 +32,15 @@ func (e *Exchange) SetCutoffMargin(ctx context.Context, margin time.Duration) er
 		return err
 	}
 	// The first call, with revision 0, only reads the setting.
-	for revision := uint64(0); ; {
+	call := callNodes[*tuvalov1.SetCutoffMarginResponse]
+	for revision := uint64(0); ; call = callForChange {
 		request := &tuvalov1.SetCutoffMarginRequest{MarginMs: uint32(margin.Milliseconds()), Revision: revision}
-		current, err := callExchange(ctx, e, request, tuvalov1connect.ExchangeServiceClient.SetCutoffMargin)
+		current, err := callExchange(ctx, e, call, request, tuvalov1connect.ExchangeServiceClient.SetCutoffMargin)
 		if err != nil {
 			return fmt.Errorf("set the cutoff margin: %w", err)
 		}
-		if current.GetMarginMs() == request.GetMarginMs() {
+		// An unchanged margin takes a revision too, or the delayed copy of an earlier, failed call could still apply.
+		if revision > 0 && current.GetMarginMs() == request.GetMarginMs() {
 			return nil
 		}
 		revision = current.GetRevision() + 1

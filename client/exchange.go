@@ -85,12 +85,15 @@ func newAuthorizedRequest[T any](e *Exchange, gateway *endpoint, message *T) (*c
 	return request, err
 }
 
+// callFunc is callNodes or callForChange.
+type callFunc[T any] func(context.Context, *Client, callPlan, func(context.Context, *endpoint) (T, error)) (T, error)
+
 // callExchange sends one unary request with the exchange's token.
-func callExchange[Request, Response any](ctx context.Context, e *Exchange, message *Request,
+func callExchange[Request, Response any](ctx context.Context, e *Exchange, call callFunc[*Response], message *Request,
 	send func(tuvalov1connect.ExchangeServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 ) (*Response, error) {
 	plan := callPlan{listNodes: e.client.nodes.listGateways, extraDelay: time.Second} // These calls are large and not urgent.
-	return callNodes(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (*Response, error) {
+	return call(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (*Response, error) {
 		request, err := newAuthorizedRequest(e, gateway, message)
 		if err != nil {
 			return nil, err

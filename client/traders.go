@@ -35,12 +35,18 @@ func (e *Exchange) RevokeTraders(ctx context.Context, identities ...network.Iden
 // EnrollTradersAndReport is EnrollTraders, and reports for each trader whether it was enrolled before.
 // The report is nil if a gateway is too old to give one.
 func (e *Exchange) EnrollTradersAndReport(ctx context.Context, traders ...Trader) (wasEnrolled []bool, err error) {
+	// A gateway would refuse only the chunk that has the identity, after the earlier ones have taken effect.
+	for _, trader := range traders {
+		if err := trader.Identity.Validate(); err != nil {
+			return nil, fmt.Errorf("enrol traders: %w", err)
+		}
+	}
 	return changeTraders("enrol", traders, func(chunk []Trader, guard *tuvalov1.ChangeGuard) (*tuvalov1.ChangeResult, error) {
 		request := &tuvalov1.EnrollTradersRequest{Guard: guard}
 		for _, trader := range chunk {
 			request.Traders = append(request.Traders, &tuvalov1.Trader{Identity: trader.Identity[:], BidsPerSecond: trader.BidsPerSecond})
 		}
-		response, err := callExchange(ctx, e, request, tuvalov1connect.ExchangeServiceClient.EnrollTraders)
+		response, err := callExchange(ctx, e, callForChange, request, tuvalov1connect.ExchangeServiceClient.EnrollTraders)
 		return response.GetResult(), err
 	})
 }
@@ -52,7 +58,7 @@ func (e *Exchange) RevokeTradersAndReport(ctx context.Context, identities ...net
 		for _, identity := range chunk {
 			request.Identities = append(request.Identities, identity[:])
 		}
-		response, err := callExchange(ctx, e, request, tuvalov1connect.ExchangeServiceClient.RevokeTraders)
+		response, err := callExchange(ctx, e, callForChange, request, tuvalov1connect.ExchangeServiceClient.RevokeTraders)
 		return response.GetResult(), err
 	})
 }
@@ -68,7 +74,10 @@ func changeTraders[T any](verb string, items []T, send func([]T, *tuvalov1.Chang
 		for isConflict := true; isConflict; {
 			result, err := send(chunk, &tuvalov1.ChangeGuard{ChangeId: changeID, KnownRevision: knownRevision})
 			if isConflict = result.GetConflict(); isConflict && result.GetRevision() <= knownRevision {
-				err = markInvalid(fmt.Errorf("conflict at revision %d, expected above %d", result.GetRevision(), knownRevision))
+				err = markUnknownOutcome(markInvalid(fmt.Errorf("conflict at revision %d, expected above %d", result.GetRevision(), knownRevision)))
+			}
+			if err != nil && changedCount > 0 {
+				err = markUnknownOutcome(err)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("%s traders (confirmed for the first %d of %d): %w", verb, changedCount, len(items), err)
@@ -88,7 +97,8 @@ func (e *Exchange) ListTraders(ctx context.Context) ([]Trader, error) {
 	var traders []Trader
 	var after []byte
 	for {
-		page, err := callExchange(ctx, e, &tuvalov1.ListTradersRequest{After: after}, tuvalov1connect.ExchangeServiceClient.ListTraders)
+		request := &tuvalov1.ListTradersRequest{After: after}
+		page, err := callExchange(ctx, e, callNodes, request, tuvalov1connect.ExchangeServiceClient.ListTraders)
 		if err != nil {
 			return nil, fmt.Errorf("list traders: %w", err)
 		}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -61,7 +62,9 @@ func TestDelayedEnrolmentNeverUndoesALaterRevocation(t *testing.T) {
 			}
 		}))
 		// Unless the caller gives up, a hedge enrols the trader.
-		require.Equal(t, isAbandoned, exchange.EnrollTraders(enrolment, trader) != nil)
+		err := exchange.EnrollTraders(enrolment, trader)
+		require.Equal(t, isAbandoned, err != nil)
+		require.Equal(t, isAbandoned, errors.Is(err, client.ErrUnknownOutcome))
 		cancel()
 		wasEnrolled, err := exchange.RevokeTradersAndReport(ctx, trader.Identity)
 		require.NoError(t, err)

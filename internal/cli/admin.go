@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -11,10 +14,12 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// attachAdmin adds --admin to command and makes it call run with that URL.
+// attachAdmin adds --admin to command and makes it call run with that URL. run requests a change, so
+// its failure is an unknown outcome unless the node has refused the request or was never reached.
 func attachAdmin(command *cobra.Command, defaultTimeout time.Duration,
 	run func(ctx context.Context, url string, arguments []string) error,
 ) *cobra.Command {
@@ -27,11 +32,20 @@ func attachAdmin(command *cobra.Command, defaultTimeout time.Duration,
 		}
 		ctx, cancel := withTimeout(command.Context(), *timeout)
 		defer cancel()
-		err := run(ctx, *url, arguments)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
+		var isConnected atomic.Bool
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }}
+		err := run(httptrace.WithClientTrace(ctx, trace), *url, arguments)
+		switch connect.CodeOf(err) {
+		case connect.CodeUnimplemented:
 			return fmt.Errorf("%s is not the admin listener of a node that serves this call: %w", *url, err)
+		case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition,
+			connect.CodeUnauthenticated, connect.CodePermissionDenied:
+			return err
 		}
-		return err
+		if err == nil || !isConnected.Load() || errors.As(err, new(unknownOutcomeError)) {
+			return err
+		}
+		return fmt.Errorf("%w: %w", client.ErrUnknownOutcome, err)
 	}
 	return command
 }
@@ -48,8 +62,8 @@ func newAdminCommand() *cobra.Command {
 		}
 		epoch, firstRound := response.Msg.GetEpoch(), network.Round(response.Msg.GetFirstRound())
 		triggerTime := time.UnixMilli(response.Msg.GetFirstTriggerTimeMs()).UTC()
-		return printResult(requestDKG, map[string]any{"epoch": epoch, "first_round": firstRound, "trigger_time": triggerTime},
-			"requested the DKG of epoch %d, whose key starts no earlier than %s\nearlier rounds are already scheduled and keep their keys", epoch, describeRound(firstRound, triggerTime))
+		return markChanged(printResult(requestDKG, map[string]any{"epoch": epoch, "first_round": firstRound, "trigger_time": triggerTime},
+			"requested the DKG of epoch %d, whose key starts no earlier than %s\nearlier rounds are already scheduled and keep their keys", epoch, describeRound(firstRound, triggerTime)))
 	})
 	declareLost := &cobra.Command{
 		Use: "declare-lost NAME", Short: "Tell a registry node or gateway that a peer's data is gone for good", Args: cobra.ExactArgs(1),
@@ -60,7 +74,7 @@ func newAdminCommand() *cobra.Command {
 		if _, err := tuvalov1connect.NewReplicaAdminServiceClient(http.DefaultClient, url).DeclareReplicaLost(ctx, request); err != nil {
 			return err
 		}
-		return printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0])
+		return markChanged(printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0]))
 	})
 	return newGroup("admin", "Call a running node's admin listener", requestDKG, guardMarket(declareLost), guardMarket(newRecoverCommand()))
 }

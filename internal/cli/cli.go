@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"os/signal"
 	"runtime"
 	"strings"
@@ -23,7 +24,7 @@ import (
 // Exit statuses other than 0.
 const (
 	exitFailure = 1
-	// exitUnknownOutcome means that a submitted bid may or may not be stored.
+	// exitUnknownOutcome means that a submitted bid may be stored, or that a change may have taken effect.
 	exitUnknownOutcome = 3
 )
 
@@ -58,7 +59,11 @@ func NewCommand() *cobra.Command {
 // Execute runs root until it ends or the process gets SIGINT, SIGTERM or SIGHUP,
 // prints its error and returns the exit status. A second signal kills the process.
 func Execute(root *cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	signals := []os.Signal{syscall.SIGINT, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // A subscription would undo nohup.
+		signals = append(signals, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	root.SilenceErrors, root.SilenceUsage = true, true
@@ -72,7 +77,8 @@ func Execute(root *cobra.Command) int {
 		return 0
 	}
 	printNote(command, "%s: %v", command.CommandPath(), err)
-	if errors.As(err, new(*client.UnknownOutcomeError)) || errors.As(err, new(unknownOutcomeError)) {
+	if errors.As(err, new(*client.UnknownOutcomeError)) || errors.As(err, new(unknownOutcomeError)) ||
+		errors.Is(err, client.ErrUnknownOutcome) {
 		return exitUnknownOutcome
 	}
 	return exitFailure
@@ -82,6 +88,14 @@ func Execute(root *cobra.Command) int {
 type unknownOutcomeError struct{ error }
 
 func (e unknownOutcomeError) Unwrap() error { return e.error }
+
+// markChanged gives exitUnknownOutcome to a failure that follows a change, such as that of its output. It keeps nil.
+func markChanged(err error) error {
+	if err == nil {
+		return nil
+	}
+	return unknownOutcomeError{fmt.Errorf("the change has taken effect, but: %w", err)}
+}
 
 // newGroup returns a command that only has subcommands. Cobra alone would
 // answer a missing or misspelt subcommand with help and exit status 0.

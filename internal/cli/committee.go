@@ -58,7 +58,7 @@ func approveRoster(s *session, roster *network.Roster) error {
 	if err != nil {
 		return err
 	}
-	return printProposal(s, proposal)
+	return markChanged(printProposal(s, proposal))
 }
 
 func newCommitteeApproveCommand() *cobra.Command {

@@ -68,7 +68,7 @@ func newCredentialIssueCommand() *cobra.Command {
 				root,
 			)
 		}
-		return printCredential(command, issued)
+		return markChanged(printCredential(command, issued))
 	}
 	return command
 }
@@ -199,15 +199,15 @@ func (s *session) revokeCredential(arguments []string) error {
 	}
 	if err := errors.Join(errs...); err != nil {
 		if len(names) > 0 {
-			return fmt.Errorf("the credential is revoked only in the markets %q: %w", names, err)
+			return unknownOutcomeError{fmt.Errorf("the credential is revoked only in the markets %q: %w", names, err)}
 		}
 		return err
 	}
 	if revoked.MarketID == (network.Hash{}) && len(markets) < len(s.client.GetChain().GetLatestRoster().ListMarkets()) {
 		printNote(s.command, "an ID does not show its market; if that is not %s, repeat this with the root key and without --market", names[0])
 	}
-	return printResult(s.command, map[string]any{"revoked": revoked.ID, "markets": names},
-		"the gateways of the markets %q refuse credential ID %s from now on", names, revoked.ID)
+	return markChanged(printResult(s.command, map[string]any{"revoked": revoked.ID, "markets": names},
+		"the gateways of the markets %q refuse credential ID %s from now on", names, revoked.ID))
 }
 
 func newCredentialRevokeCommand() *cobra.Command {
@@ -240,7 +240,10 @@ func newRotateRootCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printProposal(s, proposal)
+			if !proposal.Committed {
+				printNote(command, "your approval is recorded, but the root key is NOT replaced until the last required approval")
+			}
+			return markChanged(printProposal(s, proposal))
 		},
 	)
 }

@@ -51,6 +51,6 @@ func newCutoffSetCommand() *cobra.Command {
 		if err := exchange.SetCutoffMargin(s.ctx, margin); err != nil {
 			return err
 		}
-		return printCutoffMargin(command, margin)
+		return markChanged(printCutoffMargin(command, margin))
 	})
 }

@@ -71,7 +71,7 @@ func newGenesisAssembleCommand() *cobra.Command {
 		if err := writeOutput(command, *outputPath, writeIndented(genesis)); err != nil {
 			return err
 		}
-		return printGenesis(command, genesis)
+		return markChanged(printGenesis(command, genesis))
 	}
 	return command
 }

@@ -23,19 +23,22 @@ func loadSigningKey(path string) (ed25519.PrivateKey, error) {
 }
 
 func newKeyCommand() *cobra.Command {
-	newSubcommand := func(use, summary string, getKey func(path string) (ed25519.PrivateKey, error)) *cobra.Command {
+	newSubcommand := func(use, summary string, getKey func(path string) (ed25519.PrivateKey, error), isChange bool) *cobra.Command {
 		return &cobra.Command{Use: use, Short: summary, Args: cobra.ExactArgs(1), RunE: func(command *cobra.Command, arguments []string) error {
 			key, err := getKey(arguments[0])
 			if err != nil {
 				return err
 			}
 			identity := network.GetIdentity(key)
-			return printResult(command, map[string]any{"identity": identity}, "%s", identity)
+			if err = printResult(command, map[string]any{"identity": identity}, "%s", identity); isChange {
+				return markChanged(err)
+			}
+			return err
 		}}
 	}
 	return newGroup("key", "Manage the key file of a trader or the exchange",
-		newSubcommand("generate FILE", "Write a new key and print its public identity; never overwrites", keyfile.Generate),
-		newSubcommand("show FILE", "Print the public identity of a key", loadSigningKey))
+		newSubcommand("generate FILE", "Write a new key and print its public identity; never overwrites", keyfile.Generate, true),
+		newSubcommand("show FILE", "Print the public identity of a key", loadSigningKey, false))
 }
 
 func newTokenCommand() *cobra.Command {

@@ -83,8 +83,8 @@ func newNodeInitCommand() *cobra.Command {
 		if err := errors.Join(writeOutput(command, descriptorFile, writeIndented(described)), writeOutput(command, configFile, writeBytes(config))); err != nil {
 			return err
 		}
-		return printResult(command, described, "created %s %s with identity %s\n  %s: private; back it up\n  %s: public; send it to whoever assembles the genesis\n  %s: review it",
-			described.Role, described.Name, described.Identity, keyDirectory, descriptorFile, configFile)
+		return markChanged(printResult(command, described, "created %s %s with identity %s\n  %s: private; back it up\n  %s: public; send it to whoever assembles the genesis\n  %s: review it",
+			described.Role, described.Name, described.Identity, keyDirectory, descriptorFile, configFile))
 	}
 	return command
 }

@@ -67,7 +67,7 @@ func newRecoverCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		return printRecovery(command, response.Msg)
+		return markChanged(printRecovery(command, response.Msg))
 	})
 }
 

@@ -84,11 +84,12 @@ func enrollTraders(s *session, exchange *client.Exchange, traders []client.Trade
 	}
 	output := map[string]int{"enrolled_count": len(traders)}
 	if wasEnrolled == nil {
-		return printResult(s.command, output, "%d traders are enrolled; the gateway is too old to say how many are new", len(traders))
+		return markChanged(printResult(s.command, output, "%d traders are enrolled; the gateway is too old to say how many are new", len(traders)))
 	}
 	newCount := len(listNotEnrolled(traders, wasEnrolled))
 	output["new_count"] = newCount
-	return printResult(s.command, output, "enrolled %d traders (%d new, %d already enrolled)", len(traders), newCount, len(traders)-newCount)
+	return markChanged(printResult(s.command, output,
+		"enrolled %d traders (%d new, %d already enrolled)", len(traders), newCount, len(traders)-newCount))
 }
 
 func revokeTraders(s *session, exchange *client.Exchange, traders []client.Trader) error {
@@ -98,16 +99,40 @@ func revokeTraders(s *session, exchange *client.Exchange, traders []client.Trade
 		return err
 	}
 	if wasEnrolled == nil {
-		return printResult(s.command, map[string]any{"revoked_count": nil},
-			"none of the %d traders is enrolled; the gateway is too old to say how many were", len(traders))
+		return markChanged(printResult(s.command, map[string]any{"revoked_count": nil},
+			"none of the %d traders is enrolled; the gateway is too old to say how many were", len(traders)))
 	}
 	// A mistyped identity leaves the intended trader enrolled, so each one is named.
 	notEnrolled := listNotEnrolled(traders, wasEnrolled)
 	for _, identity := range notEnrolled {
-		printNote(s.command, "trader %s was not enrolled", identity)
+		printNote(s.command, "trader %s was not enrolled in market %q", identity, s.client.GetChain().GetMarketName())
 	}
 	revokedCount := len(traders) - len(notEnrolled)
-	return printResult(s.command, map[string]any{"revoked_count": revokedCount, "not_enrolled": notEnrolled}, "revoked %d traders", revokedCount)
+	if len(notEnrolled) > 0 {
+		if err := s.checkMarketUnambiguous(); err != nil && revokedCount == 0 {
+			return fmt.Errorf("revoked no trader: %w", err)
+		} else if err != nil {
+			return unknownOutcomeError{fmt.Errorf("revoked only %d of %d traders: %w", revokedCount, len(traders), err)}
+		}
+	}
+	output := map[string]any{"revoked_count": revokedCount, "not_enrolled": notEnrolled}
+	return markChanged(printResult(s.command, output, "revoked %d traders", revokedCount))
+}
+
+// checkMarketUnambiguous fails if the command has no --market, although the network has several markets.
+func (s *session) checkMarketUnambiguous() error {
+	if market, _ := s.command.Flags().GetString("market"); market != "" {
+		return nil
+	}
+	chain, err := s.client.UpdateChain(s.ctx)
+	if err != nil {
+		return err
+	}
+	names := convert.Map(chain.GetLatestRoster().ListMarkets(), func(market network.Market) string { return market.GetDisplayName() })
+	if len(names) > 1 {
+		return fmt.Errorf("a trader that the default market lacks may be enrolled in another; select one of %q with --market", names)
+	}
+	return nil
 }
 
 func newTraderCommand() *cobra.Command {

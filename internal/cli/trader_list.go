@@ -159,7 +159,7 @@ func findTraderColumns(header []string) ([]int, error) {
 }
 
 var (
-	ratePattern   = regexp.MustCompile(`(?i)(\b|_)(rate|limit|bids|bps)`)
+	ratePattern   = regexp.MustCompile(`(?i:(\b|_|max|bid)(rate|limit|bids|bps))|[a-z0-9](Rate|Limit|Bids|Bps|BPS)`)
 	numberPattern = regexp.MustCompile(`^\s*\d+\s*$`)
 )
 
