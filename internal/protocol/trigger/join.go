@@ -1,6 +1,7 @@
 package trigger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -14,6 +15,10 @@ import (
 //     roster can then no longer complete, because Prober ignores their answers.
 //   - the removed node can no longer tick. It has said that it knows the new
 //     version, or its samples have expired: that majority gives it no new ones.
+//
+// A later change of the registry nodes stands for the first condition: that majority has committed entries
+// since, and the operator has let every live node learn the version. By then most of it may be dead, so
+// a node that has lost the record of its join could not establish the condition again.
 
 // joinState tracks the two conditions.
 type joinState struct {
@@ -68,7 +73,7 @@ func (t *Ticker) hasJoined(uptime time.Duration) bool {
 			mayStillTick = true
 		}
 	}
-	if knowingCount < old.GetRegistryMajority() {
+	if knowingCount < old.GetRegistryMajority() && !t.hasRegistryChangedSince(version) {
 		return false
 	}
 	if t.join.knownVersion != version {
@@ -79,6 +84,14 @@ func (t *Ticker) hasJoined(uptime time.Duration) bool {
 	}
 	t.join.settledVersion, t.join.joinedAt = version, uptime
 	return true
+}
+
+// hasRegistryChangedSince reports whether the latest roster has a registry node that the one of version lacks.
+func (t *Ticker) hasRegistryChangedSince(version uint64) bool {
+	roster, err := t.chain.GetRoster(version)
+	return err == nil && slices.ContainsFunc(t.chain.GetLatestRoster().Registries, func(member network.Member) bool {
+		return !isRegistry(roster, member.Identity)
+	})
 }
 
 // MaySample reports whether this node lets peer read its clock.

@@ -168,3 +168,21 @@ func TestAddedNodeWaitsUntilTheOldMajorityIsInvalid(t *testing.T) {
 	ticker.SetSettledVersion(settled)
 	check(0, []uint64{0, 1, 1}, true)
 }
+
+// The node has lost the record of its join, and two of the three nodes of the roster before it are dead.
+func TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain(t *testing.T) {
+	n := networktest.New(t, networktest.Options{Registries: 3})
+	old, first, second := n.Registries, n.NewNode(network.RoleRegistry, 8), n.NewNode(network.RoleRegistry, 9)
+	n.ChangeRoster(3, n.Keypers, []networktest.Node{first, old[1], old[2]}, n.Gateways)
+	n.ChangeRoster(3, n.Keypers, []networktest.Node{first, second, old[2]}, n.Gateways)
+	ticker := trigger.NewTicker(n.Chain, first.Member.Identity)
+	advance := func(uptime time.Duration) network.Round {
+		now := trigger.Reading{Wall: n.Genesis.Time.Add(time.Minute + uptime), Uptime: uptime}
+		ticker.AddSample(second.Member.Identity, trigger.Sample{Wall: now.Wall, Sent: uptime, Received: uptime, RosterVersion: 2})
+		ticked, _ := ticker.Advance(now)
+		return ticked
+	}
+	if early, late := advance(0), advance(trigger.SampleLifetime+1); early != 0 || late == 0 {
+		t.Fatalf("ticked round %d at the start and round %d after the removed node's samples expired", early, late)
+	}
+}
