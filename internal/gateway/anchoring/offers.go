@@ -25,7 +25,11 @@ type pendingOffers struct {
 // first. The other voters offer too, in case it does not reach every registry node.
 func (s *Service) runOffers(ctx context.Context) error {
 	for round := network.Round(0); ctx.Err() == nil; {
-		if changed := s.log.WatchProgress(); s.log.GetProgress().Cutoff.Margin == 0 || s.getTriggeredRound() == 0 {
+		changed, progress := s.log.WatchProgress(), s.log.GetProgress()
+		// Only the first rounds of a network close before any trigger.
+		isAtGenesis := progress.ClosedThrough > 0 &&
+			progress.ClosedThrough <= 1+network.Round(progress.Cutoff.Margin/s.runtime.Chain.Genesis.GetPeriod())
+		if progress.Cutoff.Margin == 0 || s.getTriggeredRound() == 0 && !isAtGenesis {
 			wakeup.Wait(ctx, changed, maxTransitTime)
 			continue
 		}

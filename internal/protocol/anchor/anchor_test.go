@@ -170,6 +170,20 @@ func TestCutoffFollowsTheRegistrysClocksWithinItsLimit(t *testing.T) {
 	require.Equal(t, round, findLast(0, time.Hour))
 }
 
+func TestFirstRoundHasACutoff(t *testing.T) {
+	const margin = 200 * time.Millisecond
+	genesis := networktest.New(t, networktest.Options{Registries: 1}).Genesis
+	query := trigger.NewClockQuery(&genesis.Roster)
+	query.AddSample(genesis.Roster.Registries[0].Identity, trigger.Sample{Wall: genesis.Time.Add(-time.Hour)})
+	var cutoff anchor.Cutoff
+	cutoff.AddQuery(query)
+	for uptime, expected := range map[time.Duration]network.Round{0: 0, time.Hour - margin - 1: 0, time.Hour - margin: 1, 2 * time.Hour: 0} {
+		last, wait := cutoff.FindLastRound(genesis, margin, 0, uptime)
+		require.Equal(t, expected, last, uptime)
+		require.LessOrEqual(t, wait, anchor.ClockQueryInterval)
+	}
+}
+
 func FuzzParseMessage(f *testing.F) {
 	f.Add(anchor.EncodeMessage(anchor.Countersignature{}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -43,7 +43,8 @@ func (c *Cutoff) EstimateTime(uptime time.Duration) (now time.Time, found bool) 
 // the time until the next cutoff. The caller also asks again after each trigger.
 func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, triggered network.Round, uptime time.Duration) (last network.Round, wait time.Duration) {
 	now, hasEstimate := c.EstimateTime(uptime)
-	if margin == 0 || triggered == 0 || !hasEstimate {
+	// Without a trigger, only the first round of a new network can be ahead.
+	if margin == 0 || !hasEstimate || triggered == 0 && genesis.GetDueRound(now) > 1 {
 		return triggered, ClockQueryInterval
 	}
 	horizon := now.Add(margin)
@@ -52,5 +53,5 @@ func (c *Cutoff) FindLastRound(genesis *network.Genesis, margin time.Duration, t
 	if limit := min(triggered+1+network.Round(margin/genesis.GetPeriod()), genesis.GetMaxRound()); last >= limit {
 		return limit, ClockQueryInterval
 	}
-	return last, genesis.GetTriggerTime(last + 1).Sub(horizon)
+	return last, min(genesis.GetTriggerTime(last+1).Sub(horizon), ClockQueryInterval)
 }
