@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,38 +18,57 @@ type takeover struct {
 	Round       network.Round `json:"takeover_round,omitzero"`
 	TriggerTime time.Time     `json:"takeover_time,omitzero"`
 	Scheduled   bool          `json:"takeover_scheduled,omitzero"`
+	hasRelease  bool
 }
 
 // findTakeover walks the schedule from the latest release, because only a
 // release, not a trigger, shows that a committee works.
 func findTakeover(s *session, roster *network.Roster) (result takeover, err error) {
-	latest, err := s.client.GetLatestRelease(s.ctx)
-	if err != nil {
-		return result, err
-	}
 	progress, err := s.client.GetProgress(s.ctx)
 	if err != nil {
 		return result, err
 	}
-	for result.Round = latest.Round; result.Round <= max(progress.LastScheduledRound, latest.Round); {
+	var latest network.Round
+	if progress.FirstScheduledRound > 0 && progress.TriggeredRound >= progress.FirstScheduledRound {
+		release, err := s.client.GetLatestRelease(s.ctx)
+		if err != nil {
+			return result, err
+		}
+		latest = release.Round
+	}
+	firstVersion := findCommitteeVersion(s.client.GetChain(), roster)
+	result.Round = cmp.Or(latest, progress.FirstScheduledRound, progress.TriggeredRound+1)
+	for isFirst := true; result.Round <= max(progress.LastScheduledRound, latest); isFirst = false {
 		entry, err := s.client.GetScheduleEntry(s.ctx, result.Round)
 		if err != nil {
 			return result, err
 		}
-		committee := entry.Epoch.Roster
-		result.Scheduled = committee.Threshold == roster.Threshold && slices.Equal(committee.Keypers, roster.Keypers)
-		if result.Round == latest.Round {
-			if result.ServingVersion = committee.Version; result.Scheduled {
-				return takeover{InEffect: true, ServingVersion: committee.Version}, nil
-			}
+		version := entry.Epoch.Roster.Version
+		if result.Scheduled = version >= firstVersion; isFirst {
+			result.ServingVersion = version
 		}
-		if result.Scheduled {
+		if result.Scheduled && result.Round == latest {
+			return takeover{InEffect: true, ServingVersion: version}, nil
+		} else if result.Scheduled {
 			break
 		}
 		result.Round = entry.Assignment.LastRound + 1
 	}
-	result.TriggerTime = s.genesis.GetTriggerTime(result.Round).UTC()
+	result.TriggerTime, result.hasRelease = s.genesis.GetTriggerTime(result.Round).UTC(), latest > 0
 	return result, nil
+}
+
+// findCommitteeVersion returns the first version from which all rosters up to roster have its committee.
+// An epoch of the same keypers before that may still be followed by one of others.
+func findCommitteeVersion(chain *network.Chain, roster *network.Roster) uint64 {
+	version := roster.Version
+	for ; version > 0; version-- {
+		previous, err := chain.GetRoster(version - 1)
+		if err != nil || previous.Threshold != roster.Threshold || !slices.Equal(previous.Keypers, roster.Keypers) {
+			break
+		}
+	}
+	return version
 }
 
 func (t takeover) String() string {
@@ -58,6 +78,9 @@ func (t takeover) String() string {
 	when := "no earlier than " + describeRound(t.Round, t.TriggerTime) + ", if their DKG succeeds"
 	if t.Scheduled {
 		when = "at " + describeRound(t.Round, t.TriggerTime)
+	}
+	if !t.hasRelease {
+		return "no round is released yet; its keypers start " + when
 	}
 	return fmt.Sprintf("the new keypers take over %s\nthe keypers of version %d signed the latest release; keep each running until its /readyz says that it is retired\n"+
 		"a keyper that keeps its keys is not retired: move it to its new address before the takeover", when, t.ServingVersion)
