@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -158,4 +159,30 @@ func TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer(t *
 	require.NoError(t, gateway.Environment.FS.RemoveAll("/data/schedule"))
 	startNodes(gateway)
 	c.checkTriggersAndProbes(gateway)
+}
+
+func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	registry, gateway := c.registries[0], c.gateways[0]
+	c.startAll()
+	c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
+	stopNodes(c.keypers...)
+	entryCount := c.gateways[0].follower.GetEntryCount() + 10
+	c.WaitUntil("extensions of the schedule", func() bool { return gateway.follower.GetEntryCount() >= entryCount })
+	published := gateway.getLastEntry().Assignment.Assignment
+	stopNodes(gateway)
+	restoreBackup()
+	startNodes(append(c.keypers, registry)...)
+	var actual *network.ScheduleEntry
+	c.WaitUntil("an assignment of the same round", func() bool {
+		actual, _ = c.keypers[0].follower.GetEntry(published.FirstRound)
+		return actual != nil
+	})
+	knownbug.ExpectFailure(t, "the registry replaces assignments that only stopped gateways hold", func(t require.TestingT) {
+		require.Equal(t, published, actual.Assignment.Assignment)
+	})
 }

@@ -30,8 +30,10 @@ The registry's rebuild drops the entries that the survivor does not know to be c
 ## What remains
 
 Assignments that were signed during an outage of the keypers exist only at gateways. If the whole registry is then restored from backups and starts while
-all those gateways are down, it signs others. The gateways notice and stop, but bids that they had acknowledged for a replaced assignment do not open.
+all those gateways are down, it signs others. The gateways notice, and stop until their copy is deleted. A bid whose round then has another epoch does not open.
+By the planner's rules that is rare: the lost assignments extend the newest epoch, and the restarted registry begins by extending it at least as far.
 Waiting for every market would let one dead market stop all releases after a power loss, which looks the same to the registry.
+`TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds` is an expected failure.
 
 ## Cost
 

@@ -21,6 +21,7 @@ The first attempt made a node with a full disk a non-signer. `TestRegistryNodeWi
 If every node crashes before an anchor is committed, and so many of its signers also lose their disks, or have full ones, that fewer than four signatures are left, the round is unanchored without a mark.
 Its bids do not change, and the client's copy of the anchor stays valid. A mark was rejected: the gateways cannot tell this from a round that three nodes signed while
 the disks of two others were being replaced, and a mark makes an intact round unreadable by default, for good.
+`TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound` is an expected failure.
 
 ## Cost
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -109,6 +110,19 @@ func TestUncommittedAnchorOutlastsACrashOfEveryNode(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	expected := r.anchorRoundWithout(2)
+	r.restartNodes(r.GetNodes(), r.deleteCountersignatures)
+	// A leader searches the registry as soon as it is elected.
+	r.openAnchor(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(3*time.Second)))
+	actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
+	knownbug.ExpectFailure(t, "an uncommitted anchor is lost without a mark if its signers lose their files", func(t require.TestingT) {
+		require.True(t, actual != nil || isMarked)
+	})
 }
 
 func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
