@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -54,19 +55,39 @@ func (r *replica) isDiskStalled() bool {
 	return r.storage.getAppendDuration() > diskStallTimeout || r.group.config.Directory.IsBlocked()
 }
 
-// checkDiskStall deposes a leader that still sends heartbeats but cannot apply.
-func (r *replica) checkDiskStall() {
-	if r.isDiskStalled() && len(listVoters(r.membership)) > 1 {
+// checkLeaderProgress deposes a leader that still sends heartbeats but holds up the group.
+func (r *replica) checkLeaderProgress() {
+	switch {
+	case r.isDiskStalled() && len(listVoters(r.membership)) > 1:
 		r.log.Error("stepping down: the Raft log write is stalled", "duration", r.storage.getAppendDuration())
-		r.advanceTerm(r.term + 1)
-		// The followers may commit them, but this replica applies only what it has stored.
-		r.pending.abandonProposals()
+	case r.election.IsYielding(time.Now()):
+		r.log.Warn("stepping down: other voters are far faster", "mean_delays", fmt.Sprintf("%+v", r.election.GetMeanDelays()))
+	default:
+		return
 	}
+	r.advanceTerm(r.term + 1)
+	// The followers may commit them, but this replica applies only what it has stored.
+	r.pending.abandonProposals()
+}
+
+// recordDelays runs on every tick.
+func (r *replica) recordDelays() {
+	voters := listVoters(r.membership)
+	var peerDelays []time.Duration
+	for _, voter := range voters {
+		// A voter that lags is idle, which would pass for fast.
+		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) && p.Status.GetCanCampaign() &&
+			p.Status.GetLastIndex() >= min(r.applied.GetIndex(), r.placement.commitIndexes[0]) {
+			peerDelays = append(peerDelays, time.Duration(p.Status.GetDelay()))
+		}
+	}
+	sample := election.Delays{Append: r.storage.getAppendDuration(), Apply: getJobAge(r.storage.applyStartedAt)}
+	r.election.RecordDelays(time.Now(), sample, peerDelays, len(voters))
 }
 
 func (r *replica) canCampaign() bool {
 	return r.recovery.IsVerified() && isVoter(r.membership, r.id) && r.mayLead(r.last) &&
-		r.shutdownAt.IsZero() && !r.isDiskStalled()
+		r.shutdownAt.IsZero() && !r.isDiskStalled() && !r.election.IsYielding(time.Now())
 }
 
 // getSupportedTerm returns the term whose election an outgoing message supports, or 0.

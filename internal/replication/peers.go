@@ -165,6 +165,8 @@ func (r *replica) sendStatus(to network.Identity) {
 		ProposalRate:      r.placement.GetProposalRate(),
 		LeaderLatency:     int64(estimate.Latency),
 		ReachableRate:     estimate.ReachableRate,
+		Delay:             int64(r.election.GetDelay()),
+		IsDiskStalled:     r.isDiskStalled(),
 		IsCheckingState:   !r.group.repairer.isStateChecked.Load(),
 		MaxFormat:         r.group.config.MaxFormat,
 		Settings:          r.group.config.Settings,

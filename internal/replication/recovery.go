@@ -81,7 +81,8 @@ func (r *replica) buildRecoveryView() recovery.View {
 			RaftID: status.GetRaftId(), Term: status.GetTerm(), DurableTerm: status.GetDurableTerm(),
 			Horizon: status.GetHorizon(), Last: p.GetLast(), IsVerified: status.GetIsVerified(),
 			KnowsPromotion: isVoter(status.GetMembership(), status.GetRaftId()), ClaimsLeadership: p.ClaimsLeadership(),
-			FenceTerm: status.GetFenceTerm(), FenceAge: p.GetFenceAge(), Leader: r.readLeaderReport(status),
+			IsDiskStalled: status.GetIsDiskStalled(),
+			FenceTerm:     status.GetFenceTerm(), FenceAge: p.GetFenceAge(), Leader: r.readLeaderReport(status),
 		})
 	}
 	return view

@@ -216,11 +216,12 @@ func (r *replica) isReplaying() bool { return r.applied.GetIndex() < r.replayInd
 
 func (r *replica) handleTick() {
 	r.election.Tick(time.Now(), r.getFarthestRoundTrip())
+	r.recordDelays()
 	if r.isLeader() {
 		// Only a leader ticks Raft. Followers keep its lease until election.go
 		// makes them forget the leader.
 		r.node.Tick()
-		r.checkDiskStall()
+		r.checkLeaderProgress()
 	} else {
 		r.checkLeaderTimeout()
 	}

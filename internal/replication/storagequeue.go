@@ -21,7 +21,8 @@ type storageQueue struct {
 	appendStartedAt time.Time
 	// usualAppendDuration is a moving average over about appendSampleCount writes.
 	usualAppendDuration time.Duration
-	isApplying          bool
+	// applyStartedAt is zero while the apply worker is idle.
+	applyStartedAt time.Time
 	// metadata is what the log will hold after the queued appends.
 	metadata    raftlog.Metadata
 	durableTerm uint64
@@ -91,10 +92,10 @@ func (q *storageQueue) dispatch(format uint32) {
 		q.queuedAppends, q.appendStartedAt = q.queuedAppends[count:], time.Now()
 		q.appendBatches <- batch
 	}
-	if !q.isApplying && len(q.queuedApplies) > 0 {
+	if q.applyStartedAt.IsZero() && len(q.queuedApplies) > 0 {
 		q.applyJobs <- q.queuedApplies[0]
 		q.queuedApplies[0] = applyJob{}
-		q.queuedApplies, q.isApplying = q.queuedApplies[1:], true
+		q.queuedApplies, q.applyStartedAt = q.queuedApplies[1:], time.Now()
 	}
 }
 
@@ -105,16 +106,19 @@ func (q *storageQueue) finishAppend(batch *appendBatch) {
 	q.appendStartedAt, q.durableTerm = time.Time{}, batch.metadata.Term
 }
 
-func (q *storageQueue) finishApply() { q.isApplying = false }
+func (q *storageQueue) finishApply() { q.applyStartedAt = time.Time{} }
 
 func (q *storageQueue) isFull() bool { return len(q.queuedAppends) >= maxQueuedAppends }
 
 // getAppendDuration returns how long the append in progress has taken, or 0.
-func (q *storageQueue) getAppendDuration() time.Duration {
-	if q.appendStartedAt.IsZero() {
+func (q *storageQueue) getAppendDuration() time.Duration { return getJobAge(q.appendStartedAt) }
+
+// getJobAge returns 0 for an idle worker.
+func getJobAge(startedAt time.Time) time.Duration {
+	if startedAt.IsZero() {
 		return 0
 	}
-	return time.Since(q.appendStartedAt)
+	return time.Since(startedAt)
 }
 
 // merge adds the batch that follows b.

@@ -19,6 +19,7 @@ const (
 // Machine is one replica's election state. It is not safe for concurrent use.
 type Machine struct {
 	detector
+	progress
 	raftID uint64
 	random *rand.Rand
 
@@ -61,6 +62,10 @@ func NewMachine(raftID uint64, now time.Time) *Machine {
 
 // SetLeader reports the Raft ID of the leader, or 0 if none is known.
 func (m *Machine) SetLeader(now time.Time, leaderID uint64) {
+	if leaderID == m.raftID {
+		// A slow voter that was elected after all needs time to replicate its log, or nobody could succeed it.
+		m.slowSince, m.isYielding = time.Time{}, false
+	}
 	switch {
 	case leaderID != 0:
 		m.lastLeaderID, m.leaderLostAt, m.silence = leaderID, time.Time{}, 0

@@ -137,7 +137,8 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		return 0
 	}
 	m.requestedFenceTerm = m.fenceTerm
-	if !isSufficient(filterPeers(witnesses, func(peer Peer) bool { return peer.DurableTerm >= m.fenceTerm })) {
+	fenced := filterPeers(witnesses, func(peer Peer) bool { return peer.DurableTerm >= m.fenceTerm })
+	if !isSufficient(fenced) {
 		return 0
 	}
 	if m.reachedFenceTerm = m.fenceTerm; view.External != nil && view.External.RecordedFenceTerm != m.fenceTerm {
@@ -146,6 +147,11 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	// The floor is recomputed until the replica is verified, because the only holder of an
 	// uncommitted tail may fail, and nobody could then reach the old floor.
 	m.floor = raftlog.Position{}
+	// For the same reason a witness with a stalled disk counts as down, if enough others are left.
+	isWorking := func(peer Peer) bool { return !peer.IsDiskStalled }
+	if working := filterPeers(witnesses, isWorking); len(working) < len(witnesses) && view.intersectsEveryMajority(filterPeers(fenced, isWorking)) {
+		witnesses, hasAllAnswers = working, false
+	}
 	for _, witness := range witnesses {
 		// A witness that does not know of its promotion cannot campaign, so its log could block every
 		// election. With all answers in, another witness has each committed entry too.

@@ -49,6 +49,8 @@ type Peer struct {
 	// KnowsPromotion is true if the peer's own membership lists it as a voter.
 	KnowsPromotion   bool
 	ClaimsLeadership bool
+	// IsDiskStalled is true while the peer cannot write its log, and so cannot lead.
+	IsDiskStalled bool
 	// FenceTerm is the term to which the peer has been asking everyone to advance for FenceAge, or 0.
 	FenceTerm uint64
 	FenceAge  time.Duration

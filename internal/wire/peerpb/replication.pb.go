@@ -324,6 +324,10 @@ type ReplicationStatus struct {
 	LeaderLatency int64 `protobuf:"varint,53,opt,name=leader_latency,json=leaderLatency,proto3" json:"leader_latency,omitempty"`
 	// The sum of `proposal_rate` over the members that the sender reaches. 0 if it has no estimate.
 	ReachableRate uint64 `protobuf:"varint,54,opt,name=reachable_rate,json=reachableRate,proto3" json:"reachable_rate,omitempty"`
+	// The recent mean age of the work that the sender waits for, in nanoseconds.
+	Delay int64 `protobuf:"varint,70,opt,name=delay,proto3" json:"delay,omitempty"`
+	// The sender cannot write its Raft log.
+	IsDiskStalled bool `protobuf:"varint,71,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +577,20 @@ func (x *ReplicationStatus) GetReachableRate() uint64 {
 		return x.ReachableRate
 	}
 	return 0
+}
+
+func (x *ReplicationStatus) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 // What a snapshot's receiver holds. It is also the response to a chunk.
@@ -829,7 +847,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xd9\b\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\x97\t\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -873,7 +891,9 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x11is_checking_state\x18< \x01(\bR\x0fisCheckingState\x12#\n" +
 	"\rproposal_rate\x184 \x01(\x04R\fproposalRate\x12%\n" +
 	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
-	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\"\xc1\x02\n" +
+	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\x12\x14\n" +
+	"\x05delay\x18F \x01(\x03R\x05delay\x12&\n" +
+	"\x0fis_disk_stalled\x18G \x01(\bR\risDiskStalled\"\xc1\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +
