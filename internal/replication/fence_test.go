@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -110,4 +111,33 @@ func TestRolledBackVotersFenceWhatTheyMayHaveForgottenBeforeTheyElectALeader(t *
 		c.waitLeader(1, 2, 3, 4)
 		require.Greater(c.t, recorder.getFenceTerm(), forgotten.Committed.Term)
 	})
+}
+
+type distrustingHistory struct {
+	noHistory
+	isDistrusted atomic.Bool
+}
+
+func (h *distrustingHistory) DistrustRecentRecords() error {
+	h.isDistrusted.Store(true)
+	return nil
+}
+
+func TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten(t *testing.T) {
+	for name, commandCount := range map[string]int{"shorter log": 1, "longer log": 20, "compacted log": 200} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, func(c *cluster) {
+				c.forgetUnconfirmedCommands(c.recordFences())
+				c.propose(c.waitLeader(1, 2, 3, 4), commandCount)
+				history := &distrustingHistory{}
+				c.configure = func(_ int, config *Config) { config.History = history }
+				c.start(0)
+				c.getGroup(0).SetWitnessed(Checkpoint{})
+				c.checkConverged()
+				metrics := c.getGroup(0).metrics
+				require.Zero(c.t, getCount(metrics.rejoins.WithLabelValues("rolled_back")), "rejoins that keep the forgotten commands")
+				require.Equal(c.t, getCount(metrics.snapshots) > 0, history.isDistrusted.Load())
+			})
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -22,6 +23,9 @@ type History interface {
 	// it may vote with state, which came from a peer. voters are those of state's
 	// membership, and may include this node. After an error state is not used.
 	PrepareSnapshot(ctx context.Context, state pebble.Reader, voters []network.Identity) error
+	// DistrustRecentRecords precedes PrepareSnapshot if state may lack commands that this replica
+	// has applied (divergence.go). What those can have written must be verified before it is used again.
+	DistrustRecentRecords() error
 	// IsHeldByMajority reports whether a majority of voters is known to hold every
 	// part of the history. A working voter is removed only then. It must not block.
 	IsHeldByMajority(voters []network.Identity) bool
@@ -30,7 +34,8 @@ type History interface {
 // noHistory is the History of a state machine that keeps everything in the state database.
 type noHistory struct{}
 
-func (noHistory) Sync() error { return nil }
+func (noHistory) Sync() error                  { return nil }
+func (noHistory) DistrustRecentRecords() error { return nil }
 func (noHistory) PrepareSnapshot(context.Context, pebble.Reader, []network.Identity) error {
 	return nil
 }
@@ -48,6 +53,11 @@ func listVoterIdentities(membership *peerpb.ReplicationMembership, excludedRaftI
 
 // prepareHistory lets the history catch up with a state that came from a peer.
 func (s *store) prepareHistory(ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState) error {
+	if recovery.IsExternalFenceBetween(s.readApplied().GetTerm(), applied.GetTerm()) {
+		if err := s.history.DistrustRecentRecords(); err != nil {
+			return err
+		}
+	}
 	return state.view(func(reader pebble.Reader) error {
 		return s.history.PrepareSnapshot(ctx, reader, listVoterIdentities(applied.GetMembership(), 0))
 	})

@@ -26,7 +26,7 @@ func (r *replica) getHorizon() uint64 { return max(r.term, r.storage.metadata.Ho
 
 // admitMessage reports whether Raft may see message, which it may modify.
 func (r *replica) admitMessage(message *raftpb.Message) bool {
-	if !r.recovery.IsAdmitted() || r.isReplaying() || r.isFenced() {
+	if !r.recovery.IsAdmitted() || r.isReplaying() || r.isFenced() || r.rejoinIfDiverged(message) {
 		return false
 	}
 	switch message.GetType() {

@@ -18,6 +18,9 @@ import (
 // Bids can be spread over an hour of small open rounds, each of which costs a round trip.
 const prefetchWorkerCount = 32
 
+// DistrustRecentRecords implements replication.History.
+func (s *Service) DistrustRecentRecords() error { return s.store.DistrustRecentRecords() }
+
 // PrepareSnapshot implements replication.History.
 //
 // Accepting a snapshot acknowledges every entry in it, so Raft counts this gateway as a holder of their bids.

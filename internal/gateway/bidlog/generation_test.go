@@ -21,6 +21,28 @@ func startGeneration(t *testing.T, cluster *bidlogtest.Cluster, generation uint6
 	require.NoError(t, err)
 }
 
+// Rolled-back voters have forgotten the returning disk's last bids, and have given their sequences to another.
+func TestDistrustedRecordsAreVerifiedAfterASnapshotOfTheSameGeneration(t *testing.T) {
+	old, current := bidlogtest.NewCluster(t), bidlogtest.NewCluster(t)
+	old.EnrollTrader("trader", 0)
+	encapsulation := current.NewSealer(50).Encapsulate(current.EnrollTrader("trader", 0))
+	kept := current.Seal(encapsulation, bid.NewID(), []byte("b"))
+	old.Submit(current.SealMany(encapsulation, 5)...)
+	current.Submit(current.SealMany(encapsulation, 1)[0], kept)
+	require.NoError(t, old.Leader.History.DistrustRecentRecords())
+	old.Leader.Restart()
+
+	returned := current.AddReplica()
+	returned.History, returned.Directory = nil, old.Leader.Directory
+	returned.Restart()
+	returned.InstallSnapshot(current.Leader)
+	require.True(t, returned.History.GetMissing().Bids.Contains(50))
+	returned.Backfill(current.Leader)
+	lookup, err := returned.LookupBid(t.Context(), kept.Sealed.Trader, kept.Sealed.ID)
+	require.NoError(t, err)
+	require.True(t, lookup.Found)
+}
+
 // The survivor is a deposed leader, whose log has another bid than the returning disk under the same sequence.
 func TestReturningDiskSharesNoUnsettledRoundWithAnotherGeneration(t *testing.T) {
 	for _, test := range []struct {

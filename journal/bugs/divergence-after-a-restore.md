@@ -1,0 +1,16 @@
+# A gateway kept commands that restored voters had forgotten
+
+**Found by** reasoning about the [confirmation](restore-from-recent-copies.md), and then in a test of five replicas. Three commit commands that nobody
+acknowledges. Two of them are restored from backups, and go on with the other two while the third is down. When it returns, its committed log contradicts the leader's.
+
+**How it showed.** The first test passed, which was wrong: the replica rejoined 25 times with the same files, until those membership changes had made the
+small test log compact. In production that takes hours. Each time, Raft acknowledged entries that the replica did not have. After the
+snapshot, its history claimed rounds whose sequences now belonged to other bids.
+
+**Fix.** A replica gives up its files when an append from beyond a fence has a later term at an index that it has applied. It compares with the applied position, not
+with the log, which may still hold entries that are being replaced. A snapshot cannot show a contradiction, so any snapshot from beyond a fence makes the
+history verify its archive and unsettled rounds. A new generation would have done both, but would have ended all credentials after an ordinary power loss.
+
+**Cost.** That verification, for a gateway that misses a restart of its whole group and then needs a snapshot.
+
+**Tests.** `replication.TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten` and `bidlog.TestDistrustedRecordsAreVerifiedAfterASnapshotOfTheSameGeneration`.
