@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -118,27 +118,51 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 	return &tuvalov1.SubmitBidsResponse{Verdicts: verdicts, IncompleteRounds: incompleteRounds}, nil
 }
 
-// admitAndConfirm returns the outcomes once those that are stored may get a receipt.
+// admitAndConfirm returns the outcomes once no recovery can contradict one of them without a mark.
 func (s bidService) admitAndConfirm(ctx context.Context, bids [][]byte) (outcomes []admission.Outcome, err error) {
-	var stored []*bidlog.Submission
+	var decided []*admission.Outcome
 	err = s.witness.Confirm(ctx, func() (_ bool, err error) {
-		if len(stored) > 0 {
+		if len(decided) > 0 {
 			// A second admission could store a refused bid behind its trader's later ones.
-			statuses, err := s.log.ReadAdmissionStatuses(stored)
-			if slices.ContainsFunc(statuses, func(status bidlog.AdmissionStatus) bool { return !status.Verdict.IsStored() }) {
-				err = errors.New("the gateways were restored or recovered while they stored the bids")
-			}
-			return true, err
+			return true, s.checkVerdicts(decided)
 		}
 		outcomes, err = s.admitter.SubmitBids(ctx, node.GetClient(ctx), bids)
 		for i := range outcomes {
-			if outcomes[i].Verdict.IsStored() {
-				stored = append(stored, &outcomes[i].Submission)
+			// With a short margin, the round is due before any recovery could reopen it.
+			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate && s.getCloseLead() > 0 {
+				decided = append(decided, outcome)
 			}
 		}
-		return len(stored) > 0, err
+		if len(decided) > 0 && err == nil {
+			err = s.waitForRefusingCloses(ctx, decided)
+		}
+		return len(decided) > 0, err
 	})
 	return outcomes, err
+}
+
+// waitForRefusingCloses makes the confirmation cover a close that only the leader has applied so far.
+func (s bidService) waitForRefusingCloses(ctx context.Context, decided []*admission.Outcome) error {
+	var last network.Round
+	for _, outcome := range decided {
+		if outcome.Verdict == bidlog.VerdictTooLate {
+			last = max(last, outcome.Sealed.Round)
+		}
+	}
+	return s.log.WaitClosed(ctx, last)
+}
+
+// checkVerdicts fails unless the current state still stores or refuses each of decided.
+func (s bidService) checkVerdicts(decided []*admission.Outcome) error {
+	statuses, err := s.log.ReadAdmissionStatuses(convert.Map(decided, func(outcome *admission.Outcome) *bidlog.Submission {
+		return &outcome.Submission
+	}))
+	for i, status := range statuses {
+		if status.Verdict != decided[i].Verdict && (!status.Verdict.IsStored() || !decided[i].Verdict.IsStored()) {
+			return errors.New("the gateways were restored or recovered while they decided on the bids")
+		}
+	}
+	return err
 }
 
 func (s bidService) encodeRefusal(outcome *admission.Outcome) *tuvalov1.Refusal {

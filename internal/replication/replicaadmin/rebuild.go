@@ -113,12 +113,13 @@ func (s *recoveryService) rebuildGroup(
 	}
 	var claim *witness.Claim
 	commands, err := s.rebuilder.PrepareRebuild(ctx, request, func(firstOpen network.Round) (witness.Grant, error) {
+		gatherErr := s.witness.GatherRevocations(ctx, request.GetIgnoreUnreachable())
 		prepared, prepareErr := s.witness.PrepareClaim(ctx, firstOpen)
 		latest, err := s.waitForSurvey(ctx)
 		if survey.IsWitnessed && latest.GenerationNumber > survey.GenerationNumber {
 			return witness.Grant{}, witness.ErrSuperseded
 		}
-		if err := cmp.Or(prepareErr, err, check(latest)); err != nil {
+		if err := cmp.Or(prepareErr, err, check(latest), gatherErr); err != nil {
 			return witness.Grant{}, err
 		}
 		claim = &prepared

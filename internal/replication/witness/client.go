@@ -111,7 +111,7 @@ func (c *Client) getReportInterval() time.Duration {
 	return catchUpRetryDelay
 }
 
-// GetClosedRound returns the last round that the current generation has reported as closed, or 0.
+// GetClosedRound returns the last round that any generation has reported as closed, or 0.
 func (c *Client) GetClosedRound() network.Round { return network.Round(c.getRecord().GetClosedRound()) }
 
 func (c *Client) getRecord() *record {

@@ -100,8 +100,11 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	c.unsent = nil
 	c.mutex.Unlock()
 	defer close(sent.done)
+	closedRound := c.log.GetClosedRound()
 	sent.committed = c.group.GetCommitted()
-	c.learnRecord(newRecord(sent.committed))
+	own := newRecord(sent.committed)
+	own.ClosedRound = uint64(closedRound)
+	c.learnRecord(own)
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
 }

@@ -103,8 +103,10 @@ func mergeRecords(own, other *record) *record {
 	}
 	merged := &record{}
 	proto.Merge(merged, newer)
+	// A recovery closes the rounds that an earlier generation has closed.
+	merged.ClosedRound = max(own.GetClosedRound(), other.GetClosedRound())
 	if getGeneration(older) == getGeneration(newer) {
-		merged.FenceTerm, merged.ClosedRound = max(own.GetFenceTerm(), other.GetFenceTerm()), max(own.GetClosedRound(), other.GetClosedRound())
+		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
 		// Only a leader knows the voters' progress, but any gateway reports entries.
 		if len(merged.GetSynced()) == 0 {
 			merged.Synced = maps.Clone(older.GetSynced())

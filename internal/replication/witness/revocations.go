@@ -120,3 +120,23 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	return nil
 }
+
+// GatherRevocations precedes a claim. It copies what one node more than a majority holds to a majority, because
+// one node of the majority that stored a revocation may have a damaged or restored disk.
+func (c *Client) GatherRevocations(ctx context.Context, ignoreUnreachable bool) error {
+	roster := c.follower.GetChain().GetLatestRoster()
+	expectedCount, answerCount := min(roster.GetRegistryMajority()+1, len(roster.Registries)), 0
+	var gathered []*revocation
+	for answer := range c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.getRecord(), false) {
+		gathered = mergeRevocations(gathered, answer.GetRevocations())
+		if answerCount++; answerCount == expectedCount {
+			break
+		}
+	}
+	if answerCount >= roster.GetRegistryMajority() && answerCount < expectedCount && !ignoreUnreachable {
+		return fmt.Errorf("%d registry nodes answered, expected %d, because another may hold the only copy of a revocation; "+
+			"start one more, or pass --ignore-unreachable", answerCount, expectedCount)
+	}
+	_, err := c.callMajority(ctx, transport.KindRevocations, &peerpb.Revocations{Revocations: gathered}, false)
+	return err
+}

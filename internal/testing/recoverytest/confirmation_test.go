@@ -3,7 +3,9 @@ package recoverytest
 import (
 	"context"
 	"net/http"
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -89,4 +92,35 @@ func TestCutOffGatewaySignsNoReceiptForAResentBid(t *testing.T) {
 	require.False(t, hasReceipt())
 	cluster.Links.Block(func(_, _ string) bool { return false })
 	wait.Until(t, wait.NewCheck("a receipt after the partition", hasReceipt))
+}
+
+// Of the majority that stored the revocation, one node has lost its copy and the others are down.
+func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, EpochDuration: time.Hour}), "", 1)
+	registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
+	revoke := r.grantAccess()
+	r.waitUntilCurrent(r.gateways)
+	killNodes := func(nodes ...*devnet.Node) {
+		for _, node := range nodes {
+			node.Kill()
+		}
+	}
+	killNodes(survivor, registries[3], registries[4])
+	revoke()
+	killNodes(r.gateways[1], r.gateways[2], registries[1], registries[2])
+	copies, err := filepath.Glob(filepath.Join(registries[0].Config.DataDirectory, witness.Subdirectory, "traders-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(copies[0], 1))
+	r.restartNodes([]*devnet.Node{survivor, registries[3], registries[4]}, keepDisk)
+	r.restartNodes(r.gateways[1:], r.wipeDisk)
+	service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, survivor.AdminURL)
+	wait.Until(t, wait.NewCheck("the refusal", func() bool {
+		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "may hold the only copy of a revocation")
+	}))
+	require.NoError(t, registries[1].Start())
+	r.recoverGroup(r.gateways, false)
+	r.checkInvariants()
 }
