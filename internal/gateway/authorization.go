@@ -82,12 +82,16 @@ func (g *gateway) authenticateRequest(request *http.Request) (*caller, error) {
 			errors.New(`this call needs the header "Authorization: Bearer" with the exchange's token`))
 	}
 	token, source := strings.TrimSpace(token), &caller{procedure: request.URL.Path, address: request.RemoteAddr}
+	now, err := g.cutoff.getTime()
+	if err != nil {
+		return nil, convertError(err)
+	}
 	authenticate := func() (err error) {
 		chain := g.follower.GetChain()
-		source.Bearer, err = credential.Authenticate(token, chain.GetExchange(), chain.MarketID, g.runtime.Self, g.runtime.Env.Now())
+		source.Bearer, err = credential.Authenticate(token, chain.GetExchange(), chain.MarketID, g.runtime.Self, now)
 		return err
 	}
-	err := authenticate()
+	err = authenticate()
 	if errors.Is(err, credential.ErrWrongSigner) {
 		// The signer may be a new root key of which this gateway has not learnt yet.
 		if err := g.registryConfirmation.confirmNow(request.Context()); err != nil {
@@ -126,8 +130,10 @@ func (g *gateway) checkInForce(source *caller) error {
 
 // checkNotEnded reads only local state. So its result nil authorizes nothing without a confirmation before it.
 func (g *gateway) checkNotEnded(source *caller) error {
-	var err error
-	switch now, recoveredAt := g.runtime.Env.Now(), g.log.GetRecoveryTime(source.Issuer); {
+	now, err := g.cutoff.getTime()
+	switch recoveredAt := g.log.GetRecoveryTime(source.Issuer); {
+	case err != nil:
+		return convertError(err)
 	case source.Issuer != g.follower.GetChain().GetExchange():
 		err = fmt.Errorf("the exchange's key %s has been replaced", source.Issuer)
 	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt):

@@ -9,11 +9,11 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -41,8 +41,16 @@ func (n *fixture) issueToken(key ed25519.PrivateKey, lifetime time.Duration) str
 
 // issueCredential returns a token of a new credential, which lasts an hour, and the credential's ID.
 func (n *fixture) issueCredential(name string, scope credential.Scope) (token string, id credential.ID) {
+	return n.issueCredentialFor(name, scope, time.Hour)
+}
+
+func (n *fixture) issueShortCredential() (token string, id credential.ID) {
+	return n.issueCredentialFor("short", credential.ScopeReadBids, time.Second)
+}
+
+func (n *fixture) issueCredentialFor(name string, scope credential.Scope, lifetime time.Duration) (token string, id credential.ID) {
 	networkID := n.client.GetChain().ID
-	issued := requireValue(credential.Issue(n.ExchangeKey, networkID, networkID, name, time.Hour, scope))(n.t)
+	issued := requireValue(credential.Issue(n.ExchangeKey, networkID, networkID, name, lifetime, scope))(n.t)
 	return issued.AttachGrant(n.issueToken(issued.Key, time.Hour)), requireValue(issued.ReadGrant())(n.t).ID
 }
 
@@ -78,7 +86,7 @@ func (n *fixture) startWaitingCall(member *devnettest.InProcessNode, token strin
 	result := make(chan error, 1)
 	go func() {
 		for ctx.Err() == nil {
-			if _, err := n.openRound(member, round, token); connect.CodeOf(err) != connect.CodeUnavailable || strings.Contains(err.Error(), "token") {
+			if _, err := n.openRound(member, round, token); connect.CodeOf(err) != connect.CodeUnavailable {
 				result <- err
 				return
 			}
@@ -97,13 +105,18 @@ func (n *fixture) startWaitingCall(member *devnettest.InProcessNode, token strin
 	}
 }
 
-// restartWithClockOffset returns the nanoseconds that are added to the wall clock of member.
-func restartWithClockOffset(member *devnettest.InProcessNode) *atomic.Int64 {
-	offset := new(atomic.Int64)
+func restartWithClockOffset(member *devnettest.InProcessNode, offset time.Duration) {
 	member.Stop()
-	member.Environment.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	member.Environment.Now = func() time.Time { return time.Now().Add(offset) }
 	member.Start()
-	return offset
+}
+
+// issueExpiredToken returns a token of the root key whose leeway ends after remaining.
+func (n *fixture) issueExpiredToken(remaining time.Duration) string {
+	claims := jwt.MapClaims{
+		"aud": "tuvalo/exchange/v1/" + n.client.GetChain().ID.String(), "exp": time.Now().Add(remaining - credential.MaxClockSkew).Unix(),
+	}
+	return requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(n.ExchangeKey))(n.t)
 }
 
 func TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey(t *testing.T) {
@@ -130,6 +143,32 @@ func TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey(t *testing.
 	}
 	require.Contains(t, []connect.Code{connect.CodeDeadlineExceeded, connect.CodeUnavailable}, connect.CodeOf(nextErr))
 	wait.Until(t, func() error { return n.enrollTrader(member, nextToken, network.GetIdentity(n.TraderKey)) })
+}
+
+func TestFormerRootKeyReadsNothingOnceItsRotationIsAcknowledged(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	member, round, formerToken := n.gateways[3], n.storeBid([]byte("secret")).Round, n.issueToken(n.ExchangeKey, time.Hour)
+	wait.Until(t, func() error { _, err := n.openRound(member, round, formerToken); return err })
+	n.isolate(member)
+	n.rotateRootKey()
+	payloads, _ := n.openRound(member, round, formerToken)
+	require.Empty(t, payloads)
+}
+
+func TestWrongClockOfAGatewayDecidesNoAccess(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	fast, slow, round := n.gateways[0], n.gateways[3], n.storeBid(nil).Round
+	restartWithClockOffset(fast, 2*time.Hour)
+	restartWithClockOffset(slow, -2*time.Hour)
+	validToken, _ := n.issueCredential("reader", credential.ScopeReadBids)
+	shortToken, _ := n.issueShortCredential()
+	require.NoError(t, wait.Poll(refusalTimeout, func() error { _, err := n.openRound(fast, round, validToken); return err }))
+	require.NoError(t, wait.Poll(refusalTimeout, wait.NewCheck("a refusal of the expired credential", func() bool {
+		_, err := n.openRound(slow, round, shortToken)
+		return connect.CodeOf(err) == connect.CodeUnauthenticated
+	})))
 }
 
 func TestIsolatedGatewayServesNoRound(t *testing.T) {
@@ -181,11 +220,12 @@ func TestWaitingCallEndsWithItsAuthority(t *testing.T) {
 	require.NoError(t, n.exchange.RevokeCredential(n.ctx, readerID))
 	require.ErrorContains(t, waitForEnd(), "unauthenticated: credential \"reader\"")
 
-	clockOffset := restartWithClockOffset(n.gateways[3])
-	waitForEnd = n.startWaitingCall(n.gateways[3], n.issueToken(n.ExchangeKey, time.Minute))
-	clockOffset.Store(int64(2*time.Minute + credential.MaxClockSkew))
 	// Released SDKs wait with a token of 10 minutes, and send a new one only after a retryable error.
-	require.ErrorContains(t, waitForEnd(), "unavailable: the token expired")
+	farRound := requireValue(n.client.FindRoundAfter(n.ctx, 36_000))(t)
+	wait.Until(t, wait.NewCheck("a call that outlives its token", func() bool {
+		_, err := n.openRound(n.gateways[3], farRound, n.issueExpiredToken(2*time.Second))
+		return strings.Contains(err.Error(), "unavailable: the token expired")
+	}))
 
 	waitForEnd = n.startWaitingCall(n.gateways[1], n.issueToken(n.ExchangeKey, time.Hour))
 	n.rotateRootKey()
@@ -219,7 +259,7 @@ func TestEveryRefusedCredentialIsLoggedAndNoneAsAnAct(t *testing.T) {
 		runtime.Log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn}))
 		return gateway.Setup(runtime)
 	}
-	clockOffset := restartWithClockOffset(member)
+	restartWithClockOffset(member, 0)
 	requireLoggedRefusal := func(expectedCode connect.Code, expectedText string, call func() error) {
 		t.Helper()
 		wait.Until(t, wait.NewCheck(expectedCode.String(), func() bool {
@@ -240,9 +280,8 @@ func TestEveryRefusedCredentialIsLoggedAndNoneAsAnAct(t *testing.T) {
 		_, err := service.RevokeCredential(n.ctx, newTokenRequest(deskToken, &tuvalov1.RevokeCredentialRequest{Id: make([]byte, 32)}))
 		return err
 	})
-	clockOffset.Store(int64(2 * time.Hour))
-	requireLoggedRefusal(connect.CodeUnauthenticated, deskID.String(), enrollWith(deskToken))
-	clockOffset.Store(0)
+	shortToken, shortID := n.issueShortCredential()
+	requireLoggedRefusal(connect.CodeUnauthenticated, shortID.String(), enrollWith(shortToken))
 	n.rotateRootKey()
 	requireLoggedRefusal(connect.CodeUnauthenticated, deskID.String(), enrollWith(deskToken))
 	requireLoggedRefusal(connect.CodeUnauthenticated, "credential=root", enrollWith(n.issueToken(n.ExchangeKey, time.Hour)))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -64,6 +65,20 @@ func (c *cutoffClock) estimateTime() (now time.Time, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.cutoff.EstimateTime(registrysync.GetUptime())
+}
+
+// getTime returns a close lower bound of the registry's time. Access depends on it, because this gateway's clock may be wrong.
+func (c *cutoffClock) getTime() (time.Time, error) {
+	now, hasEstimate := c.estimateTime()
+	// Clocks that differ by more than their round trips give no estimate, but still give triggers.
+	if latest, receivedAt := c.follower.GetTrigger(); latest.GetRound() > 0 {
+		if triggered := c.follower.GetChain().Genesis.GetTriggerTime(latest.GetRound()).Add(time.Since(receivedAt)); triggered.After(now) {
+			return triggered, nil
+		}
+	} else if !hasEstimate {
+		return now, errors.New("this gateway has not learnt the time from the registry yet")
+	}
+	return now, nil
 }
 
 // fillStatus reports the estimate, because a follower learns of the close itself only after the commit.

@@ -29,6 +29,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -72,6 +73,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 		return err
 	}
 	if assignment := g.findMarketAssignment(); assignment == nil {
+		nodeRuntime.Public.HandleFunc("/", refuseWithoutMarket)
 		changes := g.follower.Subscribe()
 		nodeRuntime.Go("market assignment", func(ctx context.Context) error { return g.waitForMarket(ctx, changes) })
 		return nil
@@ -117,11 +119,11 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("admission", g.admitter.Run)
 
 	g.startConfirmations()
-	guard := g.newCallGuard()
+	guard, strict := g.newCallGuard(), protolimit.StrictHandlerOption
 	nodeRuntime.Public.Handle(tuvalov1connect.NewBidServiceHandler(bidService{g}, node.BulkHandlerOptions, guard))
 	nodeRuntime.Public.Handle(tuvalov1connect.NewProofServiceHandler(proofService{g}, node.HandlerOptions))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, guard)))
-	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, guard)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, strict, guard)))
+	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, strict, guard)))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{

@@ -61,6 +61,10 @@ func (g rebuilder) PrepareRebuild(
 	if err != nil {
 		return nil, err
 	}
+	// The mark is taken after the claim, when a failure would leave the market without a generation.
+	if _, err := g.newRecoveryMark(); err != nil {
+		return nil, err
+	}
 	grant, err := claimGeneration(max(scheduled.First, g.log.GetProgress().ClosedThrough+1))
 	if err != nil {
 		return nil, err
@@ -70,14 +74,21 @@ func (g rebuilder) PrepareRebuild(
 		return nil, err
 	}
 	anchors := g.anchors.FindLostAnchors(ctx, g.survivor)
+	mark, err := g.newRecoveryMark()
+	if err != nil {
+		return nil, err
+	}
 	loss := bidlog.Loss{
-		Generation: grant.Generation.Number, Mark: g.newRecoveryMark(),
+		Generation: grant.Generation.Number, Mark: mark,
 		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds), Segments: lost,
 		RevokedCredentials: slices.DeleteFunc(grant.ListRevokedCredentials(), g.log.IsCredentialRevoked),
 	}
+	var traderChanges [][]byte
 	err = g.group.View(func(state pebble.Reader) error {
 		revisions, err := bidlog.ReadTraderRevisions(state)
-		loss.RevokedTraders = grant.ListLostRevocations(revisions)
+		if loss.RevokedTraders = grant.ListLostRevocations(revisions); err == nil {
+			traderChanges, err = bidlog.EncodeLostChanges(state, loss.RevokedTraders, grant.GetHighestRevision())
+		}
 		return err
 	})
 	if err != nil {
@@ -85,7 +96,7 @@ func (g rebuilder) PrepareRebuild(
 	}
 	start, startErr := loss.Encode()
 	restoration, err := bidlog.EncodeAnchors(anchors.Anchors)
-	return [][]byte{start, restoration}, errors.Join(startErr, err)
+	return append([][]byte{start, restoration}, traderChanges...), errors.Join(startErr, err)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.
@@ -116,8 +127,9 @@ func (g rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) erro
 	return nil
 }
 
-func (g *gateway) newRecoveryMark() bidlog.RecoveryMark {
-	return bidlog.RecoveryMark{RootKey: g.follower.GetChain().GetExchange(), UnixMillis: g.runtime.Env.Now().UnixMilli()}
+func (g *gateway) newRecoveryMark() (bidlog.RecoveryMark, error) {
+	now, err := g.cutoff.getTime()
+	return bidlog.RecoveryMark{RootKey: g.follower.GetChain().GetExchange(), UnixMillis: now.UnixMilli()}, err
 }
 
 // ReportRebuild implements replicaadmin.Rebuilder.

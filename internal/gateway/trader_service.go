@@ -2,7 +2,7 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
+	"errors"
 	"math"
 
 	"connectrpc.com/connect"
@@ -25,8 +25,7 @@ func (s exchangeService) changeTraders(
 		change.ID = convert.ReadFixed[[16]byte](reader, "change_id", guard.GetChangeId())
 		change.KnownRevision = guard.GetKnownRevision()
 	} else {
-		_, _ = rand.Read(change.ID[:]) // Read never returns an error.
-		change.KnownRevision = math.MaxUint64
+		change.ID, change.KnownRevision = bidlog.NewUnguardedChangeID(), math.MaxUint64
 	}
 	if len(change.Traders) > maxRequestTraders {
 		return nil, newArgumentError("request has %d traders, expected at most %d", len(change.Traders), maxRequestTraders)
@@ -36,7 +35,12 @@ func (s exchangeService) changeTraders(
 	}
 	var result bidlog.ChangeResult
 	err := s.witness.CopyRevocations(ctx, func() (_ witness.Revocations, err error) {
-		if result, err = s.log.ChangeTraders(ctx, change); err != nil || result.IsConflict || !change.IsRevocation {
+		if guard == nil && !change.IsRevocation {
+			result, err = s.log.EnrollUnguarded(ctx, change.Traders)
+		} else {
+			result, err = s.log.ChangeTraders(ctx, change)
+		}
+		if err != nil || result.IsConflict || !change.IsRevocation {
 			return witness.Revocations{}, err
 		}
 		revisions := map[network.Identity]uint64{}
@@ -45,6 +49,9 @@ func (s exchangeService) changeTraders(
 		}
 		return witness.Revocations{Traders: revisions}, nil
 	})
+	if errors.Is(err, bidlog.ErrTraderRevoked) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
 	return &tuvalov1.ChangeResult{Revision: result.Revision, Conflict: result.IsConflict, WasEnrolled: result.WasEnrolled}, err
 }
 

@@ -1,13 +1,17 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"os/signal"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -65,7 +69,8 @@ func (s *certificateStore) loadCertificate() error {
 	config := &s.runtime.Config
 	certificate, err := tls.LoadX509KeyPair(config.TLSCertificateFile, config.TLSKeyFile)
 	if current := s.current.Load(); err == nil && current != nil {
-		err = checkRenewal(current.Leaf, certificate.Leaf, s.getPublicHost(), s.runtime.Env.Now())
+		err = cmp.Or(checkRenewal(current.Leaf, certificate.Leaf, s.getPublicHost(), s.runtime.Env.Now()),
+			checkChainFile(config.TLSCertificateFile, len(certificate.Certificate)))
 	}
 	if err != nil {
 		return fmt.Errorf("load tls_certificate_file %s and tls_key_file %s: %w", config.TLSCertificateFile, config.TLSKeyFile, err)
@@ -102,6 +107,27 @@ func checkRenewal(current, renewed *x509.Certificate, host string, now time.Time
 	}
 	if err := renewed.VerifyHostname(host); err != nil && current.VerifyHostname(host) == nil {
 		return err
+	}
+	if !allowsServerAuth(renewed) && allowsServerAuth(current) {
+		return errors.New("the certificate's extended key usage lacks serverAuth")
+	}
+	return nil
+}
+
+func allowsServerAuth(certificate *x509.Certificate) bool {
+	usages := certificate.ExtKeyUsage
+	return len(usages)+len(certificate.UnknownExtKeyUsage) == 0 ||
+		slices.Contains(usages, x509.ExtKeyUsageServerAuth) || slices.Contains(usages, x509.ExtKeyUsageAny)
+}
+
+// checkChainFile refuses a file with a truncated or damaged certificate, which tls.LoadX509KeyPair skips silently.
+func checkChainFile(path string, loadedCount int) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if count := bytes.Count(data, []byte("-----BEGIN CERTIFICATE-----")); count != loadedCount {
+		return fmt.Errorf("the file starts %d certificates, but only %d are complete", count, loadedCount)
 	}
 	return nil
 }

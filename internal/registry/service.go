@@ -12,7 +12,9 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -104,7 +106,30 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	signer := cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval()).GetSigner()
 	s.runtime.Log.Warn("administrative act", "call", "ApproveRoster", "credential_id", hex.EncodeToString(signer),
 		"subjects", []network.Hash{hash}, "is_committed", description.GetCommitted())
+	if description.GetCommitted() {
+		if err := s.waitForFormerRootKey(ctx, description.GetChange().GetRoster().GetVersion()); err != nil {
+			return nil, convertError(fmt.Errorf("the new root key is committed, but a gateway may still accept the former one: %w", err))
+		}
+	}
 	return description, nil
+}
+
+// waitForFormerRootKey returns once no gateway accepts the root key that the committed roster version replaces, if any.
+func (s *server) waitForFormerRootKey(ctx context.Context, version uint64) error {
+	chain := readState(s.machine, (*schedule.State).GetChain)
+	previous, previousErr := chain.GetRoster(version - 1)
+	next, err := chain.GetRoster(version)
+	if err := errors.Join(previousErr, err); err != nil || next.Exchange == previous.Exchange {
+		return err
+	}
+	waitContext, cancel := context.WithTimeout(ctx, proposeTimeout)
+	defer cancel()
+	if err := s.follower.WaitSuperseded(waitContext, previous); err != nil {
+		return err
+	}
+	// A gateway that is cut off serves reads until its last probe is too old.
+	wakeup.Sleep(ctx, credential.MaxStaleness)
+	return ctx.Err()
 }
 
 // copyApproval drops unknown fields, which would otherwise pad the log.

@@ -10,10 +10,14 @@ to 5 s for a leader, and was not checked again. The same gateway refused the new
 roster. The check follows both, and `replication.WithProposalCheck` repeats all of it before each attempt to reach a leader. A token with a
 wrong signature is refused only after a probe.
 
+That left a second in which a cut-off gateway served reads to the former key. So the registry now acknowledges a rotation only a second after a
+majority of its nodes serves the new roster.
+
 **Not done.** A check inside the state machine would also stop a command that the network delays on its way to the leader. The command would have to name
 its credential, and replicas of the released version would apply it differently, so that needs a new format.
 
-**Cost.** Two read indexes and two probes per administrative call, and no such call without a registry majority.
+**Cost.** Two read indexes and two probes per administrative call, and no such call without a registry majority. A rotation takes a second longer.
 
-**Tests.** `gateway.TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey` failed before the fix.
+**Tests.** `gateway.TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey` and
+`gateway.TestFormerRootKeyReadsNothingOnceItsRotationIsAcknowledged` failed before their fixes.
 `replication.TestProposalIsCheckedAgainWhileItWaitsForALeader` covers the repetition.

@@ -1,6 +1,7 @@
 # A cut-off gateway served revoked credentials and unmarked rounds
 
 SECURITY.md listed both as limits, and a model that injected faults under load saw the first just after a paused gateway resumed.
+Two others saw it without a fault, at a gateway that had been replaced and so got no more log entries.
 
 **Cause.** A gateway refused credentials only when it knew that it lagged. Without a leader it never did. Likewise, it stopped serving an
 obsolete generation only once the registry had told it.

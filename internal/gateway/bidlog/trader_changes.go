@@ -2,12 +2,17 @@ package bidlog
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Clients retry and hedge, and a copy of a request can be delayed for any time. Two records keep such a copy
@@ -24,6 +29,12 @@ const (
 	commandChangeTraders byte = 25
 	// rememberedChangeCount changes return their first result when they are repeated. An older one is a conflict.
 	rememberedChangeCount = 1024
+
+	// The registry holds no copy of an enrolment, so a recovery assumes that lostEnrolmentCount followed the last revocation.
+	lostEnrolmentCount = 1024
+	// These bound the log append with which a recovery starts, and each of its commands.
+	maxEmptyChangeCount = 200_000
+	maxRepeatedTraders  = 10_000
 )
 
 // TraderChange enrols or revokes traders, all of them or none.
@@ -50,15 +61,82 @@ type ChangeResult struct {
 	WasEnrolled []bool
 }
 
+func (c TraderChange) encode() ([]byte, error) {
+	command, headerErr := binary.Append([]byte{commandChangeTraders}, binary.BigEndian, changeHeader{c.ID, c.KnownRevision, c.IsRevocation})
+	command, itemErr := binary.Append(command, binary.BigEndian, c.Traders)
+	return command, errors.Join(headerErr, itemErr)
+}
+
+// NewUnguardedChangeID returns the ID of a change whose sender has chosen none.
+func NewUnguardedChangeID() (id [16]byte) {
+	_, _ = rand.Read(id[:]) // Read never returns an error.
+	return id
+}
+
+// EncodeLostChanges returns the commands that repeat the revocations which a recovery of state has lost.
+//
+// A late copy of an enrolment may know any revision of the lost log, and must conflict with these and all later
+// revocations. So empty changes first advance the revision beyond that log's. lostRevision is the highest known one.
+func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevision uint64) (commands [][]byte, err error) {
+	revision, err := readUint64(state, []byte{prefixRevision})
+	addRevocation := func(traders []Trader) {
+		command, encodeErr := TraderChange{NewUnguardedChangeID(), math.MaxUint64, true, traders}.encode()
+		commands, err = append(commands, command), errors.Join(err, encodeErr)
+	}
+	for range min(max(lostRevision, revision)-revision+lostEnrolmentCount, maxEmptyChangeCount) {
+		addRevocation(nil)
+	}
+	for chunk := range slices.Chunk(revoked, maxRepeatedTraders) {
+		addRevocation(convert.Map(chunk, func(identity network.Identity) Trader { return Trader{Identity: identity} }))
+	}
+	return commands, err
+}
+
+// ErrTraderRevoked refuses an enrolment that cannot show that it was sent after the trader's revocation.
+var ErrTraderRevoked = errors.New("a revoked trader is enrolled only with a guard, because this request may be a delayed copy")
+
+// EnrollUnguarded is ChangeTraders for an enrolment whose sender knows no revision.
+func (l *Log) EnrollUnguarded(ctx context.Context, traders []Trader) (result ChangeResult, err error) {
+	change := TraderChange{ID: NewUnguardedChangeID(), Traders: traders}
+	// A conflict means that one of the traders has changed since this replica's state.
+	for result.IsConflict = true; result.IsConflict && err == nil; {
+		if err = l.WaitCurrent(ctx); err == nil {
+			change.KnownRevision, err = l.readUnrevokedRevision(traders)
+		}
+		if err == nil {
+			result, err = l.ChangeTraders(ctx, change)
+		}
+	}
+	return result, err
+}
+
+// readUnrevokedRevision returns a revision at which none of traders is revoked, or ErrTraderRevoked.
+func (l *Log) readUnrevokedRevision(traders []Trader) (revision uint64, err error) {
+	err = l.group.View(func(state pebble.Reader) (err error) {
+		for _, trader := range traders {
+			isEnrolled := false
+			changedAt, err := readUint64(state, makeIdentityKey(prefixRevision, trader.Identity))
+			err = errors.Join(err, readValue(state, makeIdentityKey(prefixTrader, trader.Identity), 0, func([]byte) { isEnrolled = true }))
+			if err != nil {
+				return err
+			}
+			if changedAt > 0 && !isEnrolled {
+				return fmt.Errorf("trader %s: %w", trader.Identity, ErrTraderRevoked)
+			}
+		}
+		revision, err = readUint64(state, []byte{prefixRevision})
+		return err
+	})
+	return revision, err
+}
+
 // ChangeTraders commits change. Revoked traders' stored bids stay.
 func (l *Log) ChangeTraders(ctx context.Context, change TraderChange) (ChangeResult, error) {
 	if err := l.requireSegments(ctx); err != nil {
 		return ChangeResult{}, err
 	}
-	header := changeHeader{change.ID, change.KnownRevision, change.IsRevocation}
-	command, headerErr := binary.Append([]byte{commandChangeTraders}, binary.BigEndian, header)
-	command, itemErr := binary.Append(command, binary.BigEndian, change.Traders)
-	if err := errors.Join(headerErr, itemErr); err != nil {
+	command, err := change.encode()
+	if err != nil {
 		return ChangeResult{}, err
 	}
 	encoded, err := l.group.Propose(ctx, command)

@@ -263,6 +263,10 @@ func (s *server) getBeacon(request *http.Request) (any, error) {
 	if err := errors.Join(hashError, roundError); err != nil {
 		return nil, err
 	}
+	info, chainErr := s.fetchChain(ctx, round)
+	if chainErr == nil && info.Hash != hash {
+		return nil, fmt.Errorf("%w: round %d belongs to chain %s, not %s", errNotFound, round, info.Hash, hash)
+	}
 	// The local clock only chooses between waiting and asking the registry.
 	if triggerTime := s.genesis.GetTriggerTime(round); round > s.Releases.GetReleasedThrough() && triggerTime.Sub(s.Now()) > earlyTolerance {
 		if due, err := s.Schedule.Probe(ctx); err != nil {
@@ -271,12 +275,8 @@ func (s *server) getBeacon(request *http.Request) (any, error) {
 			return nil, fmt.Errorf("%w: round %d is due at %s", errTooEarly, round, triggerTime.Format(time.RFC3339))
 		}
 	}
-	info, err := s.fetchChain(ctx, round)
-	if err != nil {
-		return nil, err
-	}
-	if info.Hash != hash {
-		return nil, fmt.Errorf("%w: round %d belongs to chain %s, not %s", errNotFound, round, info.Hash, hash)
+	if chainErr != nil {
+		return nil, chainErr
 	}
 	return s.waitBeacon(ctx, round)
 }

@@ -136,6 +136,7 @@ func TestChainsServeOnlyTheirRounds(t *testing.T) {
 	g.requireAnswer(t, current+"/public/latest", 200, `"round":35,`)
 	g.requireAnswer(t, future+"/public/latest", 425, "no round")
 	g.requireAnswer(t, past+"/public/30", 404, "belongs to chain "+current)
+	g.requireAnswer(t, past+"/public/36", 404, "belongs to chain "+current)
 	g.requireAnswer(t, current+"/public/36", 425, "is due at 2026-01-01T00:00:35Z")
 	for _, path := range []string{"", "info", "public/12", "public/latest", past + "/public/9", "rounds/9/chain", "rounds/70/chain", strings.Repeat("0", 64) + "/info"} {
 		g.requireAnswer(t, path, 404, "")

@@ -125,6 +125,14 @@ func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (trade
 	return traders
 }
 
+// GetHighestRevision returns the highest revision at which any earlier generation has revoked a trader.
+func (g Grant) GetHighestRevision() (revision uint64) {
+	for _, copied := range g.revocations {
+		revision = max(revision, copied.GetRevision())
+	}
+	return revision
+}
+
 // ListRevokedCredentials returns the credentials that any earlier generation has revoked.
 func (g Grant) ListRevokedCredentials() (ids []credential.ID) {
 	for _, copied := range g.revocations {

@@ -101,6 +101,9 @@ func (f *fixture) startAlone(t *testing.T, start time.Time, name string) *server
 			runtime.Mesh.HandleCall(transport.KindGeneration, func(context.Context, network.Identity, []byte) ([]byte, error) {
 				return nil, nil
 			})
+			runtime.Mesh.HandleCall(transport.KindClockRequest, func(context.Context, network.Identity, []byte) ([]byte, error) {
+				return trigger.EncodeSample(env.Now(), 0), nil
+			})
 			runtime.Mesh.Handle(transport.KindProbe, func(from network.Identity, payload []byte) {
 				if probe, err := trigger.ParseProbe(payload); err == nil {
 					runtime.Mesh.Send(from, transport.KindProbeAnswer, trigger.Answer{Probe: probe}.Encode())

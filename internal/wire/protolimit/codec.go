@@ -29,8 +29,20 @@ func (c *codec) Unmarshal(data []byte, message any) error {
 var ClientOption = connect.WithCodec(&codec{"proto", proto.MarshalOptions{}.MarshalAppend, Unmarshal})
 
 // HandlerOption makes a Connect handler apply the element limit to requests.
-var HandlerOption = connect.WithHandlerOptions(
-	ClientOption,
-	connect.WithCodec(&codec{"json", protojson.MarshalOptions{}.MarshalAppend, unmarshalJSON}),
-	connect.WithCodec(&codec{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, unmarshalJSON}),
-)
+var HandlerOption = newHandlerOption(unmarshalJSON)
+
+// StrictHandlerOption is HandlerOption, but refuses unknown JSON fields. A change with a misspelt field must not seem to succeed.
+var StrictHandlerOption = newHandlerOption(func(data []byte, message proto.Message) error {
+	if err := unmarshalJSON(data, message); err != nil {
+		return err
+	}
+	return protojson.Unmarshal(data, message)
+})
+
+func newHandlerOption(unmarshal func([]byte, proto.Message) error) connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		ClientOption,
+		connect.WithCodec(&codec{"json", protojson.MarshalOptions{}.MarshalAppend, unmarshal}),
+		connect.WithCodec(&codec{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, unmarshal}),
+	)
+}

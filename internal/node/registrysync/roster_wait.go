@@ -1,0 +1,44 @@
+package registrysync
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// WaitSuperseded returns once a majority of the registry nodes of roster serves a later version.
+// A node that knows only roster can then complete no probe.
+func (f *Follower) WaitSuperseded(ctx context.Context, roster *network.Roster) error {
+	waitForNode := func(ctx context.Context, node network.Identity) (struct{}, error) {
+		for {
+			if sample, err := f.waitClockSample(ctx, node); err != nil || sample.RosterVersion > roster.Version {
+				return struct{}{}, err
+			}
+			if !wakeup.Sleep(ctx, clockRetryInterval) {
+				return struct{}{}, ctx.Err()
+			}
+		}
+	}
+	var registries []network.Identity
+	for _, member := range roster.Registries {
+		if member.Identity != f.config.Self {
+			registries = append(registries, member.Identity)
+		}
+	}
+	// A registry node calls this after it has applied the successor.
+	missingCount := roster.GetRegistryMajority() - (len(roster.Registries) - len(registries))
+	if missingCount == 0 {
+		return nil
+	}
+	for result := range transport.CallAll(ctx, registries, waitForNode) {
+		if result.Err == nil {
+			if missingCount--; missingCount == 0 {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("no registry majority serves roster version %d yet", roster.Version+1)
+}

@@ -1,0 +1,19 @@
+# A late enrolment undid a revocation
+
+A model that tested recoveries repeated a guarded `EnrollTraders` after a recovery, and the trader, whose revocation had been acknowledged, could bid
+again. [The design of the guard](../trader-changes.md) had also left out requests without one.
+
+**Cause.** A recovery repeated lost revocations without a revision, and the revision itself fell back to the survivor's, so no guard conflicted.
+A request without a guard conflicted with nothing.
+
+**Fix.** The recovery's first log append now has ordinary trader changes: empty ones that advance the revision to 1,024 beyond the highest that the
+survivor or the registry knows, and then the lost revocations. Writing the revisions in the command that starts a generation would be simpler, but
+replicas of the released version would apply it differently.
+
+An enrolment without a guard is refused if it names a revoked trader. Otherwise the gateway guards it with its own current revision.
+
+**Limits.** A revocation after a recovery is not protected if the lost log had more than 1,024 enrolments after its last revocation. A recovery adds at most 200,000 empty changes.
+
+**Cost.** At least 1,024 small log entries per recovery. An HTTP client, or an SDK of the first version, needs a guard to enrol a revoked trader again.
+
+**Tests.** `gateway.TestLateEnrolmentUndoesNoRevocationAcrossARecovery` and `gateway.TestLateEnrolmentWithoutAGuardUndoesNoRevocation` failed before the fix.
