@@ -40,6 +40,9 @@ func (r *Runtime) newTLSConfig() (*tls.Config, error) {
 	if err := store.loadCertificate(); err != nil {
 		return nil, err
 	}
+	if err := checkValidity(store.current.Load().Leaf, r.Env.Now()); err != nil {
+		r.Log.Error("clients will refuse the TLS certificate", "error", err)
+	}
 	r.Go("certificate reload", func(ctx context.Context) error { return store.runReloads(ctx, hangups) })
 	r.OnStatus(store.fillStatus)
 	promauto.With(r.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
