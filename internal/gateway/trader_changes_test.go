@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -126,4 +128,25 @@ func TestChangeWithAMisspeltFieldIsRefused(t *testing.T) {
 		return status != http.StatusServiceUnavailable
 	}))
 	require.Equal(t, http.StatusBadRequest, status)
+}
+
+func TestRecoveryEndsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	key, issuedAt := generateKey(t), time.Now().Add(time.Hour)
+	grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+		"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
+		"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
+		"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
+	}).SignedString(n.ExchangeKey))(t)
+	token := credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
+	enroll := func() error { return n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey)) }
+	wait.Until(t, enroll)
+
+	n.recoverFromEmptyDisks()
+	var err error
+	wait.Until(t, wait.NewCheck("a verdict", func() bool { err = enroll(); return connect.CodeOf(err) != connect.CodeUnavailable }))
+	knownbug.ExpectFailure(t, "the credential outlasts the recovery", func(t require.TestingT) {
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
+	})
 }
