@@ -140,9 +140,9 @@ func serveHTTP(
 	context.AfterFunc(ctx, func() { server.Close() })
 	var err error
 	if tlsConfig != nil {
-		err = server.ServeTLS(listener, "", "")
+		err = server.ServeTLS(RetryingListener{listener}, "", "")
 	} else {
-		err = server.Serve(listener)
+		err = server.Serve(RetryingListener{listener})
 	}
 	cancel()
 	requests.Lock()

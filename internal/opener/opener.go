@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	group.Go(func() error {
-		if err := server.ServeTLS(config.Listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.ServeTLS(node.RetryingListener{Listener: config.Listener}, "", ""); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
