@@ -69,10 +69,11 @@ type voterTracker struct {
 func newVoterTracker(f *Follower) (*voterTracker, error) {
 	t := &voterTracker{follower: f, changed: make(chan struct{}, 1), reports: map[network.Identity]receivedVoterReport{}}
 	var file peerpb.VoterFile
-	if err := f.store.readFile(voterFileName, &file); err != nil && !datadir.IsLost(err) {
-		return nil, err
+	if t.followChain(); len(t.removed) > 0 {
+		if err := f.store.readFile(voterFileName, &file); err != nil && !datadir.IsLost(err) {
+			return nil, err
+		}
 	}
-	t.followChain()
 	for identity, gateway := range t.removed {
 		gateway.mayVote = gateway.lastVersion >= f.GetOldestRosterVersion() || containsIdentity(file.GetRemovedVoters(), identity)
 		t.removed[identity] = gateway

@@ -71,7 +71,7 @@ func (l *link) checkDelivery() {
 		l.queue.push(frame{frameType: framePing})
 	case !check.isPongLate():
 	case check.isOvertaken.Load():
-		target.mesh.config.Log.Debug("a connection delivers nothing, although the peer answers on a new one", "peer", target.Name)
+		target.mesh.config.Log.Info("a connection delivers nothing, although the peer answers on a new one", "peer", target.Name)
 		l.session.cancel()
 	case !check.isProbing.Swap(true):
 		target.mesh.goroutines.Go(func() {
