@@ -96,7 +96,9 @@ func (g rebuilder) PrepareRebuild(
 	}
 	start, startErr := loss.Encode()
 	restoration, err := bidlog.EncodeAnchors(anchors.Anchors)
-	return append([][]byte{start, restoration}, traderChanges...), errors.Join(startErr, err)
+	// A bid that the lost log has refused as too late must not be admitted now.
+	closing, closeErr := bidlog.EncodeClose(g.witness.GetClosedRound())
+	return append([][]byte{start, restoration, closing}, traderChanges...), errors.Join(startErr, err, closeErr)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

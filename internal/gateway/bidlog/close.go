@@ -3,6 +3,7 @@ package bidlog
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"maps"
 
@@ -16,6 +17,11 @@ type closeItem struct{ Triggered, Released network.Round }
 // CloseRounds closes the rounds up to triggered, and starts the retention of those up to released.
 func (l *Log) CloseRounds(ctx context.Context, triggered, released network.Round) error {
 	return proposeItems(ctx, l, commandClose, closeItem{triggered, released})
+}
+
+// EncodeClose returns the command that closes the rounds up to last.
+func EncodeClose(last network.Round) ([]byte, error) {
+	return binary.Append([]byte{commandClose}, binary.BigEndian, closeItem{Triggered: last})
 }
 
 // ClosesOnlyThrough reports whether command does nothing but close rounds up to last.

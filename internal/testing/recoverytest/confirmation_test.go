@@ -2,6 +2,7 @@ package recoverytest
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -123,4 +125,25 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	require.NoError(t, registries[1].Start())
 	r.recoverGroup(r.gateways, false)
 	r.checkInvariants()
+}
+
+func TestRecoveryReopensNoRoundThatHasRefusedABid(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	r.waitUntilCurrent(r.gateways)
+	r.gateways[0].Kill()
+	require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, time.Minute))
+	var sealed *bid.Sealed
+	wait.Until(t, wait.NewCheck("a refusal", func() bool {
+		var err error
+		sealed, err = r.client.Seal(r.ctx, r.TraderKey, r.Genesis.GetDueRound(time.Now().Add(59*time.Second)), []byte(payload))
+		require.NoError(t, err)
+		_, err = r.client.Submit(r.ctx, sealed)
+		return errors.Is(err, client.ErrTooLate)
+	}))
+	r.restartNodes(r.gateways[1:], r.wipeDisk)
+	require.NoError(t, r.gateways[0].Start())
+	r.recoverGroup(r.gateways, false)
+	_, err := r.client.Submit(r.ctx, sealed)
+	require.ErrorIs(t, err, client.ErrTooLate)
 }
