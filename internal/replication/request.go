@@ -120,14 +120,15 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 	deadline, hasRelayed := time.Now().Add(noLeaderTimeout), false
 	check, hasCheck := ctx.Value(proposalCheckKey{}).(func(context.Context) error)
 	for ctx.Err() == nil {
+		g.mutex.Lock()
+		target, changed := g.route, g.changed
+		g.mutex.Unlock()
+		// The check comes second, so that it has seen everything that preceded this leader.
 		if hasCheck && len(command) > 0 {
 			if err := check(ctx); err != nil {
 				return nil, err
 			}
 		}
-		g.mutex.Lock()
-		target, changed := g.route, g.changed
-		g.mutex.Unlock()
 		reply := response{outcome: outcomeNotLeader}
 		switch {
 		case target.ctx == nil:

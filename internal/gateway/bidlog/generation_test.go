@@ -84,3 +84,26 @@ func TestReturningDiskSharesNoUnsettledRoundWithAnotherGeneration(t *testing.T) 
 		})
 	}
 }
+
+// The gateway checks the ID in a log that is longer than the rebuilt one, and joins that before it finds a leader.
+func TestBidThatWasCheckedInAnEarlierGenerationIsStoredOnce(t *testing.T) {
+	old, rebuilt := bidlogtest.NewCluster(t), bidlogtest.NewCluster(t)
+	old.EnrollTrader("trader", 0)
+	encapsulation := rebuilt.NewSealer(50).Encapsulate(rebuilt.EnrollTrader("trader", 0))
+	old.Submit(rebuilt.SealMany(encapsulation, 5)...)
+	startGeneration(t, rebuilt, 2)
+	stored := rebuilt.Seal(encapsulation, bid.NewID(), nil)
+	repeated := []*bidlog.Submission{{Sealed: stored.Sealed, Hash: stored.Hash, Point: stored.Point}}
+	rebuilt.Submit(stored)
+
+	returned := rebuilt.AddReplica()
+	returned.InstallSnapshot(old.Leader)
+	returned.Backfill(old.Leader)
+	_, err := returned.ReadAdmissionStatuses(repeated)
+	require.NoError(t, err)
+	returned.InstallSnapshot(rebuilt.Leader)
+	returned.Backfill(rebuilt.Leader)
+	verdicts, err := returned.Submit(t.Context(), repeated)
+	require.NoError(t, err)
+	require.Equal(t, []bidlog.Verdict{bidlog.VerdictDuplicate}, verdicts)
+}

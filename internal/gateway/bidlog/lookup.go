@@ -121,6 +121,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	for i, submission := range submissions {
 		names[i] = bidstore.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID}
 	}
+	loadCount := l.GetLoadCount()
 	findings, progress, err := l.findBids(ctx, names)
 	if err != nil {
 		return nil, err
@@ -131,7 +132,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 		if submission.absence = (absence{}); findings.Unreadable[i] != nil {
 			statuses[i] = AdmissionStatus{Verdict: VerdictUnreadable}
 		} else if findings.Records[i].Round == 0 {
-			submission.absence = absence{progress.Format, findings.Sequence}
+			submission.absence = absence{progress.Format, findings.Sequence, loadCount}
 		}
 	}
 	return statuses, nil

@@ -28,7 +28,8 @@ type Submission struct {
 }
 
 // absence describes the state in which ReadAdmissionStatuses did not find a bid's ID. It is zero otherwise.
-type absence struct{ format, sequence uint64 }
+// A sequence means nothing in another generation's log, so it holds only until the state is replaced.
+type absence struct{ format, sequence, loadCount uint64 }
 
 // Submit replicates submissions and returns their verdicts. After an error the outcome is unknown.
 func (l *Log) Submit(ctx context.Context, submissions []*Submission) ([]Verdict, error) {
@@ -64,7 +65,9 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 		}
 		return selected, indexes
 	}
-	isUnchecked := func(submission *Submission) bool { return submission.absence.format != SegmentFormat }
+	isUnchecked := func(submission *Submission) bool {
+		return submission.absence.format != SegmentFormat || submission.absence.loadCount != l.GetLoadCount()
+	}
 	if unchecked, indexes := selectUndecided(isUnchecked); len(unchecked) > 0 {
 		statuses, err := l.ReadAdmissionStatuses(unchecked)
 		if err != nil {
@@ -83,8 +86,18 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	}
 	command, forget := l.machine.ownAppends.encodeCommand(proposed)
 	defer forget()
-	result, err := l.group.Propose(ctx, command)
-	if err != nil {
+	// The wait for a leader can outlast a recovery.
+	result, err := l.group.Propose(replication.WithProposalCheck(ctx, func(context.Context) error {
+		loadCount := l.GetLoadCount()
+		isStale := func(submission *Submission) bool { return submission.absence.sequence > 0 && submission.absence.loadCount != loadCount }
+		if slices.ContainsFunc(proposed, isStale) {
+			return ErrStateReplaced
+		}
+		return nil
+	}), command)
+	if errors.Is(err, ErrStateReplaced) {
+		return nil // Nothing was proposed, and the next attempt checks the IDs again.
+	} else if err != nil {
 		return err
 	}
 	if len(result) != len(proposed) {
