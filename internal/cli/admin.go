@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -56,7 +56,7 @@ func newAdminCommand() *cobra.Command {
 		Long: "Scheduled rounds keep their key, because bids may be sealed to them. The new key starts after the last scheduled round.",
 	}
 	attachAdmin(requestDKG, defaultTimeout, func(ctx context.Context, url string, _ []string) error {
-		response, err := tuvalov1connect.NewRegistryAdminServiceClient(http.DefaultClient, url).RequestDkg(ctx, connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
+		response, err := tuvalov1connect.NewRegistryAdminServiceClient(node.NewAdminClient(), url).RequestDkg(ctx, connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func newAdminCommand() *cobra.Command {
 	}
 	attachAdmin(declareLost, defaultTimeout, func(ctx context.Context, url string, arguments []string) error {
 		request := connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: arguments[0]})
-		if _, err := tuvalov1connect.NewReplicaAdminServiceClient(http.DefaultClient, url).DeclareReplicaLost(ctx, request); err != nil {
+		if _, err := tuvalov1connect.NewReplicaAdminServiceClient(node.NewAdminClient(), url).DeclareReplicaLost(ctx, request); err != nil {
 			return err
 		}
 		return markChanged(printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0]))

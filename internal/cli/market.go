@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -283,7 +284,7 @@ func checkGatewayMarket(ctx context.Context, adminURL, market string) error {
 	if err := cmp.Or(network.CheckURL(adminURL), err); err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := node.NewAdminClient().Do(request)
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -61,7 +61,7 @@ func newRecoverCommand() *cobra.Command {
 		request := connect.NewRequest(
 			&tuvalov1.RecoverGroupRequest{IgnoreUnreachable: *ignoreUnreachable, DiscardLostRounds: *discardLost},
 		)
-		response, err := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, url).RecoverGroup(ctx, request)
+		response, err := tuvalov1connect.NewRecoveryServiceClient(node.NewAdminClient(), url).RecoverGroup(ctx, request)
 		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("%w; a rebuild that has begun continues, see \"tuvalo status\"", context.Cause(ctx))
 		} else if err != nil {

@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -49,7 +48,7 @@ func TestDueRoundsOpenBeforeAMajorityHasJoinedTheRebuiltGroup(t *testing.T) {
 		member.Start()
 	}
 	operator.Go(func() {
-		service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, survivor.AdminURL)
+		service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), survivor.AdminURL)
 		for wakeup.Sleep(ctx, 50*time.Millisecond) {
 			// The call is refused until the survivor has heard the others, and then blocks.
 			_, _ = service.RecoverGroup(ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))

@@ -136,7 +136,7 @@ func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	successor.Start()
 	n.replaceGateway(dead, successor)
 
-	service := tuvalov1connect.NewReplicaAdminServiceClient(http.DefaultClient, n.gateways[1].AdminURL)
+	service := tuvalov1connect.NewReplicaAdminServiceClient(devnettest.NewAdminClient(), n.gateways[1].AdminURL)
 	n.waitForStatus(n.gateways[1], "the new roster", func(status *tuvalov1.NodeStatus) bool { return status.GetRosterVersion() == 1 })
 	n.waitForProblem(n.gateways[1], "declare them lost", true)
 	requireValue(service.DeclareReplicaLost(n.ctx, connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: dead.Name})))(t)

@@ -12,8 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	noderuntime "github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 )
+
+// NewAdminClient returns the client of "tuvalo admin", which signs the calls that can discard data.
+func NewAdminClient() *http.Client { return noderuntime.NewAdminClient() }
 
 // FetchAdminPage returns the body of path on node's admin listener, with an error if the status is not 200.
 func FetchAdminPage(ctx context.Context, node *devnet.Node, path string) (string, error) {

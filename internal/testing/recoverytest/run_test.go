@@ -11,7 +11,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"os/exec"
 	"strings"
 	"sync"
@@ -203,7 +202,7 @@ func TestConcurrentRecoveryAsksToStartNoRunningGateway(t *testing.T) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	for _, gateway := range r.gateways {
-		service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, gateway.AdminURL)
+		service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), gateway.AdminURL)
 		operators.Go(func() {
 			for ctx.Err() == nil && !t.Failed() {
 				_, err := service.RecoverGroup(ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
