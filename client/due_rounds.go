@@ -20,6 +20,8 @@ const (
 	firstProgressTimeout = time.Second
 	// fastClockLifetime is how long the local clock counts as fast.
 	fastClockLifetime = 10 * time.Second
+	// observationLifetime keeps the drift of an unsynchronized clock far below clockTolerance.
+	observationLifetime = 10 * time.Minute
 	// maxTriggerDelay, plus one period, is how old the trigger of a ready node can be. A local clock that is
 	// ahead by less may be correct, so it counts as fast only for the call that has asked the nodes.
 	maxTriggerDelay = 3 * time.Second
@@ -129,6 +131,32 @@ func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.R
 	return false, round > genesis.GetDueRound(now.Add(offset))
 }
 
+// isCurrent reports whether o is a node's report from which the local clock has neither stepped nor drifted.
+func (o *triggerObservation) isCurrent() bool {
+	if o == nil || o.receivedAt.IsZero() {
+		return false
+	}
+	now := time.Now()
+	age, wallAge := now.Sub(o.receivedAt), now.Round(0).Sub(o.receivedAt.Round(0))
+	return age < observationLifetime && (age-wallAge).Abs() < clockTolerance
+}
+
+// refreshObservation asks the nodes unless the observation is current. Without one, the local clock may be slow by any time.
+func (c *Client) refreshObservation(ctx context.Context) error {
+	if c.triggers.latest.Load().isCurrent() {
+		return nil
+	}
+	if err := c.triggers.querying.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
+	}
+	defer c.triggers.querying.Release(1)
+	if c.triggers.latest.Load().isCurrent() {
+		return nil
+	}
+	_, err := c.fetchProgress(ctx, 0)
+	return err
+}
+
 // isRoundDue reports whether the key of round may be public. The local clock may be
 // wrong, so it only selects when to ask: once at first, and whenever the round looks due.
 func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, error) {
@@ -155,7 +183,7 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	if err != nil && isLocallyDue {
 		return false, fmt.Errorf("round %d is due by the local clock: %w", round, err)
 	}
-	// After a failed first query the local clock is trusted, or every bid would wait for the timeout.
+	// After a failed first query the local clock is trusted for sealing, or every bid would wait for the timeout.
 	c.triggers.latest.CompareAndSwap(nil, &triggerObservation{})
 	return c.triggers.isDueNow(c.genesis, round), nil
 }

@@ -150,3 +150,12 @@ func TestRelativeRoundWaitsForTheCutoffOfASlowGateway(t *testing.T) {
 	cutoff := m.Genesis.GetDueRound(time.Now()) + 1000
 	require.Greater(t, check(m.client.FindRoundAfter(ctx, 1)), cutoff)
 }
+
+func TestSilenceDoesNotConfirmASlowClock(t *testing.T) {
+	ctx := devnettest.NewContext(t)
+	m := startMockNetworkAt(t, time.Now().Add(time.Hour), withholdAnswer[*tuvalov1.GetStatusResponse], math.MaxInt32)
+	sealed := check(m.client.Seal(ctx, m.trader, 7, []byte("1250")))
+	m.remainingCount.Store(0)
+	_, err := m.client.Submit(ctx, sealed)
+	require.ErrorIs(t, err, client.ErrTooLate)
+}

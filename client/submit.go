@@ -25,7 +25,11 @@ import (
 // the last one may the bid have been stored.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	if sealed.IsUnsent() {
-		if isDue, err := c.isRoundDue(ctx, sealed.Round); err != nil {
+		isDue, err := false, c.refreshObservation(ctx)
+		if err == nil {
+			isDue, err = c.isRoundDue(ctx, sealed.Round)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNotSent, hideOtherOutcome(ctx, err))
 		} else if isDue && sealed.IsUnsent() {
 			return nil, newExposureError(sealed)

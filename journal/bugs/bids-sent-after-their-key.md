@@ -7,6 +7,7 @@ Found by two models that tested the Go and TypeScript clients.
 - A bid sealed with the result of `Prepare`, two rounds after the release, passed `CheckSecrecy` and was sent. The public key opened the recorded bytes.
 - For 10 s after a registry pause of 2.5 s, the TypeScript SDK sent bids for rounds whose key it had just fetched.
 - With the gateways cut off from the registry, `bid submit` sent bids for released rounds, and `+2` selected one.
+- A client with a slow clock sent a bid just after the release, or long after it if the clock had stepped back or its first query had timed out.
 
 ## Cause
 
@@ -19,6 +20,7 @@ first for the second, and ignored the releases that they had verified.
 - A status has the new field `trigger_age_ms`. The trigger time plus that age gives the network's time, also at a stale node, and `+N` counts from it.
 - A node whose trigger is older than one period never shows that the local clock is fast. Nor does a node of the previous version, which has
   no such field, while it reports a problem. A gateway that is behind the local clock is compared with a registry node.
+- A first send needs a node's report that is under ten minutes old, and no step of the local clock since.
 - A verified key makes its round, and all earlier ones, due for good.
 - A local clock that is ahead by less than one period and 3 s is not remembered as fast, because a late trigger looks the same.
 
@@ -32,4 +34,5 @@ for overdue rounds are refused, because their keys can follow at any moment. A b
 ## Tests
 
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
+`TestSilenceDoesNotConfirmASlowClock`,
 and their counterparts in the TypeScript SDK's `failures.test.js`.

@@ -17,6 +17,8 @@ const FAST_CLOCK_LIFETIME_MS = 10_000;
 const MAX_TRIGGER_DELAY_MS = 3000;
 /** How far, beyond the query's duration, a correct clock may be ahead of a node's estimate. */
 const CLOCK_TOLERANCE_MS = 200;
+/** Keeps the drift of an unsynchronized clock far below CLOCK_TOLERANCE_MS. */
+const OBSERVATION_LIFETIME_MS = 600_000;
 
 /** The state of each bid that a client has sealed. `sentCopyCount` counts the copies that a gateway may have acted on. */
 export const deliveries = new WeakMap<SealedBid, { isDue: () => boolean; sentCopyCount: number }>();
@@ -58,6 +60,8 @@ export class TriggerTracker {
   /** The highest round whose key this client has verified. No unsigned report overrules it. */
   #releasedRound = 0;
   #query: Promise<unknown> | undefined;
+  /** The local clock minus the monotonic one, at the latest report. It changes if the local clock steps. */
+  #clockOriginMs = 0;
 
   constructor(
     private readonly genesis: Genesis,
@@ -69,8 +73,9 @@ export class TriggerTracker {
   }
 
   /** Returns the highest due round. */
-  recordStatus({ status: { triggeredRound, triggerAgeMs }, latencyMs }: TimedStatus): number {
+  recordStatus({ status: { triggeredRound, triggerAgeMs, problems }, latencyMs }: TimedStatus): number {
     const [round, receivedAtMs] = [Number(triggeredRound), performance.now()];
+    this.#clockOriginMs = Date.now() - receivedAtMs;
     if (triggerAgeMs !== undefined && round > 0) {
       const networkTimeMs = this.genesis.getTriggerTimeMs(round) + Number(triggerAgeMs);
       const offsetMs = networkTimeMs - Date.now();
@@ -79,6 +84,9 @@ export class TriggerTracker {
       const isClockCorrect = offsetMs < 0 && (isStale || -offsetMs < CLOCK_TOLERANCE_MS + latencyMs);
       const dueRound = this.genesis.getDueRound(isStale ? Math.max(networkTimeMs, Date.now()) : networkTimeMs);
       this.#latest = { round: dueRound, receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs };
+    } else if (problems.length > 0 && round < this.genesis.getDueRound(Date.now())) {
+      // The node may be stale, and its version does not say.
+      this.#latest = { round: this.genesis.getDueRound(Date.now()), receivedAtMs, clockOffsetMs: 0 };
     } else {
       const untilNextMs = this.genesis.getTriggerTimeMs(round + 1) - Date.now();
       const slownessMs = round === 0 ? 0 : Math.max(untilNextMs - this.genesis.periodMs, 0);
@@ -102,6 +110,19 @@ export class TriggerTracker {
     if (round <= dueRound) return untilDueMs <= 0 ? true : undefined;
     const isFast = performance.now() - receivedAtMs <= FAST_CLOCK_LIFETIME_MS && -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs;
     return untilDueMs > (isFast ? clockOffsetMs : Math.max(clockOffsetMs, 0)) ? false : undefined;
+  }
+
+  #isCurrent(): boolean {
+    const [receivedAtMs, nowMs] = [this.#latest?.receivedAtMs ?? 0, performance.now()];
+    return receivedAtMs > 0 && nowMs - receivedAtMs < OBSERVATION_LIFETIME_MS && Math.abs(Date.now() - nowMs - this.#clockOriginMs) < CLOCK_TOLERANCE_MS;
+  }
+
+  /** Is the decision before a bid is sent. It needs a current report, without which the local clock may be slow by any time. */
+  async confirmDue(scope: Scope, round: number): Promise<boolean> {
+    if (this.#query && !this.#isCurrent()) await scope.sleep(FIRST_QUERY_TIMEOUT_MS, this.#query);
+    if (this.#isCurrent()) return this.decideDue(round) ?? this.queryDue(scope, round);
+    await (this.#query = this.fetchStatus(scope).then((answer) => this.recordStatus(answer)));
+    return this.isDueNow(round);
   }
 
   /** Asks a node, or shares another call's query. If the nodes refuse to say, the local clock decides. */

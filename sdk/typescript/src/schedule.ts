@@ -13,6 +13,7 @@ const MAX_CACHED_ENTRIES = 64;
 const REFUSAL_COUNT = 3;
 /** Bounds the wait for another call's fetch, which may be stuck on another round. */
 const SHARED_FETCH_TIMEOUT_MS = 1000;
+const READY_NODE_TIMEOUT_MS = 500;
 const CONFIRMATION_TIMEOUT_MS = 500;
 /** A firewall may hide the registry nodes, so their silence delays only one call in this time. */
 const CONFIRMATION_RETRY_MS = 10_000;
@@ -46,6 +47,13 @@ export class Schedule {
     return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(() => this.fetchStatus(scope));
   }
 
+  /** Is `fetchStatus` for the trigger alone. It falls back on a node that is not ready, because bids are accepted while keypers are down. */
+  async fetchTrigger(scope: Scope): Promise<TimedStatus> {
+    const askAnyNode = () => this.nodes.call(scope, { roles: ALL_ROLES }, (endpoint, signal) => this.#fetchReadyStatus(endpoint, signal, true));
+    const answer = await new Scope(scope.signal).setTimeout(READY_NODE_TIMEOUT_MS).run((query) => this.fetchStatus(query)).catch(askAnyNode);
+    return this.confirmTrigger(scope, answer);
+  }
+
   /** Adds a registry node's trigger to an answer that is behind the local clock, because all gateways may lag together. */
   async confirmTrigger(scope: Scope, answer: TimedStatus): Promise<TimedStatus> {
     const { status } = answer;
@@ -62,13 +70,13 @@ export class Schedule {
     return { ...other, status: { ...status, triggeredRound: other.status.triggeredRound, triggerAgeMs: other.status.triggerAgeMs } };
   }
 
-  async #fetchReadyStatus(endpoint: Endpoint, signal: AbortSignal): Promise<TimedStatus> {
+  async #fetchReadyStatus(endpoint: Endpoint, signal: AbortSignal, needsOnlyTrigger = false): Promise<TimedStatus> {
     const [{ networkId }, sentAtMs] = [this.nodes.chain.genesis, performance.now()];
     const { status } = await endpoint.node.getStatus({}, { signal });
     if (!status || !equalBytes(status.networkId, networkId)) {
       throw new VerificationError(`the node does not belong to network ${encodeHex(networkId)}, which the network file defines`);
     }
-    if (status.problems.length > 0) throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
+    if (status.problems.length > 0 && !(needsOnlyTrigger && status.triggeredRound > 0n)) throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
     return { status, latencyMs: performance.now() - sentAtMs };
   }
 

@@ -289,6 +289,19 @@ test("a lagging gateway does not overrule the local clock", async (context) => {
   assert.equal(await client.findRoundAfter(1), 8);
 });
 
+test("a bid is not sent after the local clock has stepped back", async (context) => {
+  const status = { triggeredRound: 5n, triggerAgeMs: 0n };
+  const { client, clock } = createTradingClient(context, 5, status);
+  await client.findRoundAfter(1);
+  [clock.round, status.triggeredRound] = [1, 7n];
+  await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
+});
+
+test("a bid is sent although no node is ready", async (context) => {
+  const { client } = createTradingClient(context, 5, { triggeredRound: 5n, problems: ["too few keypers"] });
+  await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), { reason: "not_enrolled" });
+});
+
 test("a pause of the registry is not remembered as a fast clock", async (context) => {
   const status = { triggeredRound: 5n };
   const { client } = createTradingClient(context, 7, status);
