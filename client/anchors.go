@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -22,6 +23,9 @@ const (
 	// witnessTimeout is how long a silent registry node, or another gateway, can delay the answer about an unanchored round.
 	witnessTimeout          = time.Second
 	maxCountersignatureSize = 4 << 10
+	// registryRoundCount is the number of recent rounds whose countersignatures the registry nodes keep.
+	registryRoundCount = 4096
+	maxAnchorQueries   = 32
 )
 
 // FetchAnchor assembles the anchor of a closed round from the registry nodes, without the gateways, which
@@ -31,11 +35,84 @@ func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.A
 	if err != nil {
 		return nil, err
 	}
+	return c.collectAnchor(ctx, entry, round)
+}
+
+func (c *Client) collectAnchor(ctx context.Context, entry *network.ScheduleEntry, round network.Round) (*proof.Anchor, error) {
 	signed, err := c.collectCountersignatures(ctx, entry, round)
 	if err != nil || signed == nil || len(signed.Signatures) < proof.GetAnchorThreshold(entry.Epoch.Roster) {
 		return nil, err
 	}
 	return signed, nil
+}
+
+// addWithheldAnchors asks the registry about each recent round whose proof has no anchor. Silent
+// registry nodes delay the call by at most twice witnessTimeout, whatever the number of proofs.
+func (c *Client) addWithheldAnchors(ctx context.Context, entry *network.ScheduleEntry, proofs []VerifiedProof) error {
+	now := time.Now()
+	if observation := c.triggers.latest.Load(); observation != nil {
+		now = now.Add(observation.clockOffset)
+	}
+	queryContext, cancel := context.WithTimeout(ctx, 2*witnessTimeout)
+	defer cancel()
+	var queries errgroup.Group
+	queries.SetLimit(maxAnchorQueries)
+	for index := range proofs {
+		target := &proofs[index]
+		round := target.Proof.Release.Round
+		if target.Proof.Anchor != nil || target.Proof.LostAnchor != nil || round+registryRoundCount < c.genesis.GetDueRound(now) {
+			continue
+		}
+		queries.Go(func() error {
+			if signed, _ := c.collectCountersignatures(queryContext, entry, round); signed != nil {
+				return c.addCountersignatures(ctx, entry, target, signed)
+			}
+			return nil
+		})
+	}
+	return cmp.Or(queries.Wait(), context.Cause(ctx))
+}
+
+// addCountersignatures makes signed the anchor or the lost anchor of target, if it is either.
+func (c *Client) addCountersignatures(ctx context.Context, entry *network.ScheduleEntry, target *VerifiedProof, signed *proof.Anchor) (err error) {
+	root := target.Proof.IncompleteRoot
+	switch {
+	case root != nil && !signed.HasRoot(*root):
+		target.Proof.LostAnchor = signed
+	case len(signed.Signatures) < proof.GetAnchorThreshold(entry.Epoch.Roster):
+		return nil
+	case root != nil:
+		target.Proof.Anchor = signed
+	default:
+		// A lying gateway may have had other bids anchored, which leaves the round unanchored.
+		if hasBids, err := c.checkGatewayRoot(ctx, signed.BidSet); err != nil || !hasBids {
+			return err
+		}
+		target.Proof.Anchor = signed
+	}
+	target.Opening, err = target.Proof.Verify(c.GetChain(), entry)
+	return err
+}
+
+// checkGatewayRoot reports whether a gateway serves the root of set, without a mark.
+func (c *Client) checkGatewayRoot(ctx context.Context, set proof.BidSet) (bool, error) {
+	root, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (proof.BidRoot, error) {
+		response, err := gateway.bids.GetBidRoot(ctx, connect.NewRequest(&tuvalov1.GetBidRootRequest{Round: uint64(set.Round)}))
+		if err != nil {
+			return proof.BidRoot{}, err
+		}
+		root, err := decodeAnswer((*convert.Reader).ReadBidRoot, response.Msg.GetRoot())
+		if err != nil {
+			return root, err
+		}
+		return root, c.verifyGatewayAnswer(ctx, gateway, root.Gateway, root.Verify)
+	})
+	if errors.Is(markIncomplete(err), ErrIncomplete) {
+		return false, nil // A gateway of the previous version has omitted the mark from its proof.
+	} else if err != nil {
+		return false, fmt.Errorf("get the bid root of round %d: %w", set.Round, err)
+	}
+	return set.HasRoot(root) && !root.MayBeIncomplete, nil
 }
 
 // reconcileAnchor compares a gateway's root with what the registry has countersigned. served is the anchor

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -18,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -146,4 +148,29 @@ func TestExportOfAnIncompleteRoundKeepsItsLostAnchor(t *testing.T) {
 	var export bytes.Buffer
 	require.NoError(t, m.connectAcceptingIncomplete(t).ExportRound(ctx, &export, opened))
 	requireLostAnchor(t, m, export.Bytes(), anchor)
+}
+
+func (n *mockNode) GetBidRoot(_ context.Context, request *connect.Request[tuvalov1.GetBidRootRequest]) (*connect.Response[tuvalov1.GetBidRootResponse], error) {
+	root := n.network.signRoot(n.network.Gateways[n.index].Key, network.Round(request.Msg.GetRound()), n.network.getMockBids())
+	return connect.NewResponse(&tuvalov1.GetBidRootResponse{Root: convert.EncodeBidRoot(root)}), nil
+}
+
+// The mock gateways serve no anchor.
+func TestGatewaysCannotHideARecentAnchor(t *testing.T) {
+	for name, droppedCount := range map[string]int{"of the round's bids": 0, "of other bids": 1} {
+		t.Run(name, func(t *testing.T) {
+			ctx, m := devnettest.NewContext(t), startMockNetworkAt(t, time.Now(), nil, 0)
+			expected := m.signAnchor(m.getMockBids()[droppedCount:])
+			if m.serveCountersignatures(expected); droppedCount > 0 {
+				expected = nil
+			}
+			// On a busy machine a registry node can miss the client's timeout.
+			wait.Until(t, wait.NewCheck("the anchor in the proof", func() bool {
+				return assert.ObjectsAreEqual(expected, check(m.client.GetProof(ctx, 2)).Proof.Anchor)
+			}))
+			wait.Until(t, wait.NewCheck("the anchor in the opened round", func() bool {
+				return assert.ObjectsAreEqual(expected, check(m.exchange.OpenRound(ctx, 2)).Anchor)
+			}))
+		})
+	}
 }

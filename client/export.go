@@ -20,7 +20,9 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 	export := proof.RoundExport{
 		Chain: c.GetChain(), Entry: entry, Proof: proofs[0].Proof, BidSet: opened.BidSet, Root: opened.Root, GetBid: opened.GetSealedBid,
 	}
-	export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor)
+	// The export has its own fields for the mark and the lost anchor.
+	export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor, export.Proof.LostAnchor)
+	export.Proof.IncompleteRoot, export.Proof.LostAnchor = nil, nil
 	if opened.Root.MayBeIncomplete {
 		if export.Proof.Anchor, export.LostAnchor, err = c.reconcileAnchor(ctx, entry, opened.Root, export.Proof.Anchor); err != nil {
 			return fmt.Errorf("export round %d: %w", round, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // answerVerifier does the pairings for a round's key and for its release once, not once per gateway.
@@ -23,6 +24,8 @@ type answerVerifier struct {
 
 	releaseMutex sync.Mutex
 	release      *network.Release
+
+	anchorQuery sync.Once
 }
 
 // lazyVerifier creates its verifier once. An urgent round calls prepare ahead of time, which halves the time of verify.
@@ -105,4 +108,14 @@ func (o *opening) isReleaseOfRoundKey(release network.Release) bool {
 	}
 	expected := network.Release{Round: o.target.Round, Epoch: o.target.Epoch, Key: roundKey.Key, Signature: release.Signature}
 	return release == expected && check.verify(release.Signature) == nil
+}
+
+// addWithheldAnchor asks the registry, once per opening, for the anchor of set that a gateway's summary lacks.
+// That gateway may have missed countersignatures. An anchor of other bids leaves the round unanchored.
+func (o *opening) addWithheldAnchor(ctx context.Context, set proof.BidSet) {
+	o.verifier.anchorQuery.Do(func() {
+		if anchor, _ := o.exchange.client.collectAnchor(ctx, o.entry, set.Round); anchor != nil && anchor.BidSet == set {
+			o.sendEvent(ctx, func() error { o.evidence = &roundEvidence{root: o.evidence.root, anchor: anchor}; return nil })
+		}
+	})
 }

@@ -167,6 +167,10 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 	if err := o.setRoundKey(ctx, release.Key, func() error { return nil }); err != nil {
 		return err
 	}
+	// receiveEvidence has asked the registry about a marked round.
+	if message.GetAnchor() == nil && !message.GetRoot().GetMayBeIncomplete() {
+		o.addWithheldAnchor(ctx, set.BidSet)
+	}
 	o.sendEvent(ctx, func() error { o.release = &release; return nil })
 	return nil
 }

@@ -30,7 +30,10 @@ type VerifiedProof struct {
 
 // GetProof waits for the proof of round and verifies it.
 func (c *Client) GetProof(ctx context.Context, round network.Round) (*VerifiedProof, error) {
-	proofs, _, err := c.fetchProofs(ctx, proof.Range{First: round, Last: round}, false)
+	proofs, entry, err := c.fetchProofs(ctx, proof.Range{First: round, Last: round}, false)
+	if err == nil {
+		err = c.addWithheldAnchors(ctx, entry, proofs)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +61,9 @@ func (c *Client) ExportProofs(ctx context.Context, output io.Writer, rounds proo
 	}
 	for remaining := rounds; remaining.First <= remaining.Last; {
 		proofs, entry, err := c.fetchProofs(ctx, remaining, options.AllSigners)
+		if err == nil {
+			err = c.addWithheldAnchors(ctx, entry, proofs)
+		}
 		if err != nil {
 			return err
 		}
@@ -98,7 +104,10 @@ func (c *Client) fetchProofs(ctx context.Context, rounds proof.Range, allSigners
 		for start := 0; start < len(messages); start += proof.BatchSize {
 			end := min(start+proof.BatchSize, len(messages))
 			verifiers.Go(func() error {
-				return c.verifyProofs(entry, rounds.First+network.Round(start), messages[start:end], proofs[start:end])
+				// The root of an incomplete round may name a later roster.
+				return c.verifyAnswer(ctx, gateway, func(chain *network.Chain) error {
+					return verifyProofs(chain, entry, rounds.First+network.Round(start), messages[start:end], proofs[start:end])
+				})
 			})
 		}
 		return proofs, verifiers.Wait()
@@ -110,20 +119,21 @@ func (c *Client) fetchProofs(ctx context.Context, rounds proof.Range, allSigners
 }
 
 // verifyProofs fills results from the messages of consecutive rounds.
-func (c *Client) verifyProofs(entry *network.ScheduleEntry, first network.Round, messages []*tuvalov1.Proof, results []VerifiedProof) (err error) {
+func verifyProofs(chain *network.Chain, entry *network.ScheduleEntry, first network.Round, messages []*tuvalov1.Proof, results []VerifiedProof) error {
+	var reader convert.Reader
 	proofs := make([]*proof.Proof, len(messages))
 	for index, message := range messages {
-		if results[index].Proof, err = decodeAnswer((*convert.Reader).ReadProof, message); err != nil {
-			return err
+		if results[index].Proof = reader.ReadProof(message); reader.Err != nil {
+			return reader.Err
 		}
 		proofs[index] = &results[index].Proof
 		if round, expected := proofs[index].Release.Round, first+network.Round(index); round != expected {
-			return markInvalid(fmt.Errorf("proof is for round %d, expected %d", round, expected))
+			return fmt.Errorf("proof is for round %d, expected %d", round, expected)
 		}
 	}
-	openings, err := proof.VerifyProofs(c.GetChain(), entry, proofs)
+	openings, err := proof.VerifyProofs(chain, entry, proofs)
 	for index, opening := range openings {
 		results[index].Opening = opening
 	}
-	return markInvalid(err)
+	return err
 }

@@ -54,8 +54,13 @@ func (a *Audit) CheckReceipt(receipt *Receipt) (included bool, err error) {
 	if err := receipt.Verify(a.chain); err != nil {
 		return false, err
 	}
-	_, included = a.tree.leaves.findHash(receipt.BidHash)
-	return included, nil
+	return a.HasBid(receipt.BidHash), nil
+}
+
+// HasBid reports whether the round holds the bid with bidHash.
+func (a *Audit) HasBid(bidHash network.Hash) bool {
+	_, found := a.tree.leaves.findHash(bidHash)
+	return found
 }
 
 // AuditRound is AuditMarketRound for the default market.
@@ -117,6 +122,8 @@ func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error
 		return nil, nil, fmt.Errorf("format_version is %d, expected %d", e.FormatVersion, ExportFormatVersion)
 	case e.NetworkID != chain.ID:
 		return nil, nil, fmt.Errorf("network_id is %s, but the genesis has ID %s", e.NetworkID, chain.ID)
+	case e.Proof.IncompleteRoot != nil:
+		return nil, nil, errors.New(`the proof has the field "incomplete_root", but an export states that in "root"`)
 	case e.BidSet.Round != e.Proof.Release.Round:
 		return nil, nil, fmt.Errorf("bid set is for round %d, but the proof is for round %d", e.BidSet.Round, e.Proof.Release.Round)
 	}

@@ -69,6 +69,7 @@ func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, 
 
 func newRoundFinding(kind FindingKind, chain *network.Chain, opening *Opening, set *BidSet) Finding {
 	finding := Finding{Kind: kind, Round: opening.Round, Anchored: opening.Anchored, Opening: opening, chain: chain}
+	finding.MayBeIncomplete, finding.LostAnchor = opening.MayBeIncomplete, opening.LostAnchor
 	if set != nil {
 		finding.BidCount, finding.BidRoot, finding.orderHash = &set.BidCount, set.Root, set.OrderHash
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -29,6 +30,14 @@ type EvidenceSet struct {
 	postponed []postponedBid
 	// rounds is nil if no round can occur twice, so that a single proof file takes constant memory.
 	rounds map[network.Round]statedBids
+	// memberships holds what receipts and inclusion proofs state about single bids.
+	memberships map[network.Round]map[network.Hash]statedMembership
+	// exports holds the bid hashes of the exports with which a statement may still have to be compared.
+	exports         map[network.Round]exportedBids
+	hasAllSavedBids bool
+	// marketID is that of the first finding about bids, which is in the file marketFileName.
+	marketID       network.Hash
+	marketFileName string
 }
 
 type postponedBid struct {
@@ -39,17 +48,40 @@ type postponedBid struct {
 type statedBids struct {
 	fileName        string
 	root, orderHash network.Hash
+	bidCount        uint64
+	mayBeIncomplete bool
+}
+
+type statedMembership struct {
+	fileName   string
+	isIncluded bool
+	// receipt is set if the statement is only that.
+	receipt *Receipt
+}
+
+type exportedBids struct {
+	fileName string
+	audit    *Audit
 }
 
 // NewEvidenceSet returns a set for fileCount files of the market that chain selects. It calls visit for each
 // finding. The evidence is valid only if every AddFile, and then Finish, returns nil.
 func NewEvidenceSet(chain *network.Chain, fileCount int, visit func(fileName string, finding Finding) error) *EvidenceSet {
 	set := &EvidenceSet{chain: chain, longestChain: chain, visit: visit}
+	set.memberships, set.exports = map[network.Round]map[network.Hash]statedMembership{}, map[network.Round]exportedBids{}
 	if fileCount > 1 {
 		set.rounds = map[network.Round]statedBids{}
 	}
 	return set
 }
+
+// IsRoundEvidence reports whether a file that begins with start is a proof file or a round export.
+func IsRoundEvidence(start []byte) bool {
+	return proofFilePattern.Match(start) || exportPattern.Match(start)
+}
+
+// EndSavedBids states that all further files satisfy IsRoundEvidence. Until then the set keeps each export's bid hashes.
+func (s *EvidenceSet) EndSavedBids() { s.hasAllSavedBids = true }
 
 // AddFile verifies a proof file, a round export, or what ReadSavedBids reads. Errors start with fileName, if it is set.
 func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Reader) (err error) {
@@ -57,7 +89,7 @@ func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Rea
 	start, _ := buffered.Peek(buffered.Size()) // A lasting error recurs below.
 	switch {
 	case proofFilePattern.Match(start):
-		_, err = verifyProofFile(ctx, s.chain, buffered, func(chain *network.Chain, opening *Opening, _ Progress) error {
+		_, err = verifyProofFile(ctx, s.longestChain, buffered, func(chain *network.Chain, opening *Opening, _ Progress) error {
 			return s.addFinding(fileName, newRoundFinding(FindingProof, chain, opening, opening.BidSet))
 		})
 	case exportPattern.Match(start):
@@ -97,10 +129,29 @@ func (s *EvidenceSet) addExport(ctx context.Context, fileName string, input io.R
 	}
 	finding := newRoundFinding(FindingExport, audit.chain, audit.Opening, &audit.BidSet)
 	finding.MayBeIncomplete, finding.LostAnchor = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor
-	return s.addFinding(fileName, finding)
+	if err := s.addFinding(fileName, finding); err != nil {
+		return err
+	}
+	for bidHash, stated := range s.memberships[audit.Round] {
+		if err := stated.checkAgainst(statedMembership{isIncluded: audit.HasBid(bidHash)}, stated.fileName, audit.Round, bidHash); err != nil {
+			return err
+		}
+	}
+	if !s.hasAllSavedBids || slices.ContainsFunc(s.postponed, func(waiting postponedBid) bool { return waiting.mayBeAbout(audit.Round) }) {
+		s.exports[audit.Round] = exportedBids{fileName, audit}
+	}
+	return nil
+}
+
+func (p postponedBid) mayBeAbout(round network.Round) bool {
+	receipt := p.saved.GetReceipt()
+	return receipt == nil || receipt.Round == round
 }
 
 func (s *EvidenceSet) addSavedBids(ctx context.Context, fileName string, input io.Reader) error {
+	if s.hasAllSavedBids {
+		return errors.New("expected a proof file or a round export")
+	}
 	if s.rounds == nil {
 		s.rounds = map[network.Round]statedBids{}
 	}
@@ -125,20 +176,77 @@ func (s *EvidenceSet) addFinding(fileName string, finding Finding) error {
 	if finding.chain.GetLatestRoster().Version > s.longestChain.GetLatestRoster().Version {
 		s.longestChain = finding.chain
 	}
-	if err := s.visit(fileName, finding); err != nil || finding.BidCount == nil || s.rounds == nil {
+	if err := s.visit(fileName, finding); err != nil || s.rounds == nil || (finding.BidCount == nil && finding.Receipt == nil) {
 		return err
+	}
+	// Each file resolves a market's name by its own rosters.
+	if s.marketID == (network.Hash{}) {
+		s.marketID, s.marketFileName = finding.chain.MarketID, fileName
+	} else if s.marketID != finding.chain.MarketID {
+		return fmt.Errorf("is of market %s, but %s is of market %s: the newer one has reused its name",
+			finding.chain.MarketID, describeFile(s.marketFileName), s.marketID)
+	}
+	if err := s.addBidSet(fileName, finding); err != nil {
+		return err
+	}
+	return s.addMembership(fileName, finding)
+}
+
+func describeFile(fileName string) string { return cmp.Or(fileName, "an earlier object") }
+
+func newContradictionError(otherFileName, format string, values ...any) error {
+	return fmt.Errorf("contradicts %s: both are validly signed, but %s", describeFile(otherFileName), fmt.Sprintf(format, values...))
+}
+
+func (s *EvidenceSet) addBidSet(fileName string, finding Finding) error {
+	if finding.BidCount == nil {
+		return nil
 	}
 	other, found := s.rounds[finding.Round]
 	hasOrder, otherHasOrder := finding.orderHash != network.Hash{}, other.orderHash != network.Hash{}
 	switch {
+	case found && other.root != finding.BidRoot && (other.mayBeIncomplete || finding.MayBeIncomplete):
+		return newContradictionError(other.fileName, "round %d has the bid roots %s and %s; it is marked as incomplete, so a recovery may have changed it",
+			finding.Round, finding.BidRoot, other.root)
 	case found && other.root != finding.BidRoot:
-		return fmt.Errorf("contradicts %s: both are validly signed, but round %d has the bid roots %s and %s",
-			cmp.Or(other.fileName, "an earlier object"), finding.Round, finding.BidRoot, other.root)
+		return newContradictionError(other.fileName, "round %d has the bid roots %s and %s", finding.Round, finding.BidRoot, other.root)
+	case found && other.bidCount != *finding.BidCount:
+		return newContradictionError(other.fileName, "round %d has %d and %d bids", finding.Round, *finding.BidCount, other.bidCount)
 	case hasOrder && otherHasOrder && other.orderHash != finding.orderHash:
-		return fmt.Errorf("contradicts %s: both are validly signed, but the bids of round %d are in different orders",
-			cmp.Or(other.fileName, "an earlier object"), finding.Round)
+		return newContradictionError(other.fileName, "the bids of round %d are in different orders", finding.Round)
 	case !otherHasOrder:
-		s.rounds[finding.Round] = statedBids{fileName, finding.BidRoot, finding.orderHash}
+		s.rounds[finding.Round] = statedBids{fileName, finding.BidRoot, finding.orderHash, *finding.BidCount, finding.MayBeIncomplete}
 	}
 	return nil
+}
+
+// addMembership takes a receipt beside its own proof of absence for that proof, which is valid evidence of a missing bid.
+func (s *EvidenceSet) addMembership(fileName string, finding Finding) error {
+	stated, round, bidHash := statedMembership{fileName: fileName, isIncluded: true, receipt: finding.Receipt}, finding.Round, finding.BidHash
+	if finding.Included != nil {
+		stated.isIncluded, stated.receipt = *finding.Included, nil
+	} else if finding.Receipt == nil {
+		return nil
+	}
+	if export, found := s.exports[round]; found {
+		return stated.checkAgainst(statedMembership{isIncluded: export.audit.HasBid(bidHash)}, export.fileName, round, bidHash)
+	}
+	if other, found := s.memberships[round][bidHash]; found {
+		return stated.checkAgainst(other, other.fileName, round, bidHash)
+	}
+	if s.memberships[round] == nil {
+		s.memberships[round] = map[network.Hash]statedMembership{}
+	}
+	s.memberships[round][bidHash] = stated
+	return nil
+}
+
+// checkAgainst fails if the two statements disagree. earlierFileName is the file of the one that was added first.
+func (m statedMembership) checkAgainst(other statedMembership, earlierFileName string, round network.Round, bidHash network.Hash) error {
+	if m.isIncluded == other.isIncluded {
+		return nil
+	} else if receipt := cmp.Or(m.receipt, other.receipt); receipt != nil {
+		return newContradictionError(earlierFileName, "round %d lacks the acknowledged bid %s", round, receipt.BidID)
+	}
+	return newContradictionError(earlierFileName, "round %d both holds and lacks the bid hash %s", round, bidHash)
 }

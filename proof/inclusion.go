@@ -2,6 +2,7 @@ package proof
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -125,6 +126,9 @@ func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash ne
 	}
 	if err := n.verifyRoot(chain); err != nil {
 		return false, err
+	}
+	if root.BidCount == 0 && root.Root != sha256.Sum256(nil) {
+		return false, fmt.Errorf("round %d has 0 bids, but its root %s is not that of an empty tree", round, root.Root)
 	}
 	for _, leaf := range leaves {
 		path := make(tlog.RecordProof, len(leaf.Path))

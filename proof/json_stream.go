@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/jsonfields"
 )
@@ -19,6 +20,8 @@ type jsonStream struct {
 	// copied has what the decoder has read from copiedOffset on. Decoding a value twice would slow a proof file by a quarter.
 	copied       bytes.Buffer
 	copiedOffset int64
+	// rereadBytes precede input after skipLine.
+	rereadBytes *bytes.Buffer
 }
 
 func newJSONStream(input io.Reader, maxValueSize int64) *jsonStream {
@@ -28,9 +31,14 @@ func newJSONStream(input io.Reader, maxValueSize int64) *jsonStream {
 		_, _ = buffered.Discard(len(prefix)) // The bytes are buffered.
 	}
 	s := &jsonStream{input: io.LimitedReader{R: buffered, N: maxValueSize}, maxValueSize: maxValueSize}
-	s.decoder = json.NewDecoder(io.TeeReader(&s.input, &s.copied))
-	s.decoder.DisallowUnknownFields()
+	s.rereadBytes = new(bytes.Buffer)
+	s.startDecoder()
 	return s
+}
+
+func (s *jsonStream) startDecoder() {
+	s.decoder = json.NewDecoder(io.TeeReader(io.MultiReader(s.rereadBytes, &s.input), &s.copied))
+	s.decoder.DisallowUnknownFields()
 }
 
 // wrapSyntaxError adds the offset and the cause to an error of the JSON decoder.
@@ -56,6 +64,20 @@ func (s *jsonStream) readValue(value any) error {
 		return fmt.Errorf("value before offset %d: %w", s.decoder.InputOffset(), err)
 	}
 	return nil
+}
+
+// skipLine continues after a syntax error at the second line of the failed value, and reports whether there is one.
+func (s *jsonStream) skipLine() bool {
+	_, remaining, found := bytes.Cut(bytes.TrimLeft(s.copied.Bytes(), " \t\r\n"), []byte("\n"))
+	if !found {
+		return false
+	}
+	// copied starts at the failed value, and ends with what the decoder has read ahead.
+	s.rereadBytes = bytes.NewBuffer(slices.Concat(remaining, s.rereadBytes.Bytes()))
+	s.copied.Reset()
+	s.copiedOffset = 0
+	s.startDecoder()
+	return true
 }
 
 // takeConsumedBytes returns what the decoder has consumed since the last call.

@@ -17,6 +17,10 @@ type Proof struct {
 	LaterAttestations []network.Attestation `json:"later_attestations,omitempty"`
 	// Anchor is nil for an unanchored round. Like a later attestation, it changes nothing else in the proof.
 	Anchor *Anchor `json:"anchor,omitempty"`
+	// IncompleteRoot is set only if the round may lack acknowledged bids. It is the root that signs that mark.
+	IncompleteRoot *BidRoot `json:"incomplete_root,omitempty"`
+	// LostAnchor is as in an Inclusion, and needs IncompleteRoot.
+	LostAnchor *Anchor `json:"lost_anchor,omitempty"`
 }
 
 // Opening is what a verified proof shows.
@@ -32,6 +36,9 @@ type Opening struct {
 	// Anchored is true if BidSet, which is otherwise nil, was fixed before TriggerTime.
 	Anchored bool    `json:"anchored"`
 	BidSet   *BidSet `json:"bid_set,omitempty"`
+	// MayBeIncomplete and LostAnchor are as in a Finding.
+	MayBeIncomplete bool    `json:"may_be_incomplete,omitzero"`
+	LostAnchor      *Anchor `json:"lost_anchor,omitempty"`
 }
 
 // Verify checks the release, every attestation and any anchor of a round that entry covers.
@@ -57,11 +64,31 @@ func VerifyProofs(chain *network.Chain, entry *network.ScheduleEntry, proofs []*
 			expected.Round = releases[i].Round
 			openings[i].Anchored, openings[i].BidSet, err = true, &expected, anchor.VerifyBidSet(chain, entry, expected)
 		}
+		if err == nil {
+			openings[i].MayBeIncomplete, openings[i].LostAnchor = proofs[i].IncompleteRoot != nil, proofs[i].LostAnchor
+			err = proofs[i].verifyIncompleteRoot(chain, entry)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return openings, nil
+}
+
+func (p *Proof) verifyIncompleteRoot(chain *network.Chain, entry *network.ScheduleEntry) error {
+	root, round := p.IncompleteRoot, p.Release.Round
+	switch {
+	case root == nil && p.LostAnchor == nil:
+		return nil
+	case root == nil || !root.MayBeIncomplete || root.Round != round:
+		return fmt.Errorf("round %d: incomplete_root is not a marked root of that round", round)
+	case p.Anchor != nil && !p.Anchor.HasRoot(*root):
+		return fmt.Errorf("round %d: the anchor states other bids than incomplete_root", round)
+	}
+	if err := root.Verify(chain); err != nil || p.LostAnchor == nil {
+		return err
+	}
+	return p.LostAnchor.VerifyLost(chain, entry, *root)
 }
 
 func (p *Proof) verifyAttestations(chain *network.Chain, committee *network.Roster) (*Opening, error) {

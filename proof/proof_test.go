@@ -39,19 +39,20 @@ func TestProofNeedsAThresholdOfDistinctAttestations(t *testing.T) {
 	n := networktest.New(t, networktest.Options{})
 	release := n.ComputeRelease(1)
 	all, other := n.GetEpoch(1).Attest(release, 4), n.GetEpoch(1).Attest(n.ComputeRelease(2), 4)
-	opening, err := (&Proof{release, all[1:], all[:1], nil}).Verify(n.Chain, n.GetEntry(1))
+	opening, err := (&Proof{Release: release, Attestations: all[1:], LaterAttestations: all[:1]}).Verify(n.Chain, n.GetEntry(1))
 	if err != nil || opening.OpenedAt.Sub(opening.TriggerTime) != 12*time.Millisecond || !slices.Equal(opening.LaterSigners, []string{"keyper-0"}) {
 		t.Fatalf("opening %+v, error %v", opening, err)
 	}
-	for name, proof := range map[string]Proof{
-		"too few":                {release, all[:2], all[2:], nil},
-		"too many":               {release, all, nil, nil},
-		"repeated":               {release, []network.Attestation{all[0], all[1], all[0]}, nil, nil},
-		"repeated later":         {release, all[:3], all[:1], nil},
-		"of another round":       {release, other[:3], nil, nil},
-		"later of another round": {release, all[:3], other[3:], nil},
-		"beyond the committee":   {release, all[:3], []network.Attestation{{Keyper: 4}}, nil},
+	for name, lists := range map[string][2][]network.Attestation{
+		"too few":                {all[:2], all[2:]},
+		"too many":               {all, nil},
+		"repeated":               {{all[0], all[1], all[0]}, nil},
+		"repeated later":         {all[:3], all[:1]},
+		"of another round":       {other[:3], nil},
+		"later of another round": {all[:3], other[3:]},
+		"beyond the committee":   {all[:3], {{Keyper: 4}}},
 	} {
+		proof := Proof{Release: release, Attestations: lists[0], LaterAttestations: lists[1]}
 		if _, err := proof.Verify(n.Chain, n.GetEntry(1)); err == nil {
 			t.Errorf("accepted attestations: %s", name)
 		}

@@ -16,8 +16,10 @@ type fileReader struct {
 	*jsonStream
 
 	chain *network.Chain
-	epoch *network.VerifiedEpoch
-	entry *network.ScheduleEntry
+	// callerChain supplies the market to a file of an earlier version, which may lack the roster that created it.
+	callerChain *network.Chain
+	epoch       *network.VerifiedEpoch
+	entry       *network.ScheduleEntry
 	// declared is the range in the header, and found is that of the proofs so far.
 	declared, found Range
 	handleProof     func(*Proof) error
@@ -27,7 +29,15 @@ type fileReader struct {
 
 // newFileReader takes only the genesis and the expected market from chain, because a file holds its own rosters.
 func newFileReader(chain *network.Chain, input io.Reader) *fileReader {
-	return &fileReader{jsonStream: newJSONStream(input, maxRecordSize), chain: chain.Rewind()}
+	return &fileReader{jsonStream: newJSONStream(input, maxRecordSize), chain: chain.Rewind(), callerChain: chain}
+}
+
+// getProofChain returns the chain against which the next proof is verified.
+func (r *fileReader) getProofChain() *network.Chain {
+	if r.chain.CheckMarket() != nil && r.callerChain.CheckMarket() == nil {
+		return r.callerChain
+	}
+	return r.chain
 }
 
 var errNetworkFile = errors.New("found a network file, which is not evidence")

@@ -49,6 +49,8 @@ type savedFields struct {
 	Error        *string        `json:"error"`
 	Reason       *string        `json:"reason"`
 	Line         *uint64        `json:"line"`
+	// hasIncompleteRounds is set for the verdicts of a response that warns of marked rounds.
+	hasIncompleteRounds bool
 }
 
 type savedRelease struct {
@@ -58,20 +60,25 @@ type savedRelease struct {
 
 // ReadSavedBids calls visit for each bid that input describes. input is any number of receipts, verdicts, lookups
 // and inclusion proofs of the CLI, either SDK or the HTTP API, such as the JSON Lines of "bid stream" or "bid check".
+//
+// A crash of the writer can leave a torn line. That is an error, but the lines after it are still visited.
 func ReadSavedBids(input io.Reader, visit func(*SavedBid) error) error {
 	stream := newJSONStream(input, maxSavedObjectSize)
+	var tornLineErr error
 	for position := 1; position == 1 || !stream.isAtEnd(); position++ {
 		bids, err := readSavedObject(stream)
-		if err != nil {
-			return addPosition(position, err)
+		if (errors.As(err, new(*json.SyntaxError)) || errors.Is(err, io.ErrUnexpectedEOF)) && stream.skipLine() {
+			tornLineErr = cmp.Or(tornLineErr, addPosition(position, err))
+		} else if err != nil {
+			return cmp.Or(tornLineErr, addPosition(position, err))
 		}
 		for _, fields := range bids {
 			if err := visit(&SavedBid{Position: position, fields: fields}); err != nil {
-				return err
+				return errors.Join(tornLineErr, err)
 			}
 		}
 	}
-	return nil
+	return tornLineErr
 }
 
 // addPosition leaves the error of a file with a single object short.
@@ -93,11 +100,17 @@ func readSavedObject(stream *jsonStream) ([]savedFields, error) {
 		return nil, err
 	case object["genesis_time"] != nil:
 		return nil, errNetworkFile
+	case object["proofs"] != nil:
+		return nil, errors.New(`found a GetProofs response, which lacks the epoch's signed records; "tuvalo proof export" saves both`)
 	case object["verdicts"] != nil:
 		var response struct {
-			Verdicts []savedFields `json:"verdicts"`
+			Verdicts         []savedFields   `json:"verdicts"`
+			IncompleteRounds []network.Round `json:"incomplete_rounds"`
 		}
 		err := decodeObject(object, &response)
+		for index := range response.Verdicts {
+			response.Verdicts[index].hasIncompleteRounds = len(response.IncompleteRounds) > 0
+		}
 		return response.Verdicts, err
 	case object["bid_id"] != nil && object["signature"] != nil:
 		sealed := object["sealed"]
@@ -179,7 +192,7 @@ func (s *savedFields) listUnsignedFields() (names []string) {
 		isSet bool
 	}{
 		{"closed_round", s.ClosedRound != nil}, {"expired_round", s.ExpiredRound != nil}, {"refusal", s.Refusal != nil},
-		{"error", s.Error != nil}, {"reason", s.Reason != nil}, {"line", s.Line != nil},
+		{"error", s.Error != nil}, {"reason", s.Reason != nil}, {"line", s.Line != nil}, {"incomplete_rounds", s.hasIncompleteRounds},
 	} {
 		if field.isSet {
 			names = append(names, field.name)

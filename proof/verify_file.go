@@ -85,14 +85,14 @@ func verifyProofFile(
 func readBatches(reader *fileReader, submit func(*batch) error) error {
 	var current *batch
 	reader.handleProof = func(proof *Proof) error {
-		if current != nil && (current.entry != reader.entry || len(current.proofs) == BatchSize) {
+		if current != nil && (current.entry != reader.entry || current.chain != reader.getProofChain() || len(current.proofs) == BatchSize) {
 			if err := submit(current); err != nil {
 				return err
 			}
 			current = nil
 		}
 		if current == nil {
-			current = &batch{chain: reader.chain, entry: reader.entry, totalCount: reader.declared.GetCount()}
+			current = &batch{chain: reader.getProofChain(), entry: reader.entry, totalCount: reader.declared.GetCount()}
 		}
 		current.proofs = append(current.proofs, proof)
 		return nil

@@ -44,14 +44,22 @@ func NewWriter(output io.Writer, networkID network.Hash, first, last network.Rou
 	return w, err
 }
 
-// Add appends the proof of the next round. entry covers that round, and chain has verified entry.
+// Add appends the proof of the next round. entry covers that round, and chain has verified entry and selects the market.
 func (w *Writer) Add(chain *network.Chain, entry *network.ScheduleEntry, proof *Proof) error {
 	if round := proof.Release.Round; round != w.next || round > w.last || !entry.Assignment.Contains(round) {
 		return fmt.Errorf("proof is for round %d, expected round %d, at most round %d and a schedule entry that covers it", round, w.next, w.last)
 	}
+	// A market can be newer than the epoch and the assignment of its first rounds.
+	neededVersion := max(entry.Epoch.Record.RosterVersion, entry.Assignment.RosterVersion)
+	if chain.CheckMarket() == nil {
+		neededVersion = max(neededVersion, chain.GetFoundingRoster().Version)
+	}
+	if proof.IncompleteRoot != nil {
+		neededVersion = max(neededVersion, proof.IncompleteRoot.RosterVersion)
+	}
 	var records []record
 	for _, change := range chain.GetChangesAfter(w.rosterVersion) {
-		if change.Roster.Version <= max(entry.Epoch.Record.RosterVersion, entry.Assignment.RosterVersion) {
+		if change.Roster.Version <= neededVersion {
 			records, w.rosterVersion = append(records, record{RosterChange: &change}), change.Roster.Version
 		}
 	}

@@ -52,6 +52,9 @@ func newBidStreamCommand() *cobra.Command {
 	keepsSealed := addKeepSealedFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "give up on each bid after this time")
 	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout}, func(s *session, _ []string) error {
+		if err := endTornLine(command.OutOrStdout()); err != nil {
+			return err
+		}
 		inputContext, endInput := context.WithCancel(s.ctx)
 		defer endInput()
 		answers := &answerWriter{output: command.OutOrStdout(), endInput: endInput}

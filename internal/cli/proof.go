@@ -87,7 +87,8 @@ func newProofVerifyCommand() *cobra.Command {
 			}
 			return printResult(command, opening, "round %d  epoch %d  due %s  opened by %s (+%s)  %s\n  signed by %d keypers: %s",
 				opening.Round, opening.Epoch, formatTime(opening.TriggerTime), formatTime(opening.OpenedAt), opening.OpenedAt.Sub(opening.TriggerTime),
-				describeAnchor(opening.Anchored), len(opening.Signers)+len(opening.LaterSigners), strings.Join(append(opening.Signers, opening.LaterSigners...), " "))
+				describeDetails(proof.Finding{Anchored: opening.Anchored, MayBeIncomplete: opening.MayBeIncomplete, LostAnchor: opening.LostAnchor}),
+				len(opening.Signers)+len(opening.LaterSigners), strings.Join(append(opening.Signers, opening.LaterSigners...), " "))
 		})
 		if err == nil && rounds.GetCount() == 0 {
 			err = errors.New("no rounds")

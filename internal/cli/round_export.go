@@ -154,15 +154,16 @@ func checkReceiptFile(command *cobra.Command, audit *proof.Audit, path string) e
 			return nil
 		}
 		// A receipt for a later round can name a roster that the export lacks.
-		_, err := saved.Verify(audit.GetChain())
+		chain := audit.GetChain()
+		_, err := saved.Verify(chain.SelectMarketID(chain.MarketID))
 		if receipt.Round != audit.Round && (err == nil || errors.Is(err, network.ErrUnknownRoster)) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		checkedCount++
-		if included, err := audit.CheckReceipt(receipt); included || err != nil {
-			return err
+		if audit.HasBid(receipt.BidHash) {
+			return nil
 		}
 		return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
 	})

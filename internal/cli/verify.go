@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE...", Short: "Verify any saved evidence offline", Args: cobra.MinimumNArgs(1),
 		Long: "Reads proof files, round exports, and the receipts and inclusion proofs of the CLI, either SDK or the HTTP API.\n" +
-			"It also fails if two files state different bids for one round. The files are valid only if the exit status is 0.",
+			"It also fails if two files disagree on the bids of a round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}
 	loadChain := addChainFlags(command)
@@ -39,7 +40,14 @@ func newVerifyCommand() *cobra.Command {
 			}
 			return printFinding(command, path, finding)
 		})
-		for _, path := range paths {
+		savedBidsEnd := len(paths)
+		for savedBidsEnd > 0 && isRoundEvidenceFile(paths[savedBidsEnd-1]) {
+			savedBidsEnd--
+		}
+		for index, path := range paths {
+			if index == savedBidsEnd {
+				set.EndSavedBids()
+			}
 			if err := addEvidenceFile(command, set, path); err != nil {
 				return err
 			}
@@ -50,6 +58,21 @@ func newVerifyCommand() *cobra.Command {
 		return cmp.Or(err, anchors.checkRounds())
 	}
 	return command
+}
+
+// isRoundEvidenceFile reports false for input that can be read only once.
+func isRoundEvidenceFile(path string) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || path == "-" {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	start := make([]byte, 256)
+	size, _ := file.ReadAt(start, 0) // addEvidenceFile reports an error.
+	return proof.IsRoundEvidence(start[:size])
 }
 
 func addEvidenceFile(command *cobra.Command, set *proof.EvidenceSet, path string) error {

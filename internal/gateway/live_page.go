@@ -57,3 +57,13 @@ func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, b
 	}
 	return new(convert.Reader).ReadInclusion(response.Msg), nil
 }
+
+// FindBid is LookupBid for a viewer, who shows a receipt instead of the trader's signature.
+func (h publicHistory) FindBid(ctx context.Context, receipt *proof.Receipt) (isStored, mayBeIncomplete bool, err error) {
+	err = h.witness.Confirm(ctx, func() (bool, error) {
+		lookup, err := h.log.LookupBid(ctx, receipt.Trader, receipt.BidID)
+		isStored = lookup.Found && lookup.Record.Hash == receipt.BidHash
+		return true, err
+	})
+	return isStored, h.log.GetIncompleteRounds().Contains(receipt.Round), err
+}

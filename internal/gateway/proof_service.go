@@ -3,6 +3,9 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +19,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const maxResponseProofs = 256
+const (
+	maxResponseProofs = 256
+	// maxAnchorCommitDelay is how long after its round's trigger time an anchor may still enter the log.
+	maxAnchorCommitDelay = 5 * time.Second
+)
 
 type proofSource interface {
 	WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error)
@@ -57,15 +64,66 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 	if err != nil {
 		return nil, convertError(cmp.Or(context.Cause(ctx), err))
 	}
-	anchors, err := s.anchors.ListAnchors(ctx, first, len(proofs))
-	if err != nil {
-		return nil, convertError(err)
+	if !request.Msg.GetOmitBidSets() {
+		if proofs, err = s.addBidSets(ctx, proofs); err != nil {
+			return nil, convertError(cmp.Or(context.Cause(ctx), err))
+		}
 	}
 	for i := range proofs {
-		proofs[i].Anchor = anchors[i]
 		if !request.Msg.GetIncludeLaterAttestations() {
 			proofs[i].LaterAttestations = nil
 		}
 	}
 	return connect.NewResponse(&tuvalov1.GetProofsResponse{Proofs: convert.Map(proofs, convert.EncodeProof)}), nil
+}
+
+// addBidSets returns a non-empty prefix of proofs with the anchors and the marks of this market's rounds.
+func (s proofService) addBidSets(ctx context.Context, proofs []proof.Proof) ([]proof.Proof, error) {
+	first := proofs[0].Release.Round
+	anchors, err := s.listCurrentAnchors(ctx, first, len(proofs))
+	if err != nil {
+		return nil, err
+	}
+	proofs, marked := proofs[:len(anchors)], s.log.GetIncompleteRounds()
+	for i, anchor := range anchors {
+		target := &proofs[i]
+		if target.Anchor, target.IncompleteRoot, target.LostAnchor = anchor, nil, nil; !marked.Contains(target.Release.Round) {
+			continue
+		}
+		root, err := s.trees.WaitPublicRoot(ctx, target.Release.Round)
+		if err == nil {
+			err = s.signRoot(&root)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if target.IncompleteRoot = &root; anchor != nil && !anchor.HasRoot(root) {
+			target.Anchor, target.LostAnchor = nil, anchor
+		}
+	}
+	return proofs, nil
+}
+
+// listCurrentAnchors returns the anchors of 1 to count rounds. A proof can precede this replica's
+// log, and a replica that is behind must not report an anchor that it has missed as absent.
+func (s proofService) listCurrentAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
+	if s.group.GetStatus().IsFenced {
+		return nil, errors.New("this gateway is not known to be of the current generation")
+	}
+	if err := s.log.WaitClosed(ctx, first); err != nil {
+		return nil, err
+	}
+	progress, genesis := s.log.GetProgress(), s.runtime.Chain.Genesis
+	count = int(min(uint64(count), uint64(max(progress.ClosedThrough, first)-first)+1))
+	anchors, err := s.anchors.ListAnchors(ctx, first, count)
+	settled := genesis.GetDueRound(genesis.GetTriggerTime(progress.ClosedThrough).Add(-progress.Cutoff.Margin - maxAnchorCommitDelay))
+	if err != nil || progress.Cutoff.Margin == 0 || !slices.Contains(anchors[min(int(max(settled, first)-first), count):], nil) {
+		return anchors, err
+	}
+	currentContext, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	if err := s.log.WaitCurrent(currentContext); err != nil {
+		return nil, err
+	}
+	return s.anchors.ListAnchors(ctx, first, count)
 }

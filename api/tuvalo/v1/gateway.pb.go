@@ -1033,8 +1033,10 @@ type GetProofsRequest struct {
 	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	// Also returns the archived attestations that are not part of the proof.
 	IncludeLaterAttestations bool `protobuf:"varint,3,opt,name=include_later_attestations,json=includeLaterAttestations,proto3" json:"include_later_attestations,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Omits what the proofs say about this market's bids, and does not wait for it.
+	OmitBidSets   bool `protobuf:"varint,4,opt,name=omit_bid_sets,json=omitBidSets,proto3" json:"omit_bid_sets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetProofsRequest) Reset() {
@@ -1084,6 +1086,13 @@ func (x *GetProofsRequest) GetCount() uint32 {
 func (x *GetProofsRequest) GetIncludeLaterAttestations() bool {
 	if x != nil {
 		return x.IncludeLaterAttestations
+	}
+	return false
+}
+
+func (x *GetProofsRequest) GetOmitBidSets() bool {
+	if x != nil {
+		return x.OmitBidSets
 	}
 	return false
 }
@@ -1139,7 +1148,11 @@ type Proof struct {
 	Attestations      []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	LaterAttestations []*Attestation `protobuf:"bytes,3,rep,name=later_attestations,json=laterAttestations,proto3" json:"later_attestations,omitempty"`
 	// Unset if the round is unanchored.
-	Anchor        *Anchor `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Anchor *Anchor `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// Set only if the round may lack acknowledged bids: its current root, which signs that mark.
+	IncompleteRoot *BidRoot `protobuf:"bytes,5,opt,name=incomplete_root,json=incompleteRoot,proto3" json:"incomplete_root,omitempty"`
+	// The anchor of the bids that such a round had before, if they differ.
+	LostAnchor    *Anchor `protobuf:"bytes,6,opt,name=lost_anchor,json=lostAnchor,proto3" json:"lost_anchor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1211,20 @@ func (x *Proof) GetLaterAttestations() []*Attestation {
 func (x *Proof) GetAnchor() *Anchor {
 	if x != nil {
 		return x.Anchor
+	}
+	return nil
+}
+
+func (x *Proof) GetIncompleteRoot() *BidRoot {
+	if x != nil {
+		return x.IncompleteRoot
+	}
+	return nil
+}
+
+func (x *Proof) GetLostAnchor() *Anchor {
+	if x != nil {
+		return x.LostAnchor
 	}
 	return nil
 }
@@ -2349,19 +2376,23 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
-	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\x87\x01\n" +
+	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\xab\x01\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12<\n" +
-	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\"=\n" +
+	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\x12\"\n" +
+	"\romit_bid_sets\x18\x04 \x01(\bR\vomitBidSets\"=\n" +
 	"\x11GetProofsResponse\x12(\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\"\xe3\x01\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\"\xd4\x02\n" +
 	"\x05Proof\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12:\n" +
 	"\fattestations\x18\x02 \x03(\v2\x16.tuvalo.v1.AttestationR\fattestations\x12E\n" +
 	"\x12later_attestations\x18\x03 \x03(\v2\x16.tuvalo.v1.AttestationR\x11laterAttestations\x12)\n" +
-	"\x06anchor\x18\x04 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"c\n" +
+	"\x06anchor\x18\x04 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12;\n" +
+	"\x0fincomplete_root\x18\x05 \x01(\v2\x12.tuvalo.v1.BidRootR\x0eincompleteRoot\x122\n" +
+	"\vlost_anchor\x18\x06 \x01(\v2\x11.tuvalo.v1.AnchorR\n" +
+	"lostAnchor\"c\n" +
 	"\x10OpenRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
@@ -2544,48 +2575,50 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	39, // 12: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
 	39, // 13: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
 	37, // 14: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	20, // 15: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	21, // 16: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	38, // 17: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	9,  // 18: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	40, // 19: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	37, // 20: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	21, // 21: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	26, // 22: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	29, // 23: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	30, // 24: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	29, // 25: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	30, // 26: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	26, // 27: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 28: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	7,  // 29: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	13, // 30: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	10, // 31: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	15, // 32: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	18, // 33: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	22, // 34: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	24, // 35: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	27, // 36: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	31, // 37: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	33, // 38: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	35, // 39: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	3,  // 40: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	8,  // 41: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	14, // 42: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	11, // 43: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	16, // 44: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	19, // 45: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	23, // 46: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	25, // 47: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	28, // 48: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	32, // 49: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	34, // 50: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	36, // 51: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 15: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	37, // 16: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	20, // 17: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	21, // 18: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	38, // 19: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	9,  // 20: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	40, // 21: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	37, // 22: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	21, // 23: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	26, // 24: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	29, // 25: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	30, // 26: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	29, // 27: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	30, // 28: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	26, // 29: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 30: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	7,  // 31: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	13, // 32: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	10, // 33: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	15, // 34: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	18, // 35: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	22, // 36: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	24, // 37: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	27, // 38: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	31, // 39: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	33, // 40: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	35, // 41: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	3,  // 42: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	8,  // 43: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	14, // 44: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	11, // 45: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	16, // 46: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	19, // 47: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	23, // 48: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	25, // 49: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	28, // 50: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	32, // 51: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	34, // 52: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	36, // 53: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	42, // [42:54] is the sub-list for method output_type
+	30, // [30:42] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }

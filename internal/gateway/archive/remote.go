@@ -86,7 +86,7 @@ func (r *Remote) fetchProofs(ctx context.Context, url string, first network.Roun
 	defer cancel()
 	service := tuvalov1connect.NewProofServiceClient(r.Client, url,
 		protolimit.ClientOption, connect.WithReadMaxBytes(maxRemoteResponseSize))
-	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(count), IncludeLaterAttestations: true}
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(count), IncludeLaterAttestations: true, OmitBidSets: true}
 	response, err := service.GetProofs(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err

@@ -33,6 +33,8 @@ type History interface {
 	WaitProof(context.Context, network.Round) (*proof.Proof, error)
 	WaitRoot(context.Context, network.Round) (proof.BidRoot, error)
 	WaitInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (proof.Inclusion, error)
+	// FindBid reports whether the bid of a verified receipt is stored now, and whether its round is marked as incomplete.
+	FindBid(context.Context, *proof.Receipt) (isStored, mayBeIncomplete bool, err error)
 }
 
 // requestError is the viewer's mistake. Any other error is worth a retry.
@@ -45,6 +47,8 @@ const (
 	stateIncluded = "included"
 	stateAbsent   = "absent"
 	stateExpired  = "expired"
+	// stateMissing is that of a bid that is not stored, in a round that has not opened.
+	stateMissing = "missing"
 )
 
 var errPending = errors.New("has not opened at this gateway yet")
@@ -77,9 +81,12 @@ func writeError(writer http.ResponseWriter, statusCode int, err error) {
 
 // explainUnavailable replaces an error of History, which is written for operators and is usually a timeout.
 func (s *server) explainUnavailable(round network.Round) error {
+	return fmt.Errorf("the key of round %d is released, but the round cannot be read yet: %s", round, s.explainDelay())
+}
+
+func (s *server) explainDelay() string {
 	shortage := s.describeGroup(s.Schedule.GetChain().GetGateways()).explainShortage("voting gateways")
-	return fmt.Errorf("the key of round %d is released, but the round cannot be read yet: %s",
-		round, cmp.Or(shortage, s.ExplainRefusals(), "this gateway is catching up"))
+	return cmp.Or(shortage, s.ExplainRefusals(), "this gateway is catching up")
 }
 
 // checkReleased explains why a round has no key, so that no lookup waits for it.
@@ -205,7 +212,9 @@ func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byt
 		// The viewer takes the verdict for all of the text, which may be the output of "bid check".
 		err = proof.VerifyEvidence(ctx, chain, bytes.NewReader(data), func(proof.Finding) error { return nil })
 	}
-	if err != nil {
+	if errors.Is(err, network.ErrUnknownRoster) {
+		return nil, fmt.Errorf("this gateway may be behind, or the receipt was changed: %w", err)
+	} else if err != nil {
 		return nil, requestError{fmt.Errorf("this is not a valid receipt of %s: %w", describeMarket(chain), err)}
 	}
 	verdict, err := s.findVerdict(ctx, receipt)
@@ -225,6 +234,13 @@ func describeMarket(chain *network.Chain) string {
 func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (receiptVerdict, error) {
 	verdict := receiptVerdict{Round: receipt.Round, BidID: receipt.BidID, State: statePending, IsDue: s.isDue(receipt.Round)}
 	if uint64(receipt.Round) > s.GetStatus().GetReleasedRound() {
+		isStored, mayBeIncomplete, err := s.History.FindBid(ctx, receipt)
+		if err != nil {
+			return verdict, fmt.Errorf("the receipt is valid, but its bid cannot be looked up yet: %s", s.explainDelay())
+		}
+		if verdict.MayBeIncomplete = mayBeIncomplete; !isStored {
+			verdict.State = stateMissing
+		}
 		return verdict, nil
 	}
 	inclusion, err := s.History.WaitInclusion(ctx, receipt.Round, receipt.BidHash)
@@ -238,6 +254,7 @@ func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (recei
 	default:
 		verdict.State = stateAbsent
 	}
-	verdict.Anchored, verdict.MayBeIncomplete = inclusion.Anchor != nil, inclusion.Root.MayBeIncomplete
+	// The anchor may be that of bids which a recovery has lost.
+	verdict.Anchored, verdict.MayBeIncomplete = inclusion.Anchor != nil && inclusion.Anchor.HasRoot(inclusion.Root), inclusion.Root.MayBeIncomplete
 	return verdict, nil
 }

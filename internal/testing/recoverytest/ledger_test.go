@@ -122,12 +122,14 @@ func (r *run) grantAccess() (revoke func()) {
 	}
 }
 
-// connectTo returns a client that reaches no other gateway than gateway. The caller closes it.
+// connectTo returns a client that reaches no other gateway than gateway, and no registry node,
+// whose countersignatures would replace an anchor that gateway lacks. The caller closes it.
 func (r *run) connectTo(gateway *devnet.Node) *client.Client {
+	excluded := slices.Concat(r.gateways, r.GetNodes(network.RoleRegistry))
 	dial := func(ctx context.Context, protocol, address string) (net.Conn, error) {
-		if slices.ContainsFunc(r.gateways, func(other *devnet.Node) bool { return other != gateway && other.Config.PublicListen == address }) {
+		if slices.ContainsFunc(excluded, func(other *devnet.Node) bool { return other != gateway && other.Config.PublicListen == address }) {
 			// The SDK knows only from this type of error that a bid was not sent.
-			return nil, &net.OpError{Op: "dial", Err: errors.New("the test has excluded this gateway")}
+			return nil, &net.OpError{Op: "dial", Err: errors.New("the test has excluded this node")}
 		}
 		return (&net.Dialer{}).DialContext(ctx, protocol, address)
 	}

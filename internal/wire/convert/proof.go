@@ -9,22 +9,32 @@ import (
 
 // EncodeProof converts a proof.
 func EncodeProof(value proof.Proof) *tuvalov1.Proof {
-	return &tuvalov1.Proof{
+	message := &tuvalov1.Proof{
 		Release:           EncodeRelease(value.Release),
 		Attestations:      Map(value.Attestations, EncodeAttestation),
 		LaterAttestations: Map(value.LaterAttestations, EncodeAttestation),
 		Anchor:            EncodeAnchor(value.Anchor),
+		LostAnchor:        EncodeAnchor(value.LostAnchor),
 	}
+	if value.IncompleteRoot != nil {
+		message.IncompleteRoot = EncodeBidRoot(*value.IncompleteRoot)
+	}
+	return message
 }
 
 // ReadProof decodes a proof.
 func (r *Reader) ReadProof(message *tuvalov1.Proof) proof.Proof {
-	return proof.Proof{
+	value := proof.Proof{
 		Release:           r.ReadRelease(message.GetRelease()),
 		Attestations:      Map(message.GetAttestations(), r.ReadAttestation),
 		LaterAttestations: Map(message.GetLaterAttestations(), r.ReadAttestation),
 		Anchor:            r.ReadAnchor(message.GetAnchor()),
+		LostAnchor:        r.ReadAnchor(message.GetLostAnchor()),
 	}
+	if message.GetIncompleteRoot() != nil {
+		value.IncompleteRoot = new(r.ReadBidRoot(message.GetIncompleteRoot()))
+	}
+	return value
 }
 
 type gatewaySignedMessage interface {

@@ -1,4 +1,4 @@
-import { Code } from "@connectrpc/connect";
+import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
@@ -11,7 +11,7 @@ import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
 import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
-import { ALL_ROLES, clampTimeUntil, hasCode, NodePool } from "./nodes.js";
+import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
 import { Schedule } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
@@ -74,7 +74,7 @@ export class Client {
     this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
-    this.#triggers = new TriggerTracker(this.#genesis, async (scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatus(scope)));
+    this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
   }
 
   getTriggerTime(round: number): Date {
@@ -133,7 +133,7 @@ export class Client {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
     return this.#run(options, async (scope) => {
-      if (isUnsent(bid) && (this.#triggers.decideDue(bid.round) ?? (await this.#triggers.queryDue(scope, bid.round))) && isUnsent(bid)) {
+      if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round)) && isUnsent(bid)) {
         throw createExposureError(bid);
       }
       checkSecrecy(bid);
@@ -146,9 +146,10 @@ export class Client {
   async lookupBid(trader: TraderKey, id: string, options?: CallOptions): Promise<Lookup> {
     const { chain } = this.#nodes;
     const [identity, bidId] = [hexToBytes(trader.identity), decodeHex("bid ID", id, BID_ID_SIZE)];
-    const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
-    return this.#run(options, (scope) =>
-      this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
+    return this.#run(options, async (scope) => {
+      // The digest needs the market's ID, which #run has resolved.
+      const signature = await trader.sign(chain.startMarketDigest("tuvalo/bid-lookup/v1").addFixed(identity).addFixed(bidId, BID_ID_SIZE).sum());
+      return this.#nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
         const answer = await gateway.bids.lookupBid({ trader: identity, bidId, signature }, { signal });
         const receipt = answer.receipt && decodeReceipt(answer.receipt);
         if (receipt) {
@@ -157,8 +158,8 @@ export class Client {
           await this.#nodes.requireCurrentGateway(gateway, signal, receipt.gateway);
         }
         return { receipt, closedRound: Number(answer.closedRound), expiredRound: Number(answer.expiredRound) };
-      }),
-    );
+      });
+    });
   }
 
   /**
@@ -170,10 +171,16 @@ export class Client {
     await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
       const getRoster = async () => chain.getRoster(parsed.receipt.rosterVersion);
+      const fetchRoster = (node: Endpoint, signal: AbortSignal) =>
+        this.#nodes.verifyAnswer(node, signal, getRoster).catch((cause: unknown) => {
+          throw cause instanceof UnknownRosterError ? new ConnectError(cause.message, Code.OutOfRange) : cause;
+        });
+      // All gateways may lag together, so another node must lack the version too.
+      const plan = { roles: ALL_ROLES, refusalCount: (chain.getGateways().length || chain.getLatestRoster().gateways.length) + 1 };
       // Unlike #run, this also serves a market that has been retired.
-      await this.#createScope(options).run((scope) =>
-        this.#nodes.call(scope, { roles: ALL_ROLES }, (node, signal) => this.#nodes.verifyAnswer(node, signal, getRoster)),
-      );
+      await this.#createScope(options).run((scope) => this.#nodes.call(scope, plan, fetchRoster)).catch((cause: unknown) => {
+        if (!hasCode(cause, Code.OutOfRange)) throw cause;
+      });
       await verifyReceipt(chain, parsed.receipt);
     });
     await verifySurroundings(chain, parsed);

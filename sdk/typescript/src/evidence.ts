@@ -29,7 +29,8 @@ export interface SavedReceipt {
 export function readSavedReceipt(saved: string | object): SavedReceipt {
   let holder = readFields((typeof saved === "string" ? parseJson(saved) : saved) ?? {});
   if ("verdicts" in holder) {
-    const { verdicts, ...remaining } = holder;
+    // Nobody signs the warning of incomplete rounds.
+    const { verdicts, incompleteRounds: _incomplete, ...remaining } = holder;
     refuseUnknownFields(remaining);
     const holders = readList("verdicts", verdicts).map((verdict) => readFields(verdict)).filter((verdict) => "receipt" in verdict);
     if (holders.length !== 1) throw new TypeError(`found ${holders.length} receipts, expected 1`);

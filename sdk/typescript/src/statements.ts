@@ -7,7 +7,7 @@ import type { Chain, ScheduleEntry } from "./chain.js";
 import { prepareKeyCheck } from "./curve.js";
 import { decodeHex, type Digest, encodeHex, G2_SIZE, HASH_SIZE, IDENTITY_SIZE } from "./digest.js";
 import { verifySignature } from "./ed25519.js";
-import { VerificationError } from "./errors.js";
+import { getMessage, VerificationError } from "./errors.js";
 import type * as wire from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Release as WireRelease } from "./generated/tuvalo/v1/network_pb.js";
 
@@ -116,9 +116,16 @@ export function decodeReceipt(message: wire.Receipt): Receipt {
 
 export async function verifyReceipt(chain: Chain, receipt: Receipt): Promise<void> {
   chain.getRoster(receipt.rosterVersion); // An unknown roster may be what creates the market.
-  const statement = chain.startMarketDigest("tuvalo/receipt/v1").addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);
-  statement.addFixed(decodeHex("trader", receipt.trader, IDENTITY_SIZE)).addFixed(decodeHex("bidId", receipt.bidId, BID_ID_SIZE), BID_ID_SIZE);
-  statement.addFixed(decodeHex("bidHash", receipt.bidHash, HASH_SIZE));
+  const statement = chain.startMarketDigest("tuvalo/receipt/v1");
+  try {
+    statement.addUint64(chain.genesis.checkRound(receipt.round)).addUint64(receipt.epoch);
+    statement.addFixed(decodeHex("trader", receipt.trader, IDENTITY_SIZE)).addFixed(decodeHex("bidId", receipt.bidId, BID_ID_SIZE), BID_ID_SIZE);
+    statement.addFixed(decodeHex("bidHash", receipt.bidHash, HASH_SIZE));
+    decodeHex("gateway", receipt.gateway, IDENTITY_SIZE);
+    decodeHex("signature", receipt.signature, 64);
+  } catch (cause) {
+    throw new VerificationError(`receipt for bid ${receipt.bidId}: ${getMessage(cause)}`, { cause });
+  }
   const [subject, path] = [`receipt for bid ${receipt.bidId}`, receipt.path?.trim().toLowerCase() ?? ""];
   if (!/^([0-9a-f]{64}){0,6}$/.test(path)) throw new VerificationError(`${subject}: path is not up to 6 hashes in hexadecimal`);
   if (path === "") return verifyGatewaySignature(chain, subject, statement, receipt);
@@ -152,6 +159,7 @@ export async function verifyInclusion(chain: Chain, round: number, bidHash: stri
   const subject = `bid root of round ${round}`;
   if (!root || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
   const signed = await verifyBidRoot(chain, round, root);
+  if (root.bidCount === 0n && !equalBytes(root.root, sha256(new Uint8Array()))) throw new VerificationError(`${subject} has 0 bids, but is not that of an empty tree`);
   const decoded = leaves.map((leaf) => {
     const computed = leaf.index < root.bidCount && leaf.bidHash.length === HASH_SIZE && computeMerkleRoot(leaf.bidHash, leaf.index, root.bidCount, leaf.path);
     if (!computed || !equalBytes(computed, root.root)) throw new VerificationError(`${subject}: the path of leaf ${leaf.index} does not lead to it`);

@@ -1,8 +1,12 @@
 // Saved evidence, with each of its fields altered in turn.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { test } from "node:test";
-import { Client, VerificationError } from "../dist/index.js";
-import { readVectors } from "./support/vectors.js";
+import { Chain } from "../dist/chain.js";
+import { Genesis } from "../dist/genesis.js";
+import { Client, TraderKey, VerificationError } from "../dist/index.js";
+import { verifyInclusion } from "../dist/statements.js";
+import { decodeHex, readVectors } from "./support/vectors.js";
 
 const { genesis, receipt, inclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
 
@@ -37,4 +41,28 @@ for (const [kind, saved] of Object.entries({
 
 test("a conclusion without its proof is refused", async () => {
   await assert.rejects(new Client(genesis).verifyReceipt({ receipt, included: true }), VerificationError);
+});
+
+test("the response to a bid in a marked round verifies", async () => {
+  await new Client(genesis).verifyReceipt({ verdicts: [{ receipt }], incompleteRounds: ["7"] });
+});
+
+test("a receipt with a changed number or ID is a VerificationError", async () => {
+  const fetch = async () => new Response(new Uint8Array(), { headers: { "content-type": "application/proto" } });
+  for (const change of [{ roster_version: 1 }, { round: 0 }, { bid_id: receipt.bid_id.slice(2) }]) {
+    await assert.rejects(new Client(genesis, { fetch }).verifyReceipt({ ...receipt, ...change }), VerificationError);
+  }
+});
+
+test("a round without bids has only the empty root", async () => {
+  const gateway = await TraderKey.fromSeed(new Uint8Array(32).fill(1));
+  const gateways = genesis.roster.gateways.with(0, { ...genesis.roster.gateways[0], identity: gateway.identity });
+  const chain = new Chain(new Genesis({ ...genesis, roster: { ...genesis.roster, gateways } }));
+  const proveAbsence = async (root) => {
+    const digest = chain.startMarketDigest("tuvalo/bid-root/v1").addUint64(7).addUint64(0).addFixed(root).addFixed(decodeHex(gateway.identity)).addUint64(0);
+    const signed = { round: 7n, bidCount: 0n, root, gateway: decodeHex(gateway.identity), rosterVersion: 0n, signature: await gateway.sign(digest.sum()) };
+    return verifyInclusion(chain, 7, receipt.bid_hash, { root: signed, leaves: [] });
+  };
+  await proveAbsence(createHash("sha256").digest());
+  await assert.rejects(proveAbsence(decodeHex(inclusion.root.root)), /empty tree/);
 });

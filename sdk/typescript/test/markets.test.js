@@ -9,7 +9,7 @@ import { GetRosterChangesRequestSchema, GetRosterChangesResponseSchema } from ".
 import { Genesis } from "../dist/genesis.js";
 import { Client, TraderKey, VerificationError } from "../dist/index.js";
 import { BINARY, runCommand, startDevnet, waitUntil } from "./support/devnet.js";
-import { convertMessage, encodeHex, listMutations, readVectors } from "./support/vectors.js";
+import { convertMessage, decodeHex, encodeHex, listMutations, readVectors } from "./support/vectors.js";
 
 const OPTIONS = { timeoutMs: 120_000 };
 const vectors = readVectors("markets");
@@ -25,7 +25,8 @@ async function createChain(changeCount, market) {
 
 /** Returns a client whose nodes serve only the first `changeCount` roster changes. */
 function createClient(market, changeCount = changes.length) {
-  const fetch = async (_, { body }) => {
+  const fetch = async (url, { body }) => {
+    if (url.endsWith("/LookupBid")) return new Response(new Uint8Array(), { headers: { "content-type": "application/proto" } });
     const served = inclusion.schedule.roster_changes.slice(Number(fromBinary(GetRosterChangesRequestSchema, body).afterVersion), changeCount);
     const answer = toBinary(GetRosterChangesResponseSchema, convertMessage(GetRosterChangesResponseSchema, { changes: served }));
     return new Response(answer, { headers: { "content-type": "application/proto" } });
@@ -66,6 +67,14 @@ test("a client never moves to a later market of the same name", async () => {
   assert.deepEqual(chain.getGateways(), []);
   await assert.rejects(createClient("bonds", changes.length - 1).findRoundAfter(1), /has been retired/);
   await assert.rejects(createClient("Bonds").findRoundAfter(1), /unknown market "Bonds".*default, EUR-USD, bonds/);
+});
+
+test("lookupBid can be the first call in a created market", async () => {
+  const marketDigest = (await createChain(changes.length, "bonds")).startMarketDigest("tuvalo/bid-lookup/v1");
+  const [trader, bidId, signed] = [await TraderKey.fromSeed(new Uint8Array(32)), "00".repeat(16), []];
+  const recordingTrader = { identity: trader.identity, sign: (digest) => signed.push(digest) && trader.sign(digest) };
+  assert.equal((await createClient("bonds").lookupBid(recordingTrader, bidId)).receipt, undefined);
+  assert.deepEqual(signed, [marketDigest.addFixed(decodeHex(trader.identity)).addFixed(decodeHex(bidId), 16).sum()]);
 });
 
 test("a trader bids in a named market of a devnet, and proves its payload to the CLI", async (context) => {

@@ -55,11 +55,11 @@ class Lookup {
       const { answer, error, isRetryable } = await fetchAnswer(path, options);
       if (signal.aborted) return;
       setText(this.message, answer ? this.drawAnswer(answer) : error + (isRetryable ? " Retrying." : ""));
-      this.message.classList.toggle("warning", !answer || answer.state === "absent");
+      this.message.classList.toggle("warning", !answer || answer.state === "absent" || answer.state === "missing");
       if (attemptCount === 0) this.message.closest("section").scrollIntoView({ block: "nearest" });
       const retryAt = performance.now() + RETRY_DELAY_MS;
       if (answer?.state === "pending") await waitForSnapshot(signal, (state) => state.released_round >= answer.round);
-      else if (isRetryable) await waitForSnapshot(signal, () => performance.now() >= retryAt);
+      else if (isRetryable || answer?.state === "missing") await waitForSnapshot(signal, () => performance.now() >= retryAt);
       else return;
     }
   }
@@ -93,9 +93,11 @@ function drawRound(round) {
 function describeVerdict({ bid_id: bidId, round, state, due, anchored, may_be_incomplete: mayBeIncomplete }) {
   const name = `round ${formatCount(round)}`;
   const cause = mayBeIncomplete ? " A recovery of the gateways may have lost it." : "";
+  const mark = mayBeIncomplete ? " The round is marked as incomplete: a recovery of the gateways may have lost other bids." : "";
   return {
-    pending: `The receipt is valid. Bid ${bidId} is stored for ${name}, ${due ? "whose key has not reached this gateway" : "which has not opened yet"}.`,
-    included: `Bid ${bidId} is in ${name}, which is ${anchored ? "anchored" : "not anchored"}.`,
+    missing: `The receipt is valid, but bid ${bidId} is NOT stored for ${name}.${cause} Submit the same bid again before the round closes.`,
+    pending: `The receipt is valid. Bid ${bidId} is stored for ${name}, ${due ? "whose key has not reached this gateway" : "which has not opened yet"}.${mark}`,
+    included: `Bid ${bidId} is in ${name}, which is ${anchored ? "anchored" : "not anchored"}.${mark}`,
     absent: `The receipt is valid, but bid ${bidId} is NOT in ${name}.${cause} Save the evidence with "tuvalo bid check".`,
     expired: `The receipt for bid ${bidId} is valid, but the bids of ${name} were deleted at the end of their retention, so it cannot be searched.`,
   }[state];

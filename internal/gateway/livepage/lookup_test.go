@@ -1,0 +1,24 @@
+package livepage
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+func TestReceiptOfAnUnknownRosterIsWorthARetry(t *testing.T) {
+	g := newTestGateway(t)
+	receipt := proof.Receipt{Round: 7, Epoch: 1}
+	receipt.Sign(g.Gateways[0].Key, g.Chain.ID, 1)
+	body, err := json.Marshal(receipt)
+	require.NoError(t, err)
+	recorder := httptest.NewRecorder()
+	g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/live/receipt", bytes.NewReader(body)))
+	require.Equal(t, http.StatusServiceUnavailable, recorder.Code, recorder.Body.String())
+}
