@@ -15,7 +15,7 @@ import (
 // Invariants:
 //   - No change leaves fewer than a majority of the voters active.
 //   - A working voter is removed only after every desired voter has been promoted.
-//   - A voter that has its data is removed only once a majority of the others holds the history.
+//   - A voter that has its data is removed only once a majority of the others holds the history. So is a learner that is not desired.
 //   - No change lowers the quorum below a majority of the desired voters, and a rebuilt group reaches that quorum
 //     before it accepts commands. A Raft ID that no node has any longer therefore stays a voter if necessary.
 type membershipPlanner struct {
@@ -57,7 +57,10 @@ func (p *membershipPlanner) planLearnerRemoval() *raftpb.ConfChange {
 	for _, member := range p.current.GetMembers() {
 		_, isDesired := findMember(p.desired, getIdentity(member))
 		state := p.states[member.GetRaftId()]
-		if !member.GetIsVoter() && (!isDesired || state.isSuperseded || p.isLost(getIdentity(member))) {
+		if member.GetIsVoter() {
+			continue
+		}
+		if p.isLost(getIdentity(member)) || isDesired && state.isSuperseded || !isDesired && p.isHistoryHeld(listVoterIdentities(p.current, 0)) {
 			return p.newSafeChange(raftpb.ConfChangeRemoveNode, member)
 		}
 	}

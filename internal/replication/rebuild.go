@@ -143,8 +143,14 @@ func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
 	// Raft ignores the addition of a voter that it has.
 	appendChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: metadata.RaftID, Identity: g.config.Self[:]})
 	for _, member := range previous.GetMembers() {
-		if member.GetRaftId() != metadata.RaftID {
+		_, isDesired := findMember(desired, getIdentity(member))
+		switch {
+		case member.GetRaftId() == metadata.RaftID:
+		case isDesired || getIdentity(member) == g.config.Self:
 			appendChange(raftpb.ConfChangeRemoveNode, member)
+		default:
+			// It cannot join again, and may hold the only copy of some history.
+			appendChange(raftpb.ConfChangeAddLearnerNode, member)
 		}
 	}
 	for _, command := range commands {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,4 +190,34 @@ func TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot(t *testing.T)
 			})
 		})
 	}
+}
+
+// scarceHistory is held by a majority only once isHeld is set.
+type scarceHistory struct {
+	noHistory
+	isHeld *atomic.Bool
+}
+
+func (h scarceHistory) IsHeldByMajority([]network.Identity) bool { return h.isHeld.Load() }
+
+func TestRebuildKeepsARemovedVoterThatMayHoldTheOnlyHistory(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		var isHeld atomic.Bool
+		c.configure = func(_ int, config *Config) { config.History = scarceHistory{isHeld: &isHeld} }
+		c.start(0, 1, 2, 3)
+		c.waitHealthy()
+		c.setMembers(listMembers(1, 2, 3))
+		c.checkConverged()
+		c.wipeAndStart(1, 2)
+		c.rebuildFrom(3)
+		c.checkConverged()
+		removed := getTestIdentity(0)
+		c.requireNever("a member that cannot reach the removed one", func() bool {
+			needed, _ := c.getGroup(1).ListPossibleVoters()
+			return !slices.Contains(needed, removed) || !slices.Contains(c.getGroup(1).ListReplicas(), removed) ||
+				c.getGroup(0).CheckMember(getTestIdentity(1)) != nil
+		})
+		isHeld.Store(true)
+		c.WaitUntil("the removal", func() bool { return c.getGroup(1).CheckMember(removed) != nil })
+	})
 }

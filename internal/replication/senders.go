@@ -62,13 +62,15 @@ func (g *Group) ListMembers(ctx context.Context) (members []network.Identity, er
 	return members, err
 }
 
-// ListPossibleVoters returns the nodes that the group may need as voters: those of the stored memberships or, for an
-// empty replica, those that the witness knows. It omits excluded ones. Only with isComplete is every other node no voter.
+// ListPossibleVoters returns the nodes that the group may need for their votes or their history: the members of the stored memberships
+// or, for an empty replica, the voters that the witness knows. It omits excluded ones. Only with isComplete is every other node unneeded.
 func (g *Group) ListPossibleVoters() (voters []network.Identity, isComplete bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	applied, pending := g.memberships[0], g.memberships[1]
-	voters = slices.Concat(listVoterIdentities(applied, 0), listVoterIdentities(pending, 0))
+	for _, member := range slices.Concat(applied.GetMembers(), pending.GetMembers()) {
+		voters = append(voters, getIdentity(member))
+	}
 	isComplete = g.status.CaughtUp && g.status.Leader != network.Identity{}
 	if applied == nil && g.replica != nil {
 		for text := range g.witnessed.get().Synced {

@@ -12,6 +12,9 @@ The runbook's other condition for stopping it, `history_complete` at the success
 stores the list. A removed gateway is retired only after a gateway of the latest roster that is caught up and has a leader omits it. One that the mesh already
 refuses asks the public listeners. A successor's `history_complete` also waits until its predecessor has no vote.
 
+A recovery made the same mistake: it counted a removed voter's copies as surviving, and then dropped that voter from the group. It now keeps it as a learner, and
+a removed learner also stays until a majority of the voters holds the history.
+
 **Designs that were rejected** (on paper).
 
 - Delaying the erasure: a long backfill would stop the DKGs.
@@ -21,4 +24,5 @@ refuses asks the public listeners. A successor's `history_complete` also waits u
 **Cost.** A stolen gateway key can connect for as long as it votes, not only until the erasure. `admin declare-lost` now accepts a removed gateway that runs, and ends that.
 A market that has ever removed a gateway sends one small message a second from each gateway to each peer.
 
-**Tests.** `TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory`, `TestRemovedVoterIsDeclaredLostWhileItRuns`.
+**Tests.** `TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory`, `TestRemovedVoterIsDeclaredLostWhileItRuns`,
+`TestRebuildKeepsARemovedVoterThatMayHoldTheOnlyHistory`.

@@ -122,7 +122,7 @@ const (
 	KindCheckArchived
 )
 
-// KindVoterReport names the removed gateways that still vote. A node that does not know the kind drops it.
+// KindVoterReport names the removed gateways that still vote.
 const KindVoterReport Kind = 107
 
 // KindFindBids looks bid IDs up at another gateway.
@@ -193,7 +193,7 @@ var kindSpecs = [256]kindSpec{
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
 
-	KindVoterReport: {"voter report", Live, gateways, 16 << 10, 3},
+	KindVoterReport: {"voter report", Live, gateways, 16 << 10, 4},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},
