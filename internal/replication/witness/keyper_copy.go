@@ -89,6 +89,7 @@ func (s *Server) mergeKeyperCopy(ctx context.Context, copies map[network.Identit
 	defer s.mutex.Unlock()
 	for market, other := range supported {
 		s.mergeRecord(market, other)
+		s.checkStoredReservations(market, other)
 	}
 	return true
 }

@@ -1,0 +1,46 @@
+package recoverytest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	for name, isRestored := range map[string]bool{"restarted": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRun(t, startCluster(t, 3), "", 1)
+			r.waitForReport()
+			r.backUpDisks()
+			r.waitForReport()
+			survivor := r.gateways[0]
+			survivor.Stop()
+			lost, err := r.submitBid(r.ctx, r.TraderKey, 9000)
+			require.NoError(t, err)
+			r.waitForRoundsOf(copyDuration)
+			for _, gateway := range r.gateways {
+				gateway.Kill()
+			}
+			// A copy at the keypers that is ahead of a node's last write would make its file look old.
+			for _, registry := range r.GetNodes(network.RoleRegistry) {
+				registry.Stop()
+			}
+			r.restartNodes(r.GetNodes(network.RoleGateway, network.RoleRegistry), func(node *devnet.Node) {
+				if node.Role == network.RoleGateway && node != survivor {
+					r.wipeDisk(node)
+				} else if node.Role == network.RoleRegistry && isRestored {
+					r.restoreDisk(node, r.backups[0])
+				}
+			})
+			r.recoverGroup(r.gateways, false)
+			marked := r.checkInvariants().IncompleteRounds
+			require.True(t, marked.Contains(lost.Round), "the marks are %v", marked)
+			require.Equal(t, isRestored, marked.Contains(lost.Round-3000), "the marks are %v", marked)
+		})
+	}
+}
