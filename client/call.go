@@ -218,6 +218,14 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 	}
 }
 
+// limitToHalfOfDeadline shortens an optional wait so that it leaves time for the steps that follow it.
+func limitToHalfOfDeadline(ctx context.Context, wait time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(wait, time.Until(deadline)/2)
+	}
+	return wait
+}
+
 // isExpired reports whether ctx has ended or is about to. A server, which gets
 // the deadline rounded down, can report it before the local timer fires.
 func isExpired(ctx context.Context) bool {

@@ -31,6 +31,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -39,6 +40,9 @@ import (
 type Options struct {
 	// Market is the name or the ID, in hex, of the market that the client uses. Empty selects the default market.
 	Market string
+	// RosterFile is the path of a file from "tuvalo committee export". The client verifies it and starts from its
+	// latest roster, so it is needed once no URL of the genesis reaches a node.
+	RosterFile string
 	// TLS replaces the default TLS configuration, for example to trust a private CA.
 	TLS *tls.Config
 	// Dial replaces the function that opens a TCP connection to a node or a proxy.
@@ -107,13 +111,20 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 	if err := checkOpeners(options.Openers); err != nil {
 		return nil, err
 	}
+	chain := network.NewChain(genesis)
+	if options.RosterFile != "" {
+		var err error
+		if chain, err = descriptor.ExtendChainFromFile(chain, options.RosterFile); err != nil {
+			return nil, err
+		}
+	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.triggers.querying = semaphore.NewWeighted(1)
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)
 	c.keyConnections.requested = make(chan struct{}, 1)
-	c.chain.Store(network.NewChain(genesis).SelectMarket(options.Market))
+	c.chain.Store(chain.SelectMarket(options.Market))
 	c.nodes, c.bulkNodes = newEndpointPool(c.GetChain, options), newEndpointPool(c.GetChain, options)
 	c.distances = newDistanceMeter(c.nodes)
 	if options.ReleaseURL != "" {

@@ -23,10 +23,11 @@ func (c *Client) listScheduleNodes() []*endpoint {
 	chain := c.GetChain()
 	roster := chain.GetLatestRoster()
 	// A market that is newer than the genesis is found through other nodes, of which a firewall may expose only the gateways.
-	if chain.CheckMarket() != nil {
-		return c.nodes.orderGroups([][]network.Member{roster.Gateways, roster.Registries, roster.Keypers})
+	gateways := roster.Gateways
+	if chain.CheckMarket() == nil {
+		gateways = chain.GetGateways()
 	}
-	return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry, network.RoleKeyper)
+	return c.nodes.orderGroups([][]network.Member{gateways, roster.Registries, roster.Keypers, roster.ListAllMembers(network.RoleGateway)})
 }
 
 // resolveMarket binds the client to the ID that its market's name has now. If the name
@@ -35,12 +36,23 @@ func (c *Client) resolveMarket(ctx context.Context) error {
 	if c.GetChain().IsDefaultMarket() {
 		return nil
 	}
-	chain, err := c.UpdateChain(ctx)
+	checkMarket := func() error { return cmp.Or(c.GetChain().CheckMarket(), checkNotRetired(c.GetChain())) }
+	_, err := c.UpdateChain(ctx)
+	if err == nil && checkMarket() != nil {
+		// Only a roster that is known to be current can deny a market.
+		if _, err = c.askForRosters(ctx, nil, true); err != nil && checkMarket() != nil {
+			err = fmt.Errorf("roster version %d lacks it, but may be outdated: %w", c.GetChain().GetLatestRoster().Version, err)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("look up market %.80q: %w", c.options.Market, err)
 	}
+	if err := checkMarket(); err != nil {
+		return err
+	}
+	chain := c.GetChain()
 	c.chain.Store(chain.SelectMarketID(chain.MarketID))
-	return cmp.Or(chain.CheckMarket(), checkNotRetired(chain))
+	return nil
 }
 
 func checkNotRetired(chain *network.Chain) error {
@@ -50,40 +62,49 @@ func checkNotRetired(chain *network.Chain) error {
 	return nil
 }
 
-// UpdateChain fetches and verifies the roster changes beyond GetChain. It asks two
-// nodes, because a removed one can withhold its own removal. The client also does
-// this by itself, periodically and whenever an answer refers to a newer roster.
+// UpdateChain fetches and verifies the roster changes beyond GetChain. It asks two nodes, because a removed one can withhold
+// its own removal. The second must confirm with the registry that it is up to date, and if none can within 2 s, the result may be outdated.
+// The client also follows the roster by itself, periodically and whenever an answer refers to a newer one.
 func (c *Client) UpdateChain(ctx context.Context) (*network.Chain, error) {
-	var answered *endpoint
-	plan := callPlan{refusalCount: scheduleRefusalCount, listNodes: func() []*endpoint {
-		return slices.DeleteFunc(c.listScheduleNodes(), func(node *endpoint) bool { return node == answered })
-	}}
-	fetch := func(ctx context.Context, node *endpoint) (*endpoint, error) {
-		return node, c.fetchRosterChanges(ctx, node)
-	}
-	answered, err := callNodes(ctx, c, plan, fetch)
+	return c.updateChain(ctx, true)
+}
+
+func (c *Client) updateChain(ctx context.Context, requireCurrent bool) (*network.Chain, error) {
+	answered, err := c.askForRosters(ctx, nil, false)
 	if err != nil {
 		return nil, fmt.Errorf("get roster changes: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxHedgeWait)
+	ctx, cancel := context.WithTimeout(ctx, limitToHalfOfDeadline(ctx, maxHedgeWait))
 	defer cancel()
-	_, _ = callNodes(ctx, c, plan, fetch) // The first node may be the only reachable one.
+	_, _ = c.askForRosters(ctx, answered, requireCurrent) // The first node may be the only reachable one.
 	return c.GetChain(), nil
 }
 
+// askForRosters fetches the roster changes from any node but excluded, and returns that node.
+func (c *Client) askForRosters(ctx context.Context, excluded *endpoint, requireCurrent bool) (*endpoint, error) {
+	plan := callPlan{refusalCount: scheduleRefusalCount, listNodes: func() []*endpoint {
+		return slices.DeleteFunc(c.listScheduleNodes(), func(node *endpoint) bool { return node == excluded })
+	}}
+	return callNodes(ctx, c, plan, func(ctx context.Context, node *endpoint) (*endpoint, error) {
+		return node, c.fetchRosterChanges(ctx, node, requireCurrent)
+	})
+}
+
+// followRosters requires no confirmation, for which every client would ask every node throughout an outage of the registry.
 func (c *Client) followRosters(ctx context.Context) {
 	for {
-		_, _ = c.UpdateChain(ctx) // The next poll retries; calls report their own errors.
+		_, _ = c.updateChain(ctx, false) // The next poll retries; calls report their own errors.
 		if !wakeup.Sleep(ctx, rosterPollInterval) {
 			return
 		}
 	}
 }
 
-func (c *Client) fetchRosterChanges(ctx context.Context, node *endpoint) error {
+func (c *Client) fetchRosterChanges(ctx context.Context, node *endpoint, requireCurrent bool) error {
 	for {
 		chain := c.GetChain()
-		response, err := node.schedule.GetRosterChanges(ctx, connect.NewRequest(&tuvalov1.GetRosterChangesRequest{AfterVersion: chain.GetLatestRoster().Version}))
+		request := &tuvalov1.GetRosterChangesRequest{AfterVersion: chain.GetLatestRoster().Version, RequireCurrent: requireCurrent}
+		response, err := node.schedule.GetRosterChanges(ctx, connect.NewRequest(request))
 		if err != nil || len(response.Msg.GetChanges()) == 0 {
 			return err
 		}
@@ -127,7 +148,7 @@ func (c *Client) verifyGatewayAnswer(ctx context.Context, node *endpoint, signer
 func (c *Client) verifyAnswer(ctx context.Context, node *endpoint, verify func(*network.Chain) error) error {
 	err := verify(c.GetChain())
 	if errors.Is(err, network.ErrUnknownRoster) {
-		if err := c.fetchRosterChanges(ctx, node); err != nil {
+		if err := c.fetchRosterChanges(ctx, node, false); err != nil {
 			return err
 		}
 		err = verify(c.GetChain())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -39,6 +40,12 @@ func (c *Client) GetScheduleEntry(ctx context.Context, round network.Round) (*ne
 	if err != nil {
 		return nil, err
 	}
+	if round <= progress.LastScheduledRound {
+		// The refusals were outdated, so only those of all nodes end the call now.
+		if entry, err := c.askForScheduleEntry(ctx, round, math.MaxInt); connect.CodeOf(err) != connect.CodeOutOfRange {
+			return entry, err
+		}
+	}
 	retryAt := c.genesis.EstimateSchedulingTime(round, progress.LastScheduledRound, progress.TriggeredRound)
 	return nil, &RefusalError{
 		Reason: ErrUnscheduled,
@@ -66,6 +73,11 @@ func (c *Client) waitScheduleEntry(ctx context.Context, round network.Round) (*n
 
 // fetchScheduleEntry fails with the code OutOfRange for a round beyond the schedule.
 func (c *Client) fetchScheduleEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
+	return c.askForScheduleEntry(ctx, round, scheduleRefusalCount)
+}
+
+// askForScheduleEntry is fetchScheduleEntry with the refusalCount of a callPlan.
+func (c *Client) askForScheduleEntry(ctx context.Context, round network.Round, refusalCount int) (*network.ScheduleEntry, error) {
 	if entry := c.schedule.FindEntry(round); entry != nil {
 		return entry, nil
 	}
@@ -81,7 +93,7 @@ func (c *Client) fetchScheduleEntry(ctx context.Context, round network.Round) (*
 	if entry := c.schedule.FindEntry(round); entry != nil {
 		return entry, nil
 	}
-	entry, err := callNodes(ctx, c, callPlan{listNodes: c.listScheduleNodes, refusalCount: scheduleRefusalCount},
+	entry, err := callNodes(ctx, c, callPlan{listNodes: c.listScheduleNodes, refusalCount: refusalCount},
 		func(ctx context.Context, node *endpoint) (*network.ScheduleEntry, error) {
 			return c.fetchAssignment(ctx, node, round)
 		})

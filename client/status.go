@@ -92,11 +92,7 @@ const maxCutoffWait = 5 * time.Second
 
 // GetProgress returns the network's current trigger and schedule horizon.
 func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
-	cutoffWait := maxCutoffWait
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		cutoffWait = min(cutoffWait, time.Until(deadline)/2)
-	}
-	return c.fetchProgress(ctx, cutoffWait)
+	return c.fetchProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait))
 }
 
 // fetchProgress asks registry nodes only once a gateway has answered, all gateways have failed, or cutoffWait has passed.

@@ -120,7 +120,7 @@ func newCommitteeStatusCommand() *cobra.Command {
 
 func newCommitteeExportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "export", Short: "Write every roster change, for a node's roster_file", Args: cobra.NoArgs,
+		Use: "export", Short: "Write every roster change, for a node's roster_file or a client's --rosters", Args: cobra.NoArgs,
 		Long: "A node with an empty data directory knows only the members of the genesis. With this file it also finds their successors.",
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")

@@ -161,7 +161,8 @@ func (s *session) listRevocationMarkets(revoked client.Grant) ([]network.Market,
 
 func (s *session) revokeInMarket(market network.Market, id client.CredentialID) error {
 	marketID := market.ComputeID(s.genesis.ComputeID())
-	connection, err := client.Connect(s.ctx, s.genesis, client.Options{Market: marketID.String()})
+	rosterPath, _ := s.command.Flags().GetString("rosters")
+	connection, err := client.Connect(s.ctx, s.genesis, client.Options{Market: marketID.String(), RosterFile: rosterPath})
 	if err != nil {
 		return err
 	}

@@ -97,6 +97,8 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	var options client.Options
 	var timeout time.Duration
 	networkPath := addNetworkFlag(command)
+	command.Flags().StringVar(&options.RosterFile, "rosters", "",
+		"start from the nodes in this `FILE` of \"committee export\", if those of the network file are gone")
 	if !flags.spansMarkets {
 		addMarketFlag(command, &options.Market)
 	}

@@ -611,10 +611,12 @@ func (x *DkgStatus) GetEndorsementCount() uint32 {
 }
 
 type GetRosterChangesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AfterVersion  uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AfterVersion uint64                 `protobuf:"varint,1,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
+	// Fail with UNAVAILABLE instead of returning an empty list that no registry majority has confirmed.
+	RequireCurrent bool `protobuf:"varint,2,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetRosterChangesRequest) Reset() {
@@ -652,6 +654,13 @@ func (x *GetRosterChangesRequest) GetAfterVersion() uint64 {
 		return x.AfterVersion
 	}
 	return 0
+}
+
+func (x *GetRosterChangesRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 type GetRosterChangesResponse struct {
@@ -1076,9 +1085,10 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12#\n" +
 	"\rdealing_count\x18\x03 \x01(\rR\fdealingCount\x12'\n" +
 	"\x0fcomplaint_count\x18\x04 \x01(\rR\x0ecomplaintCount\x12+\n" +
-	"\x11endorsement_count\x18\x05 \x01(\rR\x10endorsementCount\">\n" +
+	"\x11endorsement_count\x18\x05 \x01(\rR\x10endorsementCount\"g\n" +
 	"\x17GetRosterChangesRequest\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"M\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\x12'\n" +
+	"\x0frequire_current\x18\x02 \x01(\bR\x0erequireCurrent\"M\n" +
 	"\x18GetRosterChangesResponse\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\achanges\",\n" +
 	"\x14GetAssignmentRequest\x12\x14\n" +

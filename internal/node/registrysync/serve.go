@@ -3,6 +3,7 @@ package registrysync
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// lookupTimeout bounds a client's wait for an entry that the node has to fetch.
+// lookupTimeout bounds a client's wait for an entry that the node has to fetch, or for the registry's confirmation.
 const lookupTimeout = 2 * time.Second
 
 func encodeChangesAfter(chain *network.Chain, version uint64) []*tuvalov1.RosterChange {
@@ -86,12 +87,19 @@ func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
 type scheduleService struct{ follower *Follower }
 
 func (s scheduleService) GetRosterChanges(
-	_ context.Context,
+	ctx context.Context,
 	request *connect.Request[tuvalov1.GetRosterChangesRequest],
 ) (*connect.Response[tuvalov1.GetRosterChangesResponse], error) {
-	return connect.NewResponse(
-		&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), request.Msg.GetAfterVersion())},
-	), nil
+	version := request.Msg.GetAfterVersion()
+	if request.Msg.GetRequireCurrent() && s.follower.GetChain().GetLatestRoster().Version <= version {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		// A registry node's answer counts only if it knows no later roster than this node.
+		if _, err := s.follower.Probe(ctx); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the roster is current: %w", err))
+		}
+	}
+	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), version)}), nil
 }
 
 func (s scheduleService) GetAssignment(
@@ -104,6 +112,12 @@ func (s scheduleService) GetAssignment(
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
+	// The schedule of a node that is cut off or retired ends early.
+	if _, last := s.follower.GetScheduledRange(); round > last {
+		if err := s.follower.SyncSchedule(ctx); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the schedule ends at round %d: %w", last, err))
+		}
+	}
 	entry, err := s.follower.FetchEntry(ctx, round)
 	switch {
 	case errors.Is(err, ErrBeyondSchedule):

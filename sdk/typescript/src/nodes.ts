@@ -35,6 +35,8 @@ const REFUSAL_CODES = new Set([
 ]);
 
 export const ALL_ROLES: Role[] = ["gateways", "registries", "keypers"];
+/** Stands for all roles, followed by the gateways of the other markets. */
+const ROSTER_ROLES = [...ALL_ROLES];
 export const RELEASE_ROLES: Role[] = ["gateways", "keypers"];
 
 export interface Endpoint {
@@ -139,6 +141,8 @@ export class NodePool {
       const gateways = this.chain.getGateways();
       return [gateways.length > 0 || roles.length === 1 ? gateways : roster.gateways];
     });
+    // Every node serves the rosters, and another market's gateway may be the last founder.
+    if (roles === ROSTER_ROLES) groups.push([roster, ...roster.markets].flatMap(({ gateways }) => gateways));
     const endpoints = groups.flatMap((members) => members.map((member) => this.getEndpoint(member)).toSorted((a, b) => a.rank - b.rank));
     return [...new Set(endpoints)].toSorted((a, b) => a.lastFailure - b.lastFailure);
   }
@@ -240,8 +244,8 @@ export class NodePool {
       .finally(() => (this.#nextRefreshMs = performance.now() + ROSTER_REFRESH_INTERVAL_MS));
   }
 
-  #updateRoster(scope: Scope, excluded?: Endpoint[]): Promise<Endpoint> {
-    return this.call(scope, { roles: ALL_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal).then(() => endpoint));
+  #updateRoster(scope: Scope, excluded?: Endpoint[], requireCurrent = false): Promise<Endpoint> {
+    return this.call(scope, { roles: ROSTER_ROLES, excluded }, (endpoint, signal) => this.#fetchRosterChanges(endpoint, signal, requireCurrent).then(() => endpoint));
   }
 
   /** Looks up a named market once, and throws if the network lacks it or has retired it. */
@@ -254,23 +258,25 @@ export class NodePool {
 
   /** Asks two nodes, because one that lags or was removed may know only a former market of that name. */
   async #lookUpMarket(scope: Scope): Promise<void> {
-    await this.#updateRosterFromOthers(await this.#updateRoster(scope), scope.signal);
+    await this.#updateRosterFromOthers(await this.#updateRoster(scope), scope.signal, true);
     scope.signal.throwIfAborted();
+    // Only a roster that a node has confirmed with the registry can deny a market.
+    if (this.chain.getGateways().length === 0) await this.#updateRoster(scope, [], true);
     this.chain.pinMarket();
     this.#isMarketResolved = true;
   }
 
-  async #updateRosterFromOthers(answering: Endpoint, signal: AbortSignal): Promise<void> {
+  async #updateRosterFromOthers(answering: Endpoint, signal: AbortSignal, requireCurrent = false): Promise<void> {
     await new Scope(signal)
       .setTimeout(SIGNER_CHECK_TIMEOUT_MS)
-      .run((scope) => this.#updateRoster(scope, [answering]))
+      .run((scope) => this.#updateRoster(scope, [answering], requireCurrent))
       .catch(() => {}); // The answering node may be the only reachable one.
   }
 
-  async #fetchRosterChanges(endpoint: Endpoint, signal: AbortSignal): Promise<void> {
+  async #fetchRosterChanges(endpoint: Endpoint, signal: AbortSignal, requireCurrent = false): Promise<void> {
     for (;;) {
       const { version } = this.chain.getLatestRoster();
-      const { changes } = await endpoint.schedule.getRosterChanges({ afterVersion: version }, { signal });
+      const { changes } = await endpoint.schedule.getRosterChanges({ afterVersion: version, requireCurrent }, { signal });
       if (changes.length === 0) return;
       for (const [offset, change] of changes.entries()) await this.chain.extend(Number(version) + offset, change);
     }

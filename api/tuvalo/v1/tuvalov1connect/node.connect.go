@@ -129,8 +129,8 @@ func (UnimplementedNodeServiceHandler) GetStatus(context.Context, *connect.Reque
 // ScheduleServiceClient is a client for the tuvalo.v1.ScheduleService service.
 type ScheduleServiceClient interface {
 	GetRosterChanges(context.Context, *connect.Request[v1.GetRosterChangesRequest]) (*connect.Response[v1.GetRosterChangesResponse], error)
-	// Fails with OUT_OF_RANGE for a round beyond the node's schedule and with
-	// NOT_FOUND for a round before the first assignment.
+	// Fails with OUT_OF_RANGE for a round beyond the schedule, once a registry majority
+	// has confirmed that, and with NOT_FOUND for a round before the first assignment.
 	GetAssignment(context.Context, *connect.Request[v1.GetAssignmentRequest]) (*connect.Response[v1.GetAssignmentResponse], error)
 }
 
@@ -181,8 +181,8 @@ func (c *scheduleServiceClient) GetAssignment(ctx context.Context, req *connect.
 // ScheduleServiceHandler is an implementation of the tuvalo.v1.ScheduleService service.
 type ScheduleServiceHandler interface {
 	GetRosterChanges(context.Context, *connect.Request[v1.GetRosterChangesRequest]) (*connect.Response[v1.GetRosterChangesResponse], error)
-	// Fails with OUT_OF_RANGE for a round beyond the node's schedule and with
-	// NOT_FOUND for a round before the first assignment.
+	// Fails with OUT_OF_RANGE for a round beyond the schedule, once a registry majority
+	// has confirmed that, and with NOT_FOUND for a round before the first assignment.
 	GetAssignment(context.Context, *connect.Request[v1.GetAssignmentRequest]) (*connect.Response[v1.GetAssignmentResponse], error)
 }
 
