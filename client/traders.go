@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,7 +40,7 @@ func (e *Exchange) EnrollTradersAndReport(ctx context.Context, traders ...Trader
 	// A gateway would refuse only the chunk that has the identity, after the earlier ones have taken effect.
 	for _, trader := range traders {
 		if err := trader.Identity.Validate(); err != nil {
-			return nil, fmt.Errorf("enrol traders: %w", err)
+			return nil, fmt.Errorf("enrol traders: %w", connect.NewError(connect.CodeInvalidArgument, err))
 		}
 	}
 	return changeTraders("enrol", traders, func(chunk []Trader, guard *tuvalov1.ChangeGuard) (*tuvalov1.ChangeResult, error) {

@@ -199,6 +199,8 @@ func TestBadRequestsAndExpiredRoundsGetSpecificCodes(t *testing.T) {
 		&tuvalov1.LookupBidRequest{Trader: sealed.Trader[:], BidId: sealed.ID[:], Signature: make([]byte, 64)}))
 	requireCode("short hash", connect.CodeInvalidArgument)(callUntilAvailable(n, bids.GetInclusion, &tuvalov1.GetInclusionRequest{Round: 1, BidHash: []byte{1}}))
 	requireCode("small-order trader", connect.CodeInvalidArgument)(nil, n.exchange.EnrollTraders(n.ctx, client.Trader{}))
+	smallOrder := &tuvalov1.EnrollTradersRequest{Traders: []*tuvalov1.Trader{{Identity: make([]byte, 32)}}}
+	requireCode("small-order trader at the gateway", connect.CodeInvalidArgument)(exchange.EnrollTraders(n.ctx, newTokenRequest(token, smallOrder)))
 	requireCode("too many bids", connect.CodeInvalidArgument)(callUntilAvailable(n, bids.SubmitBids, &tuvalov1.SubmitBidsRequest{Bids: make([][]byte, 1025)}))
 	for _, round := range []network.Round{0, 1 << 63, 1<<64 - 1} {
 		requireCode("extreme round", connect.CodeInvalidArgument)(n.openRound(member, round, token))
