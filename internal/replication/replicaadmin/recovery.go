@@ -71,7 +71,7 @@ func RegisterRecovery(
 	runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, rebuilder Rebuilder, client *witness.Client,
 ) {
 	s := &recoveryService{foundingGuard: newFoundingGuard(runtime, follower, group), rebuilder: rebuilder, witness: client}
-	runtime.Admin.Handle(tuvalov1connect.NewRecoveryServiceHandler(s, node.HandlerOptions))
+	runtime.Admin.Handle(tuvalov1connect.NewRecoveryServiceHandler(s, node.HandlerOptions, runtime.RequireNodeKey()))
 	runtime.Go("loss monitor", s.monitorLoss)
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		if loss := s.loss.Load(); loss != nil {

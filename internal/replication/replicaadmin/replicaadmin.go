@@ -30,7 +30,7 @@ func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role
 // Register keeps the group's members equal to the latest roster's, serves
 // ReplicaAdminService on the admin listener and fills the node's Raft status.
 func Register(runtime *node.Runtime, source *registrysync.Follower, group *replication.Group) {
-	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions))
+	runtime.Admin.Handle(tuvalov1connect.NewReplicaAdminServiceHandler(&service{runtime, source, group}, node.HandlerOptions, runtime.RequireNodeKey()))
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		replica := group.GetStatus()
 		if _, roster := findLastListing(source.GetChain(), runtime.Role, runtime.Self); roster != nil && !isInLatestRoster(runtime, source) {

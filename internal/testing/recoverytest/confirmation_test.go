@@ -116,7 +116,7 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	require.NoError(t, os.Truncate(copies[0], 1))
 	r.restartNodes([]*devnet.Node{survivor, registries[3], registries[4]}, keepDisk)
 	r.restartNodes(r.gateways[1:], r.wipeDisk)
-	service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, survivor.AdminURL)
+	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), survivor.AdminURL)
 	wait.Until(t, wait.NewCheck("the refusal", func() bool {
 		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
 		require.Error(t, err)
