@@ -89,7 +89,9 @@ func (l *Log) proposeUndecided(ctx context.Context, submissions []*Submission, v
 	// The wait for a leader can outlast a recovery.
 	result, err := l.group.Propose(replication.WithProposalCheck(ctx, func(context.Context) error {
 		loadCount := l.GetLoadCount()
-		isStale := func(submission *Submission) bool { return submission.absence.sequence > 0 && submission.absence.loadCount != loadCount }
+		isStale := func(submission *Submission) bool {
+			return submission.absence.sequence > 0 && submission.absence.loadCount != loadCount
+		}
 		if slices.ContainsFunc(proposed, isStale) {
 			return ErrStateReplaced
 		}

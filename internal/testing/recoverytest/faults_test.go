@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,7 +110,7 @@ func (r *run) startOperators(nodes []*devnet.Node, ignoreUnreachable bool) (stop
 	var operators sync.WaitGroup
 	ctx, cancel := context.WithCancel(r.ctx)
 	for _, node := range nodes {
-		service := tuvalov1connect.NewRecoveryServiceClient(http.DefaultClient, node.AdminURL)
+		service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), node.AdminURL)
 		random := r.splitRandom()
 		operators.Go(func() {
 			for wakeup.Sleep(ctx, time.Duration(random.Int64N(int64(time.Second)))) {
