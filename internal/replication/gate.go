@@ -108,6 +108,10 @@ func (q *gateQueue) getOldestAge(now time.Time) time.Duration {
 func (q *gateQueue) releaseProposals(now time.Time, drainTime time.Duration, minBytes int) (released []*request) {
 	latency := max(q.sampleLatency, q.getOldestAge(now), drainTime/maxGateGrowth)
 	maxBytes := max(int(float64(q.sampleBytes)*float64(drainTime)/float64(latency)), minBytes)
+	if latency < drainTime {
+		// A factor near 1 would add less than one command, and the limit would never grow.
+		maxBytes = max(maxBytes, q.sampleBytes+minBytes/2)
+	}
 	for byteCount := q.uncommittedBytes; len(q.held) > 0; q.held = q.held[1:] {
 		next := q.held[0]
 		if byteCount > 0 && byteCount+len(next.command) > maxBytes {

@@ -93,7 +93,7 @@ func TestCommandsBypassASlowLeader(t *testing.T) {
 		<-time.After(8 * time.Second)
 		committedCount.Store(0)
 		<-time.After(200 * loadInterval)
-		require.Greater(c.t, committedCount.Load(), int64(120), "the followers offer 160 commands, and the leader's links carry 20")
+		require.Greater(c.t, committedCount.Load(), int64(150), "the followers offer 160 commands, and the leader's links carry 20")
 		require.Equal(c.t, term, c.getStatus(leader).Term)
 	})
 }
