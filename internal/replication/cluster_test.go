@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -26,8 +27,8 @@ import (
 
 var testLimits = limits{
 	segmentSize: 4 << 10, retainedBytes: 16 << 10, retainedEntries: 40, snapshotChunkSize: 1 << 10,
-	// Half of the commands of tryPropose are relayed.
-	minRelayedSize: 200, minUncommittedBytes: 200,
+	// Half of the commands of tryPropose are relayed. The two sizes have the ratio of defaultLimits.
+	minRelayedSize: 200, minUncommittedBytes: 400,
 }
 
 type testNode struct {
@@ -207,13 +208,17 @@ func (c *cluster) kill(indexes ...int) {
 	c.t.Helper()
 	indexes = slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return c.getGroup(index) == nil })
 	disks := map[int]*faultfs.CrashFS{}
+	// A replica stops before its power is cut, so that it acknowledges nothing afterwards. It must not flush meanwhile.
+	powerCut := make(chan struct{})
 	for _, index := range indexes {
+		c.nodes[index].disk.SetHook(func(errorfs.Op) error { <-powerCut; return nil })
 		c.nodes[index].mesh.disconnect()
 		c.nodes[index].group.Load().getReplica().stopIfRunning()
 	}
 	for _, index := range indexes {
 		disks[index] = c.nodes[index].disk.LosePower()
 	}
+	close(powerCut)
 	for _, index := range indexes {
 		if err := c.shutDown(index); err != nil && !errors.Is(err, errKilled) {
 			c.t.Errorf("node %d stopped with: %v", index, err)

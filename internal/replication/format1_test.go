@@ -201,15 +201,7 @@ func TestReplicasThatStopAtDifferentIndexesCompleteEachOther(t *testing.T) {
 				c.flushStates(1)
 				expectedHash := c.commitRecords(commands[1]...)
 				c.flushStates(2)
-				// A stopping replica may flush its state before kill cuts the power, which would equalize the indexes.
-				var disks [3]*faultfs.CrashFS
-				for index := range disks {
-					disks[index] = c.nodes[index].disk.LosePower()
-				}
 				c.kill(0, 1, 2)
-				for index, disk := range disks {
-					c.nodes[index].disk = disk
-				}
 				appliedIndexes := map[uint64]bool{}
 				c.beforeRun = func(_ int, group *Group) { appliedIndexes[group.store.readApplied().GetIndex()] = true }
 				for index, text := range []string{"<old 11>", "<old 19>", "<old 28>"} {

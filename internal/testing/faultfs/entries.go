@@ -6,21 +6,33 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const changePrefix = "change-"
 
+// writebackInterval is the age at which any fsync of a directory commits a change, so that the journal stays bounded.
+const writebackInterval = 30 * time.Second
+
 // entryChange is the undo record of one change of a directory: a creation of To
 // if From is empty, and otherwise a rename. A removal is a rename into the journal.
 //
-// Changes become durable in order, as in a journaling file system: an fsync of
-// any directory commits all earlier ones. An fsync of a file commits none.
+// An fsync of a directory commits the changes of its own entries, and the earlier
+// changes of those names and below them, which could no longer be undone. An fsync
+// of a file commits none.
 type entryChange struct {
 	From, To string
 	// Replaced is a hard link to the file that the rename overwrote, if any.
 	Replaced string
+}
+
+type unsyncedChange struct {
+	entryChange
+	sequence uint64
+	madeAt   time.Time
 }
 
 func getChangePath(journalPath string, sequence uint64) string {
@@ -49,6 +61,7 @@ func (f *FS) recordChange(change entryChange, perform func() error) (err error) 
 	if err := os.WriteFile(changePath, encoded, 0o600); err != nil {
 		return err
 	}
+	f.unsynced = append(f.unsynced, unsyncedChange{change, f.nextSequence - 1, time.Now()})
 	return perform()
 }
 
@@ -92,18 +105,46 @@ func (c entryChange) undo() error {
 	return os.Rename(c.Replaced, c.To)
 }
 
-// commitChanges drops the undo records below end.
-func (f *FS) commitChanges(end uint64) error {
+// commitChanges drops the undo records below end that an fsync of directory makes durable.
+func (f *FS) commitChanges(directory string, end uint64) error {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return err
+	}
 	f.mutex.Lock()
-	start := f.oldestUnsynced
-	var err error
-	for ; f.oldestUnsynced < end && err == nil; f.oldestUnsynced++ {
-		err = os.Remove(getChangePath(f.journalPath, f.oldestUnsynced))
+	var committed []uint64
+	var remaining []unsyncedChange
+	// committedPaths holds the names that later committed changes have touched.
+	committedPaths := map[string]bool{}
+	isCovered := func(path string) bool {
+		if filepath.Dir(path) == directory {
+			return true
+		}
+		for ; filepath.IsAbs(path) && path != filepath.Dir(path); path = filepath.Dir(path) {
+			if committedPaths[path] {
+				return true
+			}
+		}
+		return false
+	}
+	for _, change := range slices.Backward(f.unsynced) {
+		if change.sequence >= end || time.Since(change.madeAt) < writebackInterval && !isCovered(change.From) && !isCovered(change.To) {
+			remaining = append(remaining, change)
+			continue
+		}
+		committedPaths[change.From], committedPaths[change.To] = true, true
+		committed = append(committed, change.sequence)
+	}
+	slices.Reverse(remaining)
+	f.unsynced = remaining
+	// Oldest first, so that the death of the process leaves no record whose successor is gone.
+	for _, sequence := range slices.Backward(committed) {
+		err = errors.Join(err, os.Remove(getChangePath(f.journalPath, sequence)))
 	}
 	f.mutex.Unlock()
 	// Deleting a large file is slow, so it is done outside the lock.
-	for sequence := start; sequence < end && err == nil; sequence++ {
-		err = os.RemoveAll(getBackupPath(f.journalPath, sequence))
+	for _, sequence := range committed {
+		err = errors.Join(err, os.RemoveAll(getBackupPath(f.journalPath, sequence)))
 	}
 	return errors.Join(err, f.releaseDeletedInodes())
 }
@@ -121,7 +162,7 @@ func (d *journaledDirectory) Sync() error {
 	if err := d.fileSystem.runSync(d.path, d.File.Sync); err != nil {
 		return err
 	}
-	return d.fileSystem.commitChanges(end)
+	return d.fileSystem.commitChanges(d.path, end)
 }
 
 func (d *journaledDirectory) SyncData() error { return d.Sync() }

@@ -31,9 +31,9 @@ type FS struct {
 	// mutex orders the changes of directories and guards the fields below.
 	mutex        sync.Mutex
 	nextSequence uint64
-	// oldestUnsynced is the sequence number of the oldest journaled change.
-	oldestUnsynced uint64
-	inodes         map[uint64]*inodeJournal
+	// unsynced holds the journaled changes, oldest first.
+	unsynced []unsyncedChange
+	inodes   map[uint64]*inodeJournal
 }
 
 // getJournalPath returns the undo journal of a data directory. It is a sibling

@@ -80,6 +80,7 @@ func TestPowerLossRestoresSyncedState(t *testing.T) {
 	for _, name := range []string{"overwritten", "replaced", "removed", "recreated", "reused", "nested/deep/file"} {
 		writeAt(t, fileSystem, join(name), 0, []byte("synced "+name), true)
 	}
+	syncDirectory(t, fileSystem, join("nested/deep"))
 	syncDirectory(t, fileSystem, directory)
 	expected := readTree(t, directory)
 
@@ -109,6 +110,25 @@ func TestPowerLossRestoresSyncedState(t *testing.T) {
 	if _, err := ApplyPowerLoss(directory, 1); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("ApplyPowerLoss without a journal: %v", err)
 	}
+}
+
+func TestDirectorySyncCommitsOnlyItsOwnEntries(t *testing.T) {
+	fileSystem, directory := newTestFS(t)
+	join := func(name string) string { return filepath.Join(directory, name) }
+	require.NoError(t, errors.Join(fileSystem.MkdirAll(join("synced"), 0o700), fileSystem.MkdirAll(join("other"), 0o700)))
+	syncDirectory(t, fileSystem, directory)
+	for _, name := range []string{"other/file", "other/temporary", "synced/file"} {
+		writeAt(t, fileSystem, join(name), 0, []byte("data"), true)
+	}
+	require.NoError(t, fileSystem.Rename(join("other/temporary"), join("synced/renamed")))
+	syncDirectory(t, fileSystem, join("synced"))
+	syncDirectory(t, fileSystem, directory)
+
+	_, err := applyJournal(getJournalPath(directory), 0, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{
+		directory: "", join("other"): "", join("synced"): "", join("synced/file"): "data", join("synced/renamed"): "data",
+	}, readTree(t, directory))
 }
 
 func TestPowerLossKeepsWholeSectors(t *testing.T) {
