@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -35,7 +36,36 @@ func (r *replica) checkLeaderTimeout() {
 		r.log.Warn("leader is not responding", "silence", silence, "is_disconnected", !isConnected)
 		r.placement.RecordLeaderFailure()
 		r.forgetLeader()
+	} else if r.hasLossyLinks(r.leaderID) {
+		r.log.Warn("the leader's links to a majority lose packets")
+		r.forgetLeader()
 	}
+}
+
+// recordLateness runs on every tick.
+func (r *replica) recordLateness() {
+	samples := map[uint64]time.Duration{}
+	for p := range r.peers.All() {
+		if isVoter(r.membership, p.Status.GetRaftId()) {
+			samples[p.Status.GetRaftId()] = max(0, p.GetSilence()-statusInterval-tickInterval)
+		}
+	}
+	r.election.RecordLateness(samples)
+}
+
+// hasLossyLinks reports whether a majority of the voters has lossy links to raftID, and could elect one of its own.
+func (r *replica) hasLossyLinks(raftID uint64) bool {
+	reporterCount := 0
+	if slices.Contains(r.election.ListLossyPeers(), raftID) && r.canCampaign() {
+		reporterCount++
+	}
+	for p := range r.peers.All() {
+		if slices.Contains(p.Status.GetLossyRaftIds(), raftID) && p.Status.GetCanCampaign() && r.peers.IsLive(p) &&
+			isVoter(r.membership, p.Status.GetRaftId()) {
+			reporterCount++
+		}
+	}
+	return reporterCount > 0 && reporterCount > len(listVoters(r.membership))/2
 }
 
 // handleLeaderStepDown forgets a leader whose status shows that it has restarted or stepped down.
@@ -114,7 +144,7 @@ func (r *replica) tryCampaign() {
 		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) && p.Status.GetIsAdmitted() {
 			view.Voters = append(view.Voters, election.Voter{
 				RaftID: voter.GetRaftId(), Last: p.GetLast(),
-				HasLeader: p.Status.GetLeaderId() != raft.None, CanCampaign: p.Status.GetCanCampaign(),
+				HasLeader: p.Status.GetLeaderId() != raft.None, CanCampaign: p.Status.GetCanCampaign() && !r.hasLossyLinks(voter.GetRaftId()),
 			})
 		}
 	}

@@ -69,7 +69,8 @@ func (r *replica) getProgress() map[uint64]tracker.Progress {
 
 // isEligibleSuccessor reports whether p, which may be nil, can lead and will remain a voter.
 func (r *replica) isEligibleSuccessor(p *peertable.Peer) bool {
-	if !r.peers.IsLive(p) || !p.Status.GetCanCampaign() || !isVoter(r.membership, p.Status.GetRaftId()) {
+	if !r.peers.IsLive(p) || !p.Status.GetCanCampaign() || !isVoter(r.membership, p.Status.GetRaftId()) ||
+		r.hasLossyLinks(p.Status.GetRaftId()) {
 		return false
 	}
 	desired, _ := r.group.getDesiredMembers()

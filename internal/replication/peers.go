@@ -32,6 +32,7 @@ type statusSchedule struct {
 // statusSummary holds the values whose change is sent at once.
 type statusSummary struct {
 	term, durableTerm, leaderID, fenceTerm, membershipVersion uint64
+	lossyPeerCount                                            int
 	isAdmitted, isVerified, isLeaderReady, isCaughtUp         bool
 }
 
@@ -107,7 +108,7 @@ func (r *replica) sendStatuses() {
 	if r.isReplaying() {
 		return
 	}
-	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
+	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), len(r.election.ListLossyPeers()), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
 	if !r.isBroadcastDue && summary == r.lastSummary {
 		for p := range r.peers.All() {
 			if p.IsReplyDue() {
@@ -166,6 +167,7 @@ func (r *replica) sendStatus(to network.Identity) {
 		LeaderLatency:     int64(estimate.Latency),
 		ReachableRate:     estimate.ReachableRate,
 		Delay:             int64(r.election.GetDelay()),
+		LossyRaftIds:      r.election.ListLossyPeers(),
 		IsDiskStalled:     r.isDiskStalled(),
 		IsCheckingState:   !r.group.repairer.isStateChecked.Load(),
 		MaxFormat:         r.group.config.MaxFormat,

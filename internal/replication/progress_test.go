@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -59,8 +60,10 @@ func runSlowCluster(t *testing.T, test func(c *slowCluster)) {
 		defer stopFaults()
 		proposals.Go(func() {
 			for ctx.Err() == nil {
-				proposals.Go(func() { _, _, _ = c.tryPropose(c.listOthers(c.leader)[0]) }) // A fault may fail it.
-				<-time.After(100 * time.Millisecond)
+				for _, proposer := range []int{c.leader, c.listOthers(c.leader)[0]} {
+					proposals.Go(func() { _, _, _ = c.tryPropose(proposer) }) // A fault may fail it.
+					<-time.After(50 * time.Millisecond)
+				}
 			}
 		})
 		test(c)
@@ -179,9 +182,51 @@ func TestVoterWithAHungDiskDoesNotKeepRestartedOnesFromElecting(t *testing.T) {
 	}
 }
 
+func isRaftMessage(kind transport.Kind, payload []byte, types ...raftpb.MessageType) bool {
+	message := &raftpb.Message{}
+	return kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil && slices.Contains(types, message.GetType())
+}
+
 func dropAppendResponses(_, _ int, kind transport.Kind, payload []byte) verdict {
-	if message := (&raftpb.Message{}); kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil && message.GetType() == raftpb.MsgAppResp {
+	if isRaftMessage(kind, payload, raftpb.MsgAppResp) {
 		return dropMessage
 	}
 	return deliverMessage
+}
+
+// startPacketLoss makes the selected links deliver in bursts, as TCP does between its retransmissions. Heartbeats
+// are exempt, which stands for followers that have raised their timeouts.
+func (c *slowCluster) startPacketLoss(isLossy func(from, to int) bool) (stopLoss func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var bursts sync.WaitGroup
+	bursts.Go(func() {
+		for ctx.Err() == nil {
+			c.network.setFilter(func(from, to int, kind transport.Kind, payload []byte) verdict {
+				if isLossy(from, to) && !isRaftMessage(kind, payload, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp) {
+					return holdMessage
+				}
+				return deliverMessage
+			})
+			<-time.After(550 * time.Millisecond)
+			c.network.heal()
+			<-time.After(20 * time.Millisecond)
+		}
+	})
+	return func() { cancel(); bursts.Wait() }
+}
+
+func TestLeaderWithLossyLinksIsReplaced(t *testing.T) {
+	runSlowCluster(t, func(c *slowCluster) {
+		defer c.startPacketLoss(func(from, to int) bool { return from == c.leader || to == c.leader })()
+		c.requireReplacement(4*time.Second, c.listOthers(c.leader)...)
+	})
+}
+
+func TestLinksThatAreLossyForEverybodyCauseNoElection(t *testing.T) {
+	runSlowCluster(t, func(c *slowCluster) {
+		term := c.getStatus(c.leader).Term
+		defer c.startPacketLoss(func(_, _ int) bool { return true })()
+		<-time.After(20 * time.Second)
+		require.Equal(c.t, term, c.getStatus(c.leader).Term)
+	})
 }

@@ -217,6 +217,7 @@ func (r *replica) isReplaying() bool { return r.applied.GetIndex() < r.replayInd
 func (r *replica) handleTick() {
 	r.election.Tick(time.Now(), r.getFarthestRoundTrip())
 	r.recordDelays()
+	r.recordLateness()
 	if r.isLeader() {
 		// Only a leader ticks Raft. Followers keep its lease until election.go
 		// makes them forget the leader.
@@ -289,7 +290,15 @@ func (r *replica) receiveRaftMessage(from network.Identity, message *raftpb.Mess
 		return
 	}
 	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		if r.hasLossyLinks(message.GetFrom()) {
+			return
+		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		// It would make this replica a follower again, which refuses to vote.
+		if r.leaderID == raft.None && r.hasLossyLinks(message.GetFrom()) {
+			return
+		}
 		// Heartbeats have their own connection. A leader whose appends cannot arrive must be replaced.
 		if message.GetType() == raftpb.MsgHeartbeat && r.group.config.Mesh.IsRaftLaneStalled(from) {
 			return

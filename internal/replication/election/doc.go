@@ -17,6 +17,6 @@
 //     normally has one candidate and takes one term.
 //   - A false suspicion doubles the timeout. Otherwise a message that takes longer
 //     than the timeout to transmit would depose every leader that sends it.
-//   - A replica yields only to voters that are far faster, so a cause that slows all of
-//     them causes no election.
+//   - A leader is replaced for its disk or its links only if those of others are far
+//     better, so a cause that slows all of them causes no election.
 package election

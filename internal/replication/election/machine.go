@@ -20,6 +20,7 @@ const (
 type Machine struct {
 	detector
 	progress
+	links
 	raftID uint64
 	random *rand.Rand
 

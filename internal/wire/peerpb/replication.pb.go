@@ -328,6 +328,8 @@ type ReplicationStatus struct {
 	Delay int64 `protobuf:"varint,70,opt,name=delay,proto3" json:"delay,omitempty"`
 	// The sender cannot write its Raft log.
 	IsDiskStalled bool `protobuf:"varint,71,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// The voters whose links to the sender lose far more packets than its others.
+	LossyRaftIds  []uint64 `protobuf:"varint,72,rep,packed,name=lossy_raft_ids,json=lossyRaftIds,proto3" json:"lossy_raft_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +595,13 @@ func (x *ReplicationStatus) GetIsDiskStalled() bool {
 	return false
 }
 
+func (x *ReplicationStatus) GetLossyRaftIds() []uint64 {
+	if x != nil {
+		return x.LossyRaftIds
+	}
+	return nil
+}
+
 // What a snapshot's receiver holds. It is also the response to a chunk.
 type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +856,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\x97\t\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xbd\t\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -893,7 +902,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0eleader_latency\x185 \x01(\x03R\rleaderLatency\x12%\n" +
 	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\x12\x14\n" +
 	"\x05delay\x18F \x01(\x03R\x05delay\x12&\n" +
-	"\x0fis_disk_stalled\x18G \x01(\bR\risDiskStalled\"\xc1\x02\n" +
+	"\x0fis_disk_stalled\x18G \x01(\bR\risDiskStalled\x12$\n" +
+	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\"\xc1\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +

@@ -1,0 +1,28 @@
+# A leader whose links lost packets kept leading
+
+**Found by** a model that checked a record of clients' requests under random faults. With 22% loss on the leader's links alone, small
+rounds opened up to 7.8 s late.
+
+**Cause.** Commits waited for TCP's retransmissions, but enough heartbeats arrived to reset the followers' timers. Each false suspicion
+doubled their timeouts, and an election needs a majority to time out together.
+
+**Fix.** Every voter averages how late each other voter's statuses are. It reports a peer whose statuses have had several gaps, are
+15 ms late on average, and 16 times later than those of a majority. Once a majority reports the leader, they forget it and ignore its
+campaigns. A link that is only slow delays all statuses alike, and loss on all links fails the comparison.
+
+**A failed attempt.** At first the leader stepped down when its commits stalled and its own links were far lossier than its followers'.
+It learned of their links late and announced its decision over the lossy ones. It was once elected again.
+
+Each run applied the loss to every new leader for 120 s, on a busy machine:
+
+| | Late rounds of 125 | Slowest | Leaders |
+|---|---|---|---|
+| Before | 4 | 4.3 s | 10 |
+| The leader decides | 9 | 5.9 s | 12 |
+| The followers decide | 1 | 3.1 s | 20 |
+
+**What remains.** The followers need a few seconds of statuses, during which a round can still be late.
+
+**Cost.** A leader that pauses twice within some seconds, for 0.4 s or more, while its followers do not, is replaced too.
+
+**Tests.** `replication.TestLeaderWithLossyLinksIsReplaced`, `TestLinksThatAreLossyForEverybodyCauseNoElection`
