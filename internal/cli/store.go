@@ -77,13 +77,20 @@ func verifyStores(command *cobra.Command, path string, config *node.Config) erro
 		return err
 	}
 	defer directory.Close()
-	verifiers, damagedFiles := storeVerifiers, map[string]bool{}
+	damagedFiles := map[string]bool{}
+	omitReported := func(damages []datadir.Damage, err error) ([]datadir.Damage, error) {
+		return slices.DeleteFunc(damages, func(damage datadir.Damage) bool { return damagedFiles[damage.File] }), err
+	}
+	// This reads the directory itself, before any other verifier can change the copy.
+	changes, changesErr := datadir.VerifyStopRecord(directory)
+	verifiers := append(slices.Clip(storeVerifiers), func(*datadir.Directory) ([]datadir.Damage, error) {
+		return omitReported(changes, changesErr)
+	})
 	if config != nil {
 		config.DataDirectory = absolutePath
 		// This comes last, because it repairs the copy.
-		verifiers = append(slices.Clip(verifiers), func(directory *datadir.Directory) ([]datadir.Damage, error) {
-			damages, err := simulateStart(command.Context(), directory.Role, *config, overlay)
-			return slices.DeleteFunc(damages, func(damage datadir.Damage) bool { return damagedFiles[damage.File] }), err
+		verifiers = append(verifiers, func(directory *datadir.Directory) ([]datadir.Damage, error) {
+			return omitReported(simulateStart(command.Context(), directory.Role, *config, overlay))
 		})
 	}
 	var damageCount int

@@ -3,10 +3,12 @@ package gateway_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -174,7 +176,7 @@ func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
 		member.Stop()
 		require.NoError(t, filepath.WalkDir(member.Config.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.IsDir() {
-				for _, name := range []string{".snapshot/hourly.0/file", "lost+found/file", "copy.tmp-1/file", ".DS_Store"} {
+				for _, name := range []string{".snapshot/hourly.0/file", "lost+found/file", "copy.tmp-1/file", ".DS_Store", "Thumbs.db"} {
 					strayPaths = append(strayPaths, filepath.Join(path, name))
 				}
 			}
@@ -185,6 +187,7 @@ func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
 		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte("stray"), 0o600)))
 	}
 	for _, member := range n.GetNodes() {
+		require.NoError(t, devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", member.Config.DataDirectory))
 		member.Start()
 	}
 	// This round is late enough for the nodes' background tasks to have run.
@@ -196,5 +199,71 @@ func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {
 	for _, path := range strayPaths {
 		require.FileExists(t, path)
 		require.NoFileExists(t, path+".parity")
+	}
+}
+
+func TestShorterRetentionFreesAMarketWhoseReserveIsUsedUp(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	disks := map[*devnettest.InProcessNode]*faultfs.QuotaFS{}
+	for _, member := range n.gateways {
+		member.Stop()
+		disks[member] = faultfs.NewQuotaFS(vfs.Default)
+		member.Environment.FS = disks[member]
+		t.Cleanup(func() { _ = member.Shutdown() })
+		member.Start()
+	}
+	round := n.storeBid(make([]byte, bid.MaxPayloadSize)).Round
+	listSegments := func(member *devnettest.InProcessNode) []os.DirEntry {
+		return requireValue(os.ReadDir(filepath.Join(member.Config.DataDirectory, "history/bids")))(t)
+	}
+	for _, member := range n.gateways {
+		wait.Until(t, wait.NewCheck("a segment, and openings after its round", func() bool {
+			return len(listSegments(member)) > 0 &&
+				devnettest.CheckMetricAtLeast(n.ctx, member.Node, "tuvalo_gateway_closed_round", float64(round+30)) == nil
+		}))
+	}
+	// Another program takes whatever the reserve gives up, and what is left after the restart.
+	fillDisks := func(isDone func(*devnettest.InProcessNode) bool) {
+		wait.Until(t, wait.NewCheck("the condition at every voter", func() bool {
+			for _, disk := range disks {
+				disk.SetFree(0, 0)
+			}
+			return !slices.ContainsFunc(n.gateways[:3], func(member *devnettest.InProcessNode) bool { return !isDone(member) })
+		}))
+	}
+	fillDisks(func(member *devnettest.InProcessNode) bool { return member.Server.Runtime.Data.IsBlocked() })
+	for _, member := range n.gateways {
+		_ = member.Shutdown() // A stop interrupts the writes that wait for space.
+		member.Config.Gateway.BidRetention.Duration = 100 * time.Millisecond
+		member.Start()
+	}
+	fillDisks(func(member *devnettest.InProcessNode) bool { return len(listSegments(member)) == 0 })
+}
+
+func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	requireValue(n.client.GetProof(n.ctx, n.storeBid(nil).Round))(t)
+	devnettest.StopNodes(n.GetNodes()...)
+	for role, patterns := range map[network.Role][]string{
+		network.RoleKeyper:  {"rounds/*.open", "key-shares/*.log", "secret-shares/*.share"},
+		network.RoleGateway: {"replication/current/log/*"}, network.RoleRegistry: {"generations/records"},
+	} {
+		directory := n.GetNodes(role)[0].Config.DataDirectory
+		verifyStore := func() error { return devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory) }
+		for _, pattern := range patterns {
+			paths := requireValue(filepath.Glob(filepath.Join(directory, pattern)))(t)
+			require.NotEmpty(t, paths, pattern)
+			data := requireValue(os.ReadFile(paths[0]))(t)
+			for _, damaged := range [][]byte{data[:len(data)/2], make([]byte, len(data))} {
+				require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
+				require.ErrorContains(t, verifyStore(), "is damaged", paths[0])
+			}
+			require.NoError(t, os.Remove(paths[0]))
+			require.ErrorContains(t, verifyStore(), "is damaged", paths[0])
+			require.NoError(t, os.WriteFile(paths[0], data, 0o600))
+			require.NoError(t, verifyStore())
+		}
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -137,6 +138,7 @@ func LoadTOML(path string, value any) error {
 
 // Validate checks that required keys are set and that plain HTTP stays on loopback.
 func (c *Config) Validate() error {
+	var listeners listenerSet
 	for _, field := range []struct{ key, value string }{
 		{"network_file", c.NetworkFile}, {"key_directory", c.KeyDirectory}, {"data_directory", c.DataDirectory},
 		{"peer_listen", c.PeerListen}, {"public_listen", c.PublicListen}, {"admin_listen", c.AdminListen},
@@ -147,7 +149,7 @@ func (c *Config) Validate() error {
 		if !strings.HasSuffix(field.key, "_listen") {
 			continue
 		}
-		if _, _, err := net.SplitHostPort(field.value); err != nil {
+		if err := listeners.add(field.key, field.value); err != nil {
 			return fmt.Errorf("%s: %w", field.key, err)
 		}
 		if field.key != "peer_listen" && c.TLSCertificateFile == "" && !isLoopbackAddress(field.value) {
@@ -157,6 +159,36 @@ func (c *Config) Validate() error {
 	if (c.TLSCertificateFile == "") != (c.TLSKeyFile == "") {
 		return errors.New("tls_certificate_file and tls_key_file must be set together")
 	}
+	return nil
+}
+
+// listenerSet holds the addresses that a node will bind.
+type listenerSet []listenAddress
+
+type listenAddress struct {
+	key, host string
+	port      int
+}
+
+// add fails for an address that no machine can bind beside the earlier ones.
+func (s *listenerSet) add(key, address string) error {
+	host, service, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	port, err := net.DefaultResolver.LookupPort(context.Background(), "tcp", service)
+	if err != nil {
+		return err
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		host = ""
+	}
+	for _, other := range *s {
+		if port != 0 && port == other.port && (host == other.host || host == "" || other.host == "") {
+			return fmt.Errorf("%s already uses port %d", other.key, port)
+		}
+	}
+	*s = append(*s, listenAddress{key, host, port})
 	return nil
 }
 

@@ -49,7 +49,9 @@ type Runtime struct {
 
 	tasks   []task
 	closers []func() error
-	status  statusService
+	// hasFailed tells each closer whether the run or an earlier closer has returned an error.
+	hasFailed bool
+	status    statusService
 }
 
 type task struct {
@@ -126,6 +128,7 @@ func runOnce(ctx context.Context, runtime *Runtime, setup func(*Runtime) error) 
 	config := runtime.Config
 	defer func() {
 		for _, closer := range slices.Backward(runtime.closers) {
+			runtime.hasFailed = err != nil
 			err = errors.Join(err, closer())
 		}
 	}()
@@ -193,6 +196,10 @@ func (r *Runtime) open() error {
 		return err
 	}
 	r.OnClose(r.Data.Close)
+	if err := r.Data.RemoveStopRecord(); err != nil {
+		return err
+	}
+	r.OnClose(r.recordCleanStop)
 	r.LogDamage("a copy of the data directory's binding is damaged and was rewritten", r.Data.GetDamage()...)
 	r.registerDiskMetrics()
 	r.Go("data directory", func(ctx context.Context) error {
@@ -223,4 +230,15 @@ func (r *Runtime) open() error {
 	r.SetRosters(&genesis.Roster)
 	r.registerMeshDiagnosis()
 	return r.addHTTPServers(limits)
+}
+
+// recordCleanStop never fails a stop, because only `store verify` reads the record.
+func (r *Runtime) recordCleanStop() error {
+	if r.hasFailed {
+		return nil
+	}
+	if err := r.Data.WriteStopRecord(); err != nil {
+		r.Log.Debug("the stop is not recorded", "error", err)
+	}
+	return nil
 }

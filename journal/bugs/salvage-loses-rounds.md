@@ -27,7 +27,11 @@ Marking every measured round as incomplete was rejected, because it marks intact
 
 The previous version refuses the request for unverified bytes, so it counts as unreachable for a salvage. An unanchored round costs one scan of the ID index's runs that cover it.
 A cut file still passes if the settlement, every longer copy and the ID index are all lost, and the round has no anchor. A round that the previous version has already salvaged as empty is
-corrected by the next repetition, but a root that was signed meanwhile stays wrong. The root of an unanchored or anchored round whose settlement was replaced is computed from its bids, and so is not served after they expire.
+corrected by the next repetition, but a root that was signed meanwhile stays wrong.
+
+A substitute has no room for the round's root, which was therefore lost when the bids expired. It now comes from the round's anchor. For an unanchored round that is still open:
+the previous version must be able to read a substitute, which leaves 16 free bytes, and a new kind of archive record needs a new group format.
+`TestSalvagedRoundKeepsItsBidSetAfterItsExpiry` has both cases, the second as an expected failure.
 
 ## Tests
 

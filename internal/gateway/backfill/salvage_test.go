@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -314,4 +315,35 @@ func TestSalvageSuspectsAnAnchorThatWasStoredLateOrAlone(t *testing.T) {
 			require.True(t, suspected.Contains(2), "suspected rounds: %v", suspected)
 		})
 	}
+}
+
+func TestSalvagedRoundKeepsItsBidSetAfterItsExpiry(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.anchorRound(2)
+	g.addMembers(1)
+	member := g.members[0]
+	member.eraseSettlements(2, 3)
+	require.NoError(t, member.repairArchive())
+	member.History.Expire(3)
+	anchored, err := member.History.ReadBidSet(t.Context(), 2)
+	require.NoError(t, err)
+	require.Equal(t, g.sets[2], anchored)
+	_, err = member.History.ReadBidSet(t.Context(), 3)
+	knownbug.ExpectFailure(t, "an unanchored round whose settlement was salvaged loses its root at expiry", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
+}
+
+func TestOnlyHolderLearnsOfItsDamageFromAPeersRequest(t *testing.T) {
+	g, id := newTestGroup(t, 0), bidstore.GetBidsID(2)
+	g.addMembers(1)
+	holder, wiped := g.members[0], g.AddReplica()
+	wiped.InstallSnapshot(g.Leader)
+	g.connectMember(wiped)
+	holder.eraseRange(id, 1000, 10)
+	_, err := wiped.ReadBidHashes(2, 0)
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	lost, err := holder.service.FindLost(t.Context(), false)
+	require.NoError(t, err)
+	require.True(t, lost.Contains(id))
 }

@@ -29,6 +29,9 @@ type Log struct {
 // NewLog returns the log of machine, which group replicates.
 func NewLog(machine *Machine, group Group) *Log { return &Log{machine: machine, group: group} }
 
+// WithGroup returns a log that reads the same state through group.
+func (l *Log) WithGroup(group Group) *Log { return NewLog(l.machine, group) }
+
 // GetProgress returns the watermarks. Later reads see a state that is at least as new.
 func (l *Log) GetProgress() Progress { return *l.machine.visibleProgress.Load() }
 

@@ -1,8 +1,10 @@
 package bidstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -152,9 +154,25 @@ func (s *Store) ReadBidSet(ctx context.Context, round network.Round) (proof.BidS
 	}
 	if settled.Root == (network.Hash{}) { // A substitute has no room for the bid set.
 		hashes, err := s.ReadBidHashes(ctx, round, 0)
+		if errors.Is(err, ErrExpired) {
+			return s.readAnchoredSet(ctx, round, err)
+		}
 		return proof.ComputeBidSet(round, hashes), err
 	}
 	return proof.BidSet{Round: round, BidCount: settled.Extent.Count, Root: settled.Root, OrderHash: settled.OrderHash}, nil
+}
+
+// readAnchoredSet fails with unanchoredErr if round has no anchor.
+func (s *Store) readAnchoredSet(ctx context.Context, round network.Round, unanchoredErr error) (proof.BidSet, error) {
+	records, err := s.ReadArchive(ctx, round, 1, RecordAnchor)
+	if err != nil || len(records[0]) == 0 {
+		return proof.BidSet{}, cmp.Or(err, unanchoredErr)
+	}
+	anchor, err := proof.ParseAnchor(records[0][0])
+	if err != nil {
+		return proof.BidSet{}, err
+	}
+	return anchor.BidSet, nil
 }
 
 // segmentView is a consistent copy of the store's view, with one extent instead of all.

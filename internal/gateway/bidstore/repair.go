@@ -45,22 +45,32 @@ func (s *Store) ReadChunk(id SegmentID, offset uint64, maxBytes int) ([]byte, er
 	reader := s.newReader(id)
 	defer reader.close()
 	data, err := reader.readAt(make([]byte, size), offset)
-	if err != nil {
+	if err != nil && !datadir.IsLost(err) {
 		return nil, err
 	}
 	if data = data[:measureIntactPrefix(id, offset, data)]; len(data) == 0 {
-		s.checkArchive(id, offset)
-		return nil, reader.newRecordError(offset)
+		s.checkSegment(id, offset)
+		return nil, cmp.Or(err, reader.newRecordError(offset))
 	}
 	return data, nil
 }
 
-// checkArchive follows a peer's failed read at offset. If this is the only copy, the peer waits for its salvage.
-func (s *Store) checkArchive(id SegmentID, offset uint64) {
-	if extent := s.GetExtent(id); id.Kind == KindArchive && offset < extent.Size && !s.GetMissing().Contains(id) {
-		if err := s.verifySegment(id, extent, nil); datadir.IsLost(err) {
-			_ = s.markDamaged(id, err) // An archive segment never expires.
-		}
+// checkSegment follows a peer's failed read at offset. If this is the only copy, the peer waits for its salvage or discard.
+func (s *Store) checkSegment(id SegmentID, offset uint64) {
+	view := s.getSegmentView(id)
+	if s.GetMissing().Contains(id) || view.checkRetained(id) != nil || view.isSettled(id) && view.Discarded.Contains(id.Round) {
+		return
+	}
+	extent := view.extent
+	if archive := GetArchiveID(id.Round); view.isSettled(id) {
+		extents, _ := s.readSettledExtents(archive, s.GetExtent(archive)) // The scrub or another read finds that damage.
+		extent = extents[id]
+	}
+	if offset >= extent.Size {
+		return
+	}
+	if err := s.verifySegment(id, extent, nil); datadir.IsLost(err) && s.getSegmentView(id).generation == view.generation {
+		_ = s.markDamaged(id, err) // It may have expired.
 	}
 }
 

@@ -126,6 +126,7 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	if m.IsDuplicate() {
 		return ErrDuplicate // Peers that know this process's address as a former one move on to the other.
 	}
+	source.symptoms.recordProcess(state.PeerCertificates[0].Raw)
 	lease.Release()
 	var frames io.ReadWriter = stream
 	switch lane {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -63,6 +64,15 @@ type peerSymptoms struct {
 	oneWay symptom
 	// duplicate is a connection from another process with this node's own identity.
 	duplicate symptom
+	// certificate is that of the peer's last connection to this node.
+	certificate atomic.Pointer[[]byte]
+}
+
+// recordProcess resets oneWay if the peer has restarted, because the failed dials then concerned a process that was stopping or gone.
+func (s *peerSymptoms) recordProcess(certificate []byte) {
+	if previous := s.certificate.Swap(&certificate); previous == nil || !bytes.Equal(*previous, certificate) {
+		s.oneWay.reset()
+	}
 }
 
 // isOwnCertificate tells this process from another with the same key, because each draws a random serial number.

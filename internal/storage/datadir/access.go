@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -24,12 +25,27 @@ func CheckWritable(dataPath, keyPath string) error {
 		}
 		userID = cmp.Or(userID, getOwnerID(info))
 	}
-	return checkTreeWritable(dataPath, userID)
+	mounts, _ := os.ReadFile("/proc/self/mountinfo") // Only Linux has the file, and the state that it shows.
+	return checkTreeWritable(dataPath, userID, listFailedDevices(mounts))
+}
+
+// listFailedDevices returns the devices of the file systems that have stopped writing after an
+// error. Their mounts stay "rw", and access(2) allows writes. mounts is in the format of mountinfo.
+func listFailedDevices(mounts []byte) (devices []uint64) {
+	for line := range strings.Lines(string(mounts)) {
+		var major, minor uint32
+		_, err := fmt.Sscanf(line, "%d %d %d:%d", new(int), new(int), &major, &minor)
+		options := strings.Split(strings.TrimSpace(line[strings.LastIndexByte(line, ' ')+1:]), ",")
+		if err == nil && (slices.Contains(options, "emergency_ro") || slices.Contains(options, "shutdown")) {
+			devices = append(devices, unix.Mkdev(major, minor))
+		}
+	}
+	return devices
 }
 
 func getOwnerID(info fs.FileInfo) uint32 { return info.Sys().(*syscall.Stat_t).Uid }
 
-func checkTreeWritable(path string, userID uint32) error {
+func checkTreeWritable(path string, userID uint32, failedDevices []uint64) error {
 	info, err := os.Stat(path)
 	if err != nil {
 		return err
@@ -52,10 +68,13 @@ func checkTreeWritable(path string, userID uint32) error {
 	if err := unix.Access(path, unix.W_OK); errors.Is(err, unix.EROFS) {
 		return fmt.Errorf("it cannot write %s: %w", path, err)
 	}
+	if slices.Contains(failedDevices, uint64(info.Sys().(*syscall.Stat_t).Dev)) { //nolint:unconvert // The type depends on the system.
+		return fmt.Errorf("it cannot write %s after an error of the disk: %w", path, unix.EROFS)
+	}
 	entries, err := os.ReadDir(path)
 	for _, entry := range entries {
 		if name := entry.Name(); err == nil && !IsFileSystemEntry(name) && !strings.HasPrefix(name, ".") {
-			err = checkTreeWritable(filepath.Join(path, name), userID)
+			err = checkTreeWritable(filepath.Join(path, name), userID, failedDevices)
 		}
 	}
 	return err

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -36,14 +38,17 @@ func Verify(d *Directory) ([]Damage, error) {
 	return damage, err
 }
 
-// VerifyFiles checks a subdirectory that holds only files written by WriteFile.
+// storeFilePattern matches the names that the stores give their files. A node never reads others, such as .DS_Store or state.bak.
+var storeFilePattern = regexp.MustCompile(`^([0-9a-z-]+(\.share)?|traders-.*)$`)
+
+// VerifyFiles checks a subdirectory whose store writes only with WriteFile.
 func VerifyFiles(d *Directory, subdirectory string) ([]Damage, error) {
 	names, err := d.ListFiles(subdirectory)
 	if err != nil {
 		return nil, err
 	}
 	var damage []Damage
-	for _, name := range names {
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !storeFilePattern.MatchString(name) }) {
 		name = path.Join(subdirectory, name)
 		if _, err := d.ReadFile(name); IsLost(err) {
 			damage = append(damage, NewDamage(name, err))
