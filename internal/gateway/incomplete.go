@@ -35,6 +35,12 @@ func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.L
 		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
 		ListRevocations:  g.listRevocations,
 	})
+	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if lost := history.GetLostRounds(); len(lost) > 0 {
+			status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %d rounds between %d and %d; restore their "+
+				`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, lost.Count(), lost[0].First, lost.GetHighest()))
+		}
+	})
 	replicaadmin.RegisterRecovery(g.runtime, g.follower, g.group, rebuilder{g, history, survivor}, g.witness)
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { status.IncompleteRounds = g.ReportRebuild().GetIncompleteRounds() })
 }

@@ -158,6 +158,9 @@ func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
 	for _, member := range n.gateways {
 		n.waitForProblem(member, "accepts no bids", true)
 	}
+	wait.Until(t, wait.NewCheck("a warning about the lost round", func() bool {
+		return strings.Contains(strings.Join(n.gateways[0].Server.Runtime.GetStatus().GetWarnings(), "; "), "no gateway has a whole copy of 1 rounds")
+	}))
 
 	require.NoError(t, os.WriteFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName), segment, 0o600))
 	for _, member := range n.gateways {
@@ -251,7 +254,9 @@ func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
 		network.RoleGateway: {"replication/current/log/*"}, network.RoleRegistry: {"generations/records"},
 	} {
 		directory := n.GetNodes(role)[0].Config.DataDirectory
-		verifyStore := func() error { return devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory) }
+		verifyStore := func() error {
+			return devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory)
+		}
 		for _, pattern := range patterns {
 			paths := requireValue(filepath.Glob(filepath.Join(directory, pattern)))(t)
 			require.NotEmpty(t, paths, pattern)

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -130,4 +131,17 @@ func TestUnreadableRecordHoldsUpNoOtherBid(t *testing.T) {
 	requireVerdicts(t, admitter, getBytes(bids[2]), stored)
 	_, err = replica.LookupBid(t.Context(), bids[0].Sealed.Trader, bids[0].Sealed.ID)
 	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+}
+
+// A new bid may have the ID of a lost one, so the market waits for `admin recover --discard-lost-rounds`.
+func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	trader := cluster.EnrollTrader("trader", 0)
+	cluster.Submit(cluster.SealMany(cluster.NewSealer(9).Encapsulate(trader), 1)...)
+	admitter, replica, _ := newAdmitter(t, cluster)
+	replica.InstallSnapshot(cluster.Leader)
+	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(cluster.SealMany(cluster.NewSealer(50).Encapsulate(trader), 1)...))
+	knownbug.ExpectFailure(t, "a round without a whole copy keeps a new ID index incomplete, which stops all bids", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }

@@ -13,9 +13,11 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -25,6 +27,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -70,6 +73,7 @@ type Service struct {
 	removal    removalCheck
 	// salvageMutex keeps a salvage from overwriting the result of another.
 	salvageMutex sync.Mutex
+	lostRounds   atomic.Pointer[roundset.Set]
 
 	fetchedBytes prometheus.Counter
 }
@@ -135,7 +139,8 @@ func (s *Service) runBackfill(ctx context.Context) error {
 			s.config.Log.Warn("no reachable gateway could supply a part of the history",
 				"segment_count", len(failed.ids), "attempt_count", attemptCount, "error", failed.lastError)
 		}
-		failed.ids, failed.lastError = nil, nil
+		s.lostRounds.Store(new(failed.lostRounds))
+		failed.ids, failed.lastError, failed.lostRounds = nil, nil, nil
 		wakeup.Wait(ctx, changed, retryInterval)
 	}
 	return nil
@@ -146,6 +151,8 @@ type failureSet struct {
 	mutex     sync.Mutex
 	ids       map[bidstore.SegmentID]bool
 	lastError error
+	// lostRounds holds the rounds of those segments that no member has.
+	lostRounds roundset.Set
 }
 
 func (f *failureSet) add(id bidstore.SegmentID, err error) {
@@ -155,6 +162,9 @@ func (f *failureSet) add(id bidstore.SegmentID, err error) {
 		f.ids = map[bidstore.SegmentID]bool{}
 	}
 	f.ids[id], f.lastError = true, err
+	if errors.Is(err, bidstore.ErrNoCopy) {
+		f.lostRounds = f.lostRounds.Union(roundset.Set{id.GetRounds()})
+	}
 }
 
 func (f *failureSet) contains(id bidstore.SegmentID) bool {

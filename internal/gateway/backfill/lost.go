@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,18 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 )
+
+// historyScrubTimeout bounds the delay of a recovery. A whole scrub can take days, so GetLostRounds reports the rest later.
+const historyScrubTimeout = 2 * time.Second
+
+// GetLostRounds returns the missing rounds of which every other member said in the last pass that it has no copy.
+func (s *Service) GetLostRounds() roundset.Set {
+	lost, missing := s.lostRounds.Load(), s.store.GetMissing()
+	if lost == nil {
+		return nil
+	}
+	return lost.Intersect(missing.Bids.Union(missing.Archive))
+}
 
 // FindLost returns the segments of this gateway's state of which the reachable members together have no whole copy.
 // It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
@@ -22,6 +35,9 @@ func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bi
 	if err := s.store.ScrubUnsettledRounds(ctx); err != nil {
 		return lost, err
 	}
+	scrubContext, cancel := context.WithTimeout(ctx, historyScrubTimeout)
+	defer cancel()
+	s.store.ScrubHistory(scrubContext)
 	var view bidstore.View
 	err = s.group.View(func(state pebble.Reader) (err error) {
 		view, err = bidlog.ReadView(state)

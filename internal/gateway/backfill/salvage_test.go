@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
@@ -343,7 +344,14 @@ func TestOnlyHolderLearnsOfItsDamageFromAPeersRequest(t *testing.T) {
 	holder.eraseRange(id, 1000, 10)
 	_, err := wiped.ReadBidHashes(2, 0)
 	require.ErrorIs(t, err, bidstore.ErrIncomplete)
-	lost, err := holder.service.FindLost(t.Context(), false)
+	require.True(t, holder.History.GetMissing().Contains(id))
+}
+
+func TestRecoveryFindsLatentDamageInASettledRound(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	g.members[0].eraseRange(bidstore.GetBidsID(2), 1000, 10)
+	lost, err := g.members[0].service.FindLost(t.Context(), false)
 	require.NoError(t, err)
-	require.True(t, lost.Contains(id))
+	require.Equal(t, roundset.New(2, 2), lost.Bids)
 }

@@ -118,3 +118,25 @@ func TestQuarantinedRoundsExpire(t *testing.T) {
 		require.Equal(t, []string{path.Base(retainedID.String())}, names)
 	})
 }
+
+// A full disk deletes expired files before its inventory can say so.
+func TestAbsentSegmentOnAFullDiskIsNotReportedAsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.directory.RemoveFile(testID.String()))
+		disk.SetFree(0, 0)
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		_, err := countBids(s)
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		require.ErrorIs(t, err, ErrIncomplete)
+		require.True(t, s.GetMissing().Contains(testID))
+		require.Zero(t, s.GetDamageCount())
+	})
+}

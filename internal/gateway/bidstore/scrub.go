@@ -72,6 +72,11 @@ func (s *Store) ScrubUnsettledRounds(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// ScrubHistory adds the segments with latent damage to GetMissing, as far as it gets at full speed before ctx ends.
+func (s *Store) ScrubHistory(ctx context.Context) {
+	s.scrubSegments(true, func(uint64) bool { return ctx.Err() == nil })
+}
+
 // runScrub finds latent damage while the other gateways still have a good copy.
 func (s *Store) runScrub(ctx context.Context) error {
 	for pause := firstScrubDelay; wakeup.Sleep(ctx, pause); pause = scrubPause {

@@ -233,7 +233,9 @@ func (s *Store) GetDamageCount() uint64 { return s.damageCount.Load() }
 func (s *Store) markDamaged(id SegmentID, cause error) error {
 	s.mutex.Lock()
 	err := s.view.checkRetained(id)
-	isKnown := s.held.Missing.Contains(id) || id.Kind == KindBids && id.Round <= s.knownExpiredThrough
+	// A full disk deletes expired files before it can store their expiry, so after a restart it does not know of that.
+	mayHaveExpired := id.Round <= s.knownExpiredThrough || s.directory.IsFull() && errors.Is(cause, datadir.ErrNotFound)
+	isKnown := s.held.Missing.Contains(id) || id.Kind == KindBids && mayHaveExpired
 	if err == nil {
 		for _, missing := range []*roundset.Set{s.held.Missing.getSet(id.Kind), s.synced.Missing.getSet(id.Kind)} {
 			*missing = missing.Union(roundset.Set{id.GetRounds()})

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -94,6 +96,24 @@ func TestUpgradeRepairsOtherTradersOnEveryGateway(t *testing.T) {
 func TestUpgradeWithoutACopyOfABlockEndsByARecovery(t *testing.T) {
 	a, current := startOldVersion(t, *firstBinary)
 	a.settleBids(1)
+	a.recoverWithoutFirstBlock(current)
+}
+
+// The first block of each table holds attestations and the oldest bids, so those of the last round are intact.
+func TestUpgradeWithoutACopyOfABlockKeepsTheOtherRounds(t *testing.T) {
+	a, current := startOldVersion(t, *firstBinary)
+	a.settleBids(150)
+	a.settleBids(150)
+	a.recoverWithoutFirstBlock(current)
+	last := slices.Max(slices.Collect(maps.Keys(a.opened)))
+	output := a.requireOutput(current, "round", "open", fmt.Sprint(last), "--accept-incomplete", "--json")
+	knownbug.ExpectFailure(t, "the recovery from one lost block of format 1 empties all earlier rounds", func(t require.TestingT) {
+		require.Equal(t, len(a.opened[last]), strings.Count(output, `"bid_id"`))
+	})
+}
+
+func (a *auction) recoverWithoutFirstBlock(current string) {
+	t := a.T
 	nodes, gateways := a.cluster.GetNodes(), a.cluster.GetNodes(network.RoleGateway)
 	for _, node := range nodes {
 		node.Stop()
