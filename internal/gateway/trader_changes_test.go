@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,4 +152,77 @@ func TestRecoveryEndsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 	knownbug.ExpectFailure(t, "the credential outlasts the recovery", func(t require.TestingT) {
 		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	})
+}
+
+// The guard knows a revision of the lost log that is beyond those which a recovery skips.
+func TestLateEnrolmentFromAMuchLongerLostLogUndoesNoLaterRevocation(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	const lostRevision = 5000
+	trader := network.GetIdentity(generateKey(t))
+	n.recoverFromEmptyDisks()
+	require.NoError(t, n.exchange.RevokeTraders(n.ctx, trader))
+	guard := &tuvalov1.ChangeGuard{ChangeId: make([]byte, 16), KnownRevision: lostRevision}
+	result := requireValue(n.sendEnrolment(newEnrolment(trader, guard)))(t)
+	knownbug.ExpectFailure(t, "the trader is enrolled again", func(t require.TestingT) { require.True(t, result.GetConflict()) })
+}
+
+// delayingConn calls delay before each write of a size that only a large command has.
+type delayingConn struct {
+	net.Conn
+	delay func()
+}
+
+func (c delayingConn) Write(data []byte) (int, error) {
+	if len(data) > 8<<10 {
+		c.delay()
+	}
+	return c.Conn.Write(data)
+}
+
+func TestChangeThatIsDelayedOnItsWayToTheLeaderDoesNotOutliveItsCredential(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	var onLargeWrite atomic.Pointer[func()]
+	member := n.gateways[3] // It has no vote, so it forwards every command.
+	dial := member.Environment.Dial
+	member.Stop()
+	member.Environment.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return delayingConn{conn, func() {
+			if delay := onLargeWrite.Load(); delay != nil {
+				(*delay)()
+			}
+		}}, nil
+	}
+	member.Start()
+	request := &tuvalov1.EnrollTradersRequest{}
+	for range 2000 {
+		identity := network.GetIdentity(generateKey(t))
+		request.Traders = append(request.Traders, &tuvalov1.Trader{Identity: identity[:]})
+	}
+
+	// A slow machine can lose an attempt to a timeout.
+	err := wait.Poll(time.Minute, func() error {
+		token, id := n.issueCredential("desk", credential.ScopeManageTraders)
+		var revocationErr error
+		isRevoked := make(chan struct{})
+		onLargeWrite.Store(new(sync.OnceFunc(func() {
+			defer close(isRevoked)
+			service := tuvalov1connect.NewCredentialServiceClient(http.DefaultClient, n.gateways[0].URL)
+			rootToken := n.issueToken(n.ExchangeKey, time.Hour)
+			_, revocationErr = service.RevokeCredential(n.ctx, newTokenRequest(rootToken, &tuvalov1.RevokeCredentialRequest{Id: id[:]}))
+		})))
+		defer onLargeWrite.Store(nil)
+		_, err := tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, member.URL).EnrollTraders(n.ctx, newTokenRequest(token, request))
+		if err != nil {
+			return err
+		}
+		<-isRevoked
+		return revocationErr
+	})
+	knownbug.ExpectFailure(t, "the change commits after the revocation", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -15,6 +15,7 @@ majority of its nodes serves the new roster.
 
 **Not done.** A check inside the state machine would also stop a command that the network delays on its way to the leader. The command would have to name
 its credential, and replicas of the released version would apply it differently, so that needs a new format.
+`gateway.TestChangeThatIsDelayedOnItsWayToTheLeaderDoesNotOutliveItsCredential` shows this, and is expected to fail.
 
 **Cost.** Two read indexes and two probes per administrative call, and no such call without a registry majority. A rotation takes a second longer.
 

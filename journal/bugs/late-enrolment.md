@@ -13,6 +13,7 @@ replicas of the released version would apply it differently.
 An enrolment without a guard is refused if it names a revoked trader. Otherwise the gateway guards it with its own current revision.
 
 **Limits.** A revocation after a recovery is not protected if the lost log had more than 1,024 enrolments after its last revocation. A recovery adds at most 200,000 empty changes.
+`gateway.TestLateEnrolmentFromAMuchLongerLostLogUndoesNoLaterRevocation` shows the first, and is expected to fail. A revision that names its generation would need a new format.
 
 **Cost.** At least 1,024 small log entries per recovery. An HTTP client, or an SDK of the first version, needs a guard to enrol a revoked trader again.
 
