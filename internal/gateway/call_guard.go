@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"sync"
@@ -16,7 +17,7 @@ import (
 )
 
 // callGuard makes the checks that every call shares. A read may wait for hours, through a revocation or a recovery,
-// so it is checked while it waits and before each response. A write is checked each time that it is sent to a leader.
+// so it is checked while it waits and before each response. A write is checked each time that it is sent to a leader, and there.
 type callGuard struct {
 	*gateway
 	// openReads maps the *caller of each authenticated read to its context.CancelCauseFunc.
@@ -25,6 +26,7 @@ type callGuard struct {
 
 func (g *gateway) newCallGuard() connect.HandlerOption {
 	guard := callGuard{g, &sync.Map{}}
+	g.group.HandleAuthorizations(guard.checkForwardedAct)
 	g.runtime.Go("call guard", guard.runReadChecks)
 	return connect.WithInterceptors(guard)
 }
@@ -87,16 +89,34 @@ func (g callGuard) checkAct(ctx context.Context, source *caller, request any) er
 	if err := g.registryConfirmation.confirmNow(ctx); err != nil {
 		return err
 	}
-	revocation, isRevocation := request.(*tuvalov1.RevokeCredentialRequest)
+	_, isRevocation := request.(*tuvalov1.RevokeCredentialRequest)
 	switch {
 	case !isRevocation:
 		return g.checkInForce(source)
-	case string(revocation.GetId()) != string(source.ID[:]):
+	case !isOwnRevocation(source, request):
 		return g.checkAccess(source, credential.ScopeRevokeCredentials)
 	case g.log.IsCredentialRevoked(source.ID):
 		return nil // A revoked credential may repeat its own revocation, and nothing else.
 	}
 	return g.checkInForce(source)
+}
+
+func isOwnRevocation(source *caller, request any) bool {
+	revocation, isRevocation := request.(*tuvalov1.RevokeCredentialRequest)
+	return isRevocation && string(revocation.GetId()) == string(source.ID[:])
+}
+
+// checkForwardedAct runs at the leader, with the credential.Bearer that another gateway has verified.
+// It needs no probe, so that a leader which reaches no registry majority does not stop the others' acts.
+func (g callGuard) checkForwardedAct(ctx context.Context, authorization []byte) error {
+	var source caller
+	if err := json.Unmarshal(authorization, &source.Bearer); err != nil {
+		return err
+	}
+	if err := g.logConfirmation.confirmNow(ctx); err != nil {
+		return err
+	}
+	return g.checkNotEnded(&source)
 }
 
 // serveAct acknowledges an act only once no restore of the gateways' disks can undo it undetected.
@@ -125,6 +145,14 @@ func (g callGuard) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 			if err := check(ctx); err != nil {
 				return nil, err
+			}
+			// A credential may always end itself, also while another copy of the request does.
+			if !isOwnRevocation(source, request.Any()) {
+				authorization, err := json.Marshal(source.Bearer)
+				if err != nil {
+					return nil, convertError(err)
+				}
+				ctx = replication.WithAuthorization(ctx, authorization)
 			}
 			g.audit.logAct(source, request.Any())
 			return g.serveAct(replication.WithProposalCheck(ctx, check), request, next)

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -205,24 +206,17 @@ func TestChangeThatIsDelayedOnItsWayToTheLeaderDoesNotOutliveItsCredential(t *te
 		request.Traders = append(request.Traders, &tuvalov1.Trader{Identity: identity[:]})
 	}
 
-	// A slow machine can lose an attempt to a timeout.
-	err := wait.Poll(time.Minute, func() error {
+	var err error
+	// An attempt fails without a verdict while the gateway catches up, and on a slow machine.
+	wait.Until(t, wait.NewCheck("a verdict on a delayed change", func() bool {
 		token, id := n.issueCredential("desk", credential.ScopeManageTraders)
-		var revocationErr error
-		isRevoked := make(chan struct{})
 		onLargeWrite.Store(new(sync.OnceFunc(func() {
-			defer close(isRevoked)
-			service := tuvalov1connect.NewCredentialServiceClient(http.DefaultClient, n.gateways[0].URL)
-			rootToken := n.issueToken(n.ExchangeKey, time.Hour)
-			_, revocationErr = service.RevokeCredential(n.ctx, newTokenRequest(rootToken, &tuvalov1.RevokeCredentialRequest{Id: id[:]}))
+			assert.NoError(t, n.exchange.RevokeCredential(n.ctx, id))
 		})))
 		defer onLargeWrite.Store(nil)
-		_, err := tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, member.URL).EnrollTraders(n.ctx, newTokenRequest(token, request))
-		if err != nil {
-			return err
-		}
-		<-isRevoked
-		return revocationErr
-	})
-	knownbug.ExpectFailure(t, "the change commits after the revocation", func(t require.TestingT) { require.Error(t, err) })
+		_, err = tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, member.URL).EnrollTraders(n.ctx, newTokenRequest(token, request))
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	}))
+	require.ErrorContains(t, err, "is revoked")
+	require.Len(t, requireValue(n.exchange.ListTraders(n.ctx))(t), 1)
 }

@@ -115,10 +115,36 @@ func WithProposalCheck(ctx context.Context, check func(context.Context) error) c
 	return context.WithValue(ctx, proposalCheckKey{}, check)
 }
 
+type authorizationKey struct{}
+
+// WithAuthorization returns a context with which Propose forwards authorization, of less than 64 KiB, with its command.
+// The network can delay a command for any time, so the leader passes authorization to the check of HandleAuthorizations.
+func WithAuthorization(ctx context.Context, authorization []byte) context.Context {
+	return context.WithValue(ctx, authorizationKey{}, authorization)
+}
+
+// HandleAuthorizations makes this replica propose a command with an authorization only if check accepts that.
+// After a refusal the sender tries again, and so learns the cause from its own proposal check. Call it during setup.
+func (g *Group) HandleAuthorizations(check func(ctx context.Context, authorization []byte) error) {
+	propose := g.newRequestHandler(transport.KindProposeAuthorized, g.proposals)
+	g.config.Mesh.HandleCall(transport.KindProposeAuthorized, func(ctx context.Context, from network.Identity, payload []byte) ([]byte, error) {
+		if len(payload) < 2 || len(payload) < 2+int(binary.BigEndian.Uint16(payload)) {
+			return nil, fmt.Errorf("forwarded request of %d bytes has a truncated authorization", len(payload))
+		}
+		end := 2 + int(binary.BigEndian.Uint16(payload))
+		authorization, command := payload[2:end], payload[end:]
+		if isAuthorized := g.IsLeader() && check(ctx, authorization) == nil; !isAuthorized {
+			return []byte{byte(outcomeNotLeader)}, nil
+		}
+		return propose(ctx, from, command)
+	})
+}
+
 // callLeader repeats a request for as long as it is known to have had no effect.
 func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<- *request, command []byte) ([]byte, error) {
 	deadline, hasRelayed := time.Now().Add(noLeaderTimeout), false
 	check, hasCheck := ctx.Value(proposalCheckKey{}).(func(context.Context) error)
+	authorization, _ := ctx.Value(authorizationKey{}).([]byte)
 	for ctx.Err() == nil {
 		g.mutex.Lock()
 		target, changed := g.route, g.changed
@@ -134,6 +160,9 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 		case target.ctx == nil:
 		case target.leader == g.config.Self:
 			reply = g.submitRequest(ctx, queue, &request{command: command})
+		case len(authorization) > 0 && len(command) > 0 && transport.KindProposeAuthorized.IsKnownAt(g.config.Mesh.GetWireLevel(target.leader)):
+			payload := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(authorization))), authorization, command)
+			reply = g.forwardRequest(ctx, target, transport.KindProposeAuthorized, payload)
 		default:
 			forwardedKind := g.selectForwardedKind(target.leader, kind, command)
 			if !hasRelayed && g.isRelayed(forwardedKind, command) {
@@ -195,7 +224,11 @@ func (g *Group) forwardRequest(ctx context.Context, target route, kind transport
 }
 
 func (g *Group) registerRequestHandler(kind transport.Kind, queue chan *request) {
-	g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, command []byte) ([]byte, error) {
+	g.config.Mesh.HandleCall(kind, g.newRequestHandler(kind, queue))
+}
+
+func (g *Group) newRequestHandler(kind transport.Kind, queue chan *request) func(context.Context, network.Identity, []byte) ([]byte, error) {
+	return func(ctx context.Context, from network.Identity, command []byte) ([]byte, error) {
 		if g.checkSender(from) != nil {
 			// A new member retries until the leader has learnt of it.
 			return []byte{byte(outcomeNotLeader)}, nil
@@ -204,7 +237,7 @@ func (g *Group) registerRequestHandler(kind transport.Kind, queue chan *request)
 			return nil, fmt.Errorf("forwarded request has an invalid size of %d bytes", len(command))
 		}
 		pending := &request{command: command}
-		if g.isRelayed(kind, command) {
+		if kind != transport.KindProposeAuthorized && g.isRelayed(kind, command) {
 			pending.reference = new(relay.NewReference(from, command))
 		}
 		reply := g.submitRequest(ctx, queue, pending)
@@ -214,7 +247,7 @@ func (g *Group) registerRequestHandler(kind transport.Kind, queue chan *request)
 			return slices.Concat([]byte{byte(outcomeCommitted)}, g.witnessed.committed.encode(), reply.result), nil
 		}
 		return slices.Concat([]byte{byte(reply.outcome)}, reply.result), nil
-	})
+	}
 }
 
 func (g *Group) submitRequest(ctx context.Context, queue chan<- *request, pending *request) response {

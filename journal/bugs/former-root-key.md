@@ -13,12 +13,13 @@ wrong signature is refused only after a probe.
 That left a second in which a cut-off gateway served reads to the former key. So the registry now acknowledges a rotation only a second after a
 majority of its nodes serves the new roster.
 
-**Not done.** A check inside the state machine would also stop a command that the network delays on its way to the leader. The command would have to name
-its credential, and replicas of the released version would apply it differently, so that needs a new format.
-`gateway.TestChangeThatIsDelayedOnItsWayToTheLeaderDoesNotOutliveItsCredential` shows this, and is expected to fail.
+A test that held the forwarded command on its way to the leader then showed it commit after a revocation. So the command is forwarded with its
+caller's grant, and the leader checks that after a read index of its own. The leader does not probe: one that reached no registry majority would stop every change.
+A check inside the state machine would be simpler, but replicas of the released version would apply the command differently. A leader of that version checks nothing.
 
-**Cost.** Two read indexes and two probes per administrative call, and no such call without a registry majority. A rotation takes a second longer.
+**Cost.** Up to three read indexes and two probes per administrative call, and no such call without a registry majority. A rotation takes a second longer.
 
 **Tests.** `gateway.TestGatewayThatMissedARotationCommitsNothingForTheFormerRootKey` and
-`gateway.TestFormerRootKeyReadsNothingOnceItsRotationIsAcknowledged` failed before their fixes.
+`gateway.TestFormerRootKeyReadsNothingOnceItsRotationIsAcknowledged` failed before their fixes, and
+`gateway.TestChangeThatIsDelayedOnItsWayToTheLeaderDoesNotOutliveItsCredential` showed the delayed commit.
 `replication.TestProposalIsCheckedAgainWhileItWaitsForALeader` covers the repetition.

@@ -58,6 +58,9 @@ const (
 // KindProposeRelayed is KindPropose for a command of any size that its proposer has sent to the followers.
 const KindProposeRelayed Kind = 30
 
+// KindProposeAuthorized is KindPropose with an authorization that the leader checks again.
+const KindProposeAuthorized Kind = 31
+
 // The repair of a replica, and the backfill of a gateway's history.
 const (
 	KindPinState Kind = 14 + iota
@@ -140,6 +143,8 @@ var kindSpecs = [256]kindSpec{
 	KindCommandRequest: {"command request", Raft, replicas, 8, 2},
 	KindReadIndex:      {"read index", Raft, replicas, 0, 2},
 	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 2},
+
+	KindProposeAuthorized: {"propose authorized", Raft, gateways, MaxMessageSize, 4},
 
 	// The repair of a replica.
 	KindPinState:     {"pin state", Bulk, replicas, 64, 2},

@@ -13,6 +13,8 @@ const (
 	// MaxControlCommandSize bounds a forwarded command that overtakes the Raft lane. A round's close is
 	// smaller, and a single bid is larger.
 	MaxControlCommandSize = 128
+	// maxControlAuthorizedSize leaves room for a control command and its authorization, so that a revocation does not wait for bids.
+	maxControlAuthorizedSize = 1024
 	// controlWireLevel is the first wire level that accepts all control messages on the live lane, and pings the Raft lane.
 	controlWireLevel = 3
 
@@ -28,6 +30,8 @@ func (k Kind) isControl(size int) bool {
 		return true
 	case KindPropose:
 		return size <= MaxControlCommandSize
+	case KindProposeAuthorized:
+		return size <= maxControlAuthorizedSize
 	}
 	return false
 }
