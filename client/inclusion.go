@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -54,4 +55,35 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 	}
 	result.inclusion.BidHash, result.inclusion.Schedule = bidHash, proof.NewScheduleRecords(c.GetChain(), entry)
 	return result.included, &result.inclusion, nil
+}
+
+// AddBidHashes adds all bid hashes of its round to a result of CheckInclusion. They show that the leaves
+// are sorted, so that the anchor also covers an absence. That takes 32 bytes of transfer per bid.
+func (c *Client) AddBidHashes(ctx context.Context, inclusion *proof.Inclusion) error {
+	root := inclusion.Root
+	// A gateway keeps its progress across attempts, because a large round may take longer than one.
+	var fetched sync.Map
+	hashes, err := callNodes(ctx, c, callPlan{listNodes: c.bulkNodes.listGateways, extraDelay: maxHedgeWait}, func(ctx context.Context, gateway *endpoint) ([]network.Hash, error) {
+		previous, _ := fetched.LoadAndDelete(gateway)
+		hashes, _ := previous.([]network.Hash)
+		for uint64(len(hashes)) < min(root.BidCount, maxRoundBids) {
+			request := &tuvalov1.GetBidHashesRequest{Round: uint64(root.Round), FirstIndex: uint64(len(hashes))}
+			response, err := gateway.bids.GetBidHashes(ctx, connect.NewRequest(request))
+			if err != nil {
+				fetched.Store(gateway, hashes)
+				return nil, err
+			}
+			var reader convert.Reader
+			page := convert.Map(response.Msg.GetBidHashes(), func(hash []byte) network.Hash { return convert.ReadFixed[network.Hash](&reader, "bid hash", hash) })
+			if hashes = append(hashes, page...); reader.Err != nil || len(page) == 0 {
+				break
+			}
+		}
+		return hashes, markInvalid(root.CheckLeaves(hashes))
+	})
+	if err != nil {
+		return fmt.Errorf("get the bid hashes of round %d: %w", root.Round, markExpired(err))
+	}
+	inclusion.BidHashes = hashes
+	return nil
 }

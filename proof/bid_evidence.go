@@ -94,6 +94,7 @@ func (f *Finding) addInclusion(inclusion *Inclusion) error {
 	}
 	included, err := inclusion.Verify(f.chain, f.Round, f.BidHash)
 	f.Kind, f.Included, f.BidCount, f.BidRoot = FindingInclusion, &included, &root.BidCount, root.Root
+	f.AssumesSortedLeaves = !included && !inclusion.HasAllLeaves()
 	f.MayBeIncomplete, f.LostAnchor = root.MayBeIncomplete, inclusion.LostAnchor
 	if inclusion.Anchor != nil {
 		f.Anchored, f.orderHash = true, inclusion.Anchor.OrderHash

@@ -233,3 +233,11 @@ func (t *BidTree) Prove(bidHash network.Hash) (leaves []Leaf) {
 	}
 	return leaves
 }
+
+// ListHashes returns up to count bid hashes from index first of the ascending order.
+func (t *BidTree) ListHashes(first, count uint64) (bidHashes []network.Hash) {
+	for index := first; index < uint64(t.leaves.getCount()) && index-first < count; index++ {
+		bidHashes = append(bidHashes, t.leaves.getRun(int(index))[0].bidHash)
+	}
+	return bidHashes
+}

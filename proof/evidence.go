@@ -34,6 +34,9 @@ type Finding struct {
 	BidHash  network.Hash `json:"bid_hash,omitzero"`
 	// Included says whether the round holds the bid with BidHash.
 	Included *bool `json:"included,omitempty"`
+	// AssumesSortedLeaves is set if only the gateway vouches for an absence. An anchored root whose
+	// leaves are not sorted could hold the bid elsewhere. An export, or Inclusion.BidHashes, rules that out.
+	AssumesSortedLeaves bool `json:"assumes_sorted_leaves,omitzero"`
 	// MayBeIncomplete is that of the evidence's BidRoot.
 	MayBeIncomplete bool `json:"may_be_incomplete,omitzero"`
 	// LostAnchor shows which bids such a round had before the recovery.

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -48,6 +49,14 @@ func (r *BidRoot) Verify(chain *network.Chain) error {
 	return nil
 }
 
+// CheckLeaves checks that bidHashes are ascending, and are all leaves of the root.
+func (r *BidRoot) CheckLeaves(bidHashes []network.Hash) error {
+	if !slices.IsSortedFunc(bidHashes, compareHashes) || !ComputeBidSet(r.Round, bidHashes).HasRoot(*r) {
+		return fmt.Errorf("round %d: bid_hashes are not the sorted leaves of its root", r.Round)
+	}
+	return nil
+}
+
 // Leaf is a bid hash with its RFC 6962 audit path.
 type Leaf struct {
 	Index   uint64         `json:"index"`
@@ -62,12 +71,19 @@ type Inclusion struct {
 	Root    BidRoot      `json:"root"`
 	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []Leaf `json:"leaves"`
+	// BidHashes, if set, are all leaves. Without them a proof of absence relies on the gateway to have sorted the leaves.
+	BidHashes []network.Hash `json:"bid_hashes,omitempty"`
 	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
 	Anchor *Anchor `json:"anchor,omitempty"`
 	// LostAnchor shows that the round had other bids before a recovery. Only an incomplete round can have one.
 	LostAnchor *Anchor `json:"lost_anchor,omitempty"`
 	// Schedule is required with either anchor.
 	Schedule *ScheduleRecords `json:"schedule,omitempty"`
+}
+
+// HasAllLeaves reports whether a verified proof shows that the leaves of its root are sorted.
+func (n *Inclusion) HasAllLeaves() bool {
+	return n.BidHashes != nil || n.Root.BidCount <= uint64(len(n.Leaves))
 }
 
 // verifyRoot checks the gateway's signature and any anchor.
@@ -129,6 +145,11 @@ func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash ne
 	}
 	if root.BidCount == 0 && root.Root != sha256.Sum256(nil) {
 		return false, fmt.Errorf("round %d has 0 bids, but its root %s is not that of an empty tree", round, root.Root)
+	}
+	if n.BidHashes != nil {
+		if err := root.CheckLeaves(n.BidHashes); err != nil {
+			return false, err
+		}
 	}
 	for _, leaf := range leaves {
 		path := make(tlog.RecordProof, len(leaf.Path))

@@ -11,8 +11,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// maxSavedObjectSize bounds one JSON object about bids. It allows over 2,000 roster changes of 64 keypers.
-const maxSavedObjectSize = 64 << 20
+// maxSavedObjectSize bounds one JSON object about bids. It allows the bid hashes of the largest round, and over 2,000 roster changes of 64 keypers.
+const maxSavedObjectSize = 144 << 20
 
 var errNoEvidence = errors.New("expected a proof file, a round export, an inclusion proof or a receipt")
 
@@ -158,7 +158,7 @@ func (s *savedFields) verify(chain *network.Chain) (Finding, error) {
 
 // extractInclusion returns a copy of the inclusion proof that names its bid, or nil if there is none.
 func (s *savedFields) extractInclusion(chain *network.Chain) (*Inclusion, error) {
-	isFlat := s.Root != (BidRoot{}) || s.Leaves != nil || s.Anchor != nil || s.LostAnchor != nil || s.Schedule != nil
+	isFlat := s.Root != (BidRoot{}) || s.Leaves != nil || s.BidHashes != nil || s.Anchor != nil || s.LostAnchor != nil || s.Schedule != nil
 	switch {
 	case isFlat && s.Nested != nil:
 		return nil, errors.New("found two inclusion proofs, expected 1")

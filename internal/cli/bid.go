@@ -145,8 +145,39 @@ func newBidSendCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w: %w", arguments[0], client.ErrMalformed, err)
 		}
+		if err := s.checkSavedBid(sealed); err != nil {
+			return err
+		}
 		return submitBid(s, sealed, *keepsSealed)
 	})
+}
+
+// checkSavedBid refuses a bid whose round has closed without it, because anyone who sees it can then read it.
+// The file does not say whether the bid was sent before, but its hash finds it in the round.
+func (s *session) checkSavedBid(sealed *bid.Sealed) error {
+	progress, err := s.client.GetProgress(s.ctx)
+	if err == nil && sealed.Round > progress.CutoffRound {
+		return nil
+	}
+	var reader *client.Client
+	if err == nil {
+		reader, err = client.Connect(s.ctx, s.genesis, client.Options{Market: s.client.GetChain().MarketID.String(), AcceptIncomplete: true})
+	}
+	var isIncluded bool
+	if err == nil {
+		defer reader.Close()
+		isIncluded, _, err = reader.CheckInclusion(s.ctx, sealed.Round, sealed.ComputeHash())
+	}
+	switch {
+	case errors.As(err, new(*client.RefusalError)):
+		return err
+	case err != nil:
+		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
+			sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
+	case !isIncluded:
+		return &client.RefusalError{Reason: client.ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent", sealed.Round)}
+	}
+	return nil
 }
 
 func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {

@@ -92,7 +92,7 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 		c.announceWait(subject.Round)
 	}
 	return start(func() printFunc {
-		evidence, finding, err := c.fetchBidEvidence(ctx, subject)
+		evidence, finding, err := c.fetchBidEvidence(ctx, subject, c.anchors)
 		return func() error {
 			if err != nil {
 				return err
@@ -100,7 +100,7 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
 				c.missingCount++
 			}
-			c.anchors.addRound(finding.Round, finding.Anchored)
+			c.anchors.addFinding(finding)
 			return printCheck(c.command, evidence, finding)
 		}
 	})
@@ -121,14 +121,19 @@ func (c *bidChecker) getVerdict() error {
 }
 
 // fetchBidEvidence waits for the inclusion proof of subject's bid and, if subject has the sealed bid, for the round key.
-func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding) (evidence proof.BidEvidence, finding proof.Finding, err error) {
+func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding, anchors *anchorRequirement,
+) (evidence proof.BidEvidence, finding proof.Finding, err error) {
 	ctx, cancel := withTimeout(ctx, max(s.timeout, s.getWaitLimit(subject.Round)))
 	defer cancel()
 	if subject.Receipt != nil {
 		evidence.Receipt = new(*subject.Receipt)
 		evidence.Receipt.TriggerTime = "" // Earlier verifiers know the field only in a receipt by itself.
 	}
-	if _, evidence.Inclusion, err = s.client.CheckInclusion(ctx, subject.Round, subject.BidHash); err != nil {
+	included, inclusion, err := s.client.CheckInclusion(ctx, subject.Round, subject.BidHash)
+	if err == nil && !included && inclusion.Anchor != nil && !inclusion.HasAllLeaves() {
+		err = anchors.completeAbsence(ctx, s.client, inclusion)
+	}
+	if evidence.Inclusion = inclusion; err != nil {
 		return evidence, finding, err
 	}
 	if subject.Sealed != nil {
@@ -173,11 +178,11 @@ func newBidInclusionCommand() *cobra.Command {
 			return err
 		}
 		s.announceWait(subject.Round)
-		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject)
+		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject, anchors)
 		if err != nil {
 			return err
 		}
-		anchors.addRound(finding.Round, finding.Anchored)
+		anchors.addFinding(finding)
 		return errors.Join(printCheck(command, evidence, finding), anchors.checkRounds())
 	})
 }

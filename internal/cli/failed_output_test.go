@@ -16,6 +16,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -117,4 +118,19 @@ func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {
 			require.Equal(t, unhandledRound, readCursor(t, cursorPath))
 		})
 	}
+}
+
+func TestSavedBidIsNotSentAfterItsKey(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
+	connection, _ := devnettest.Connect(t, cluster)
+	var sealed []byte
+	wait.Until(t, func() (err error) {
+		sealed, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal --round +5 --key trader.key --json"), "1250")
+		return err
+	})
+	_, err := connection.GetRelease(devnettest.NewContext(t), network.Round(readNumber(t, sealed, "round")))
+	require.NoError(t, err)
+	_, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid send - --timeout 1m"), string(sealed))
+	require.ErrorContains(t, err, "it was not sent")
 }

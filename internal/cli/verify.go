@@ -36,7 +36,7 @@ func newVerifyCommand() *cobra.Command {
 		}
 		set := proof.NewEvidenceSet(chain, len(paths), func(path string, finding proof.Finding) error {
 			if finding.Kind != proof.FindingUnsigned {
-				anchors.addRound(finding.Round, finding.Anchored)
+				anchors.addFinding(finding)
 			}
 			return printFinding(command, path, finding)
 		})
@@ -113,6 +113,9 @@ func describeMembership(included bool) string {
 // describeDetails says how far the round's bids can be trusted, and how a kept bid opens.
 func describeDetails(finding proof.Finding) string {
 	details := describeAnchor(finding.Anchored)
+	if finding.Anchored && finding.AssumesSortedLeaves {
+		details += "; only a gateway vouches for the absence"
+	}
 	if finding.MayBeIncomplete {
 		details += "; the round MAY LACK acknowledged bids"
 	}

@@ -107,3 +107,18 @@ func (s bidService) GetBidRoot(ctx context.Context, request *connect.Request[tuv
 	}
 	return connect.NewResponse(&tuvalov1.GetBidRootResponse{Root: convert.EncodeBidRoot(root)}), nil
 }
+
+// maxResponseHashes keeps an anonymous caller's response near 64 KiB.
+const maxResponseHashes = 2048
+
+func (s bidService) GetBidHashes(ctx context.Context, request *connect.Request[tuvalov1.GetBidHashesRequest]) (*connect.Response[tuvalov1.GetBidHashesResponse], error) {
+	round, err := s.checkRound(request.Msg.GetRound())
+	if err != nil {
+		return nil, err
+	}
+	hashes, err := s.trees.WaitHashes(ctx, round, request.Msg.GetFirstIndex(), maxResponseHashes)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	return connect.NewResponse(&tuvalov1.GetBidHashesResponse{BidHashes: convert.Map(hashes, func(hash network.Hash) []byte { return hash[:] })}), nil
+}

@@ -21,6 +21,7 @@ first for the second, and ignored the releases that they had verified.
 - A node whose trigger is older than one period never shows that the local clock is fast. Nor does a node of the previous version, which has
   no such field, while it reports a problem. A gateway that is behind the local clock is compared with a registry node.
 - A first send needs a node's report that is under ten minutes old, and no step of the local clock since.
+- `bid send` sends a bid for a closed round only if an inclusion proof shows that the round has it. That adds a status query to each call.
 - A verified key makes its round, and all earlier ones, due for good.
 - A local clock that is ahead by less than one period and 3 s is not remembered as fast, because a late trigger looks the same.
 
@@ -29,10 +30,10 @@ The first attempt trusted that estimate from any node. In the partition it was t
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
-for overdue rounds are refused, because their keys can follow at any moment. A bid that was parsed from bytes still counts as a resubmission.
+for overdue rounds are refused, because their keys can follow at any moment. In the SDKs, a bid that was parsed from bytes still counts as a resubmission.
 
 ## Tests
 
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
-`TestSilenceDoesNotConfirmASlowClock`,
+`TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`,
 and their counterparts in the TypeScript SDK's `failures.test.js`.

@@ -843,6 +843,103 @@ func (x *GetBidRootResponse) GetRoot() *BidRoot {
 	return nil
 }
 
+type GetBidHashesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBidHashesRequest) Reset() {
+	*x = GetBidHashesRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBidHashesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBidHashesRequest) ProtoMessage() {}
+
+func (x *GetBidHashesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBidHashesRequest.ProtoReflect.Descriptor instead.
+func (*GetBidHashesRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetBidHashesRequest) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GetBidHashesRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+type GetBidHashesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 2,048 hashes from `first_index`, in ascending order. Empty beyond the last.
+	BidHashes     [][]byte `protobuf:"bytes,1,rep,name=bid_hashes,json=bidHashes,proto3" json:"bid_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBidHashesResponse) Reset() {
+	*x = GetBidHashesResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBidHashesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBidHashesResponse) ProtoMessage() {}
+
+func (x *GetBidHashesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBidHashesResponse.ProtoReflect.Descriptor instead.
+func (*GetBidHashesResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetBidHashesResponse) GetBidHashes() [][]byte {
+	if x != nil {
+		return x.BidHashes
+	}
+	return nil
+}
+
 type MerkleLeaf struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -854,7 +951,7 @@ type MerkleLeaf struct {
 
 func (x *MerkleLeaf) Reset() {
 	*x = MerkleLeaf{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +963,7 @@ func (x *MerkleLeaf) String() string {
 func (*MerkleLeaf) ProtoMessage() {}
 
 func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +976,7 @@ func (x *MerkleLeaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MerkleLeaf.ProtoReflect.Descriptor instead.
 func (*MerkleLeaf) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MerkleLeaf) GetIndex() uint64 {
@@ -913,7 +1010,7 @@ type GetInclusionRequest struct {
 
 func (x *GetInclusionRequest) Reset() {
 	*x = GetInclusionRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1022,7 @@ func (x *GetInclusionRequest) String() string {
 func (*GetInclusionRequest) ProtoMessage() {}
 
 func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1035,7 @@ func (x *GetInclusionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionRequest.ProtoReflect.Descriptor instead.
 func (*GetInclusionRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetInclusionRequest) GetRound() uint64 {
@@ -970,7 +1067,7 @@ type GetInclusionResponse struct {
 
 func (x *GetInclusionResponse) Reset() {
 	*x = GetInclusionResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1079,7 @@ func (x *GetInclusionResponse) String() string {
 func (*GetInclusionResponse) ProtoMessage() {}
 
 func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1092,7 @@ func (x *GetInclusionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInclusionResponse.ProtoReflect.Descriptor instead.
 func (*GetInclusionResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetInclusionResponse) GetRoot() *BidRoot {
@@ -1041,7 +1138,7 @@ type GetProofsRequest struct {
 
 func (x *GetProofsRequest) Reset() {
 	*x = GetProofsRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1150,7 @@ func (x *GetProofsRequest) String() string {
 func (*GetProofsRequest) ProtoMessage() {}
 
 func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[13]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1163,7 @@ func (x *GetProofsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsRequest.ProtoReflect.Descriptor instead.
 func (*GetProofsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetProofsRequest) GetFirstRound() uint64 {
@@ -1106,7 +1203,7 @@ type GetProofsResponse struct {
 
 func (x *GetProofsResponse) Reset() {
 	*x = GetProofsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1215,7 @@ func (x *GetProofsResponse) String() string {
 func (*GetProofsResponse) ProtoMessage() {}
 
 func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[14]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1228,7 @@ func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetProofsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetProofsResponse) GetProofs() []*Proof {
@@ -1159,7 +1256,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1268,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[15]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1281,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Proof) GetRelease() *Release {
@@ -1242,7 +1339,7 @@ type OpenRoundRequest struct {
 
 func (x *OpenRoundRequest) Reset() {
 	*x = OpenRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1351,7 @@ func (x *OpenRoundRequest) String() string {
 func (*OpenRoundRequest) ProtoMessage() {}
 
 func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1364,7 @@ func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundRequest.ProtoReflect.Descriptor instead.
 func (*OpenRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenRoundRequest) GetRound() uint64 {
@@ -1302,7 +1399,7 @@ type OpenRoundResponse struct {
 
 func (x *OpenRoundResponse) Reset() {
 	*x = OpenRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1411,7 @@ func (x *OpenRoundResponse) String() string {
 func (*OpenRoundResponse) ProtoMessage() {}
 
 func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1424,7 @@ func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundResponse.ProtoReflect.Descriptor instead.
 func (*OpenRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OpenRoundResponse) GetBids() []*OpenedBid {
@@ -1360,7 +1457,7 @@ type OpenedBid struct {
 
 func (x *OpenedBid) Reset() {
 	*x = OpenedBid{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1469,7 @@ func (x *OpenedBid) String() string {
 func (*OpenedBid) ProtoMessage() {}
 
 func (x *OpenedBid) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1482,7 @@ func (x *OpenedBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedBid.ProtoReflect.Descriptor instead.
 func (*OpenedBid) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenedBid) GetIndex() uint64 {
@@ -1445,7 +1542,7 @@ type RoundSummary struct {
 
 func (x *RoundSummary) Reset() {
 	*x = RoundSummary{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1554,7 @@ func (x *RoundSummary) String() string {
 func (*RoundSummary) ProtoMessage() {}
 
 func (x *RoundSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1567,7 @@ func (x *RoundSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundSummary.ProtoReflect.Descriptor instead.
 func (*RoundSummary) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RoundSummary) GetRelease() *Release {
@@ -1520,7 +1617,7 @@ type StreamBidKeysRequest struct {
 
 func (x *StreamBidKeysRequest) Reset() {
 	*x = StreamBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1629,7 @@ func (x *StreamBidKeysRequest) String() string {
 func (*StreamBidKeysRequest) ProtoMessage() {}
 
 func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1642,7 @@ func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamBidKeysRequest) GetRound() uint64 {
@@ -1587,7 +1684,7 @@ type StreamBidKeysResponse struct {
 
 func (x *StreamBidKeysResponse) Reset() {
 	*x = StreamBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1696,7 @@ func (x *StreamBidKeysResponse) String() string {
 func (*StreamBidKeysResponse) ProtoMessage() {}
 
 func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1709,7 @@ func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamBidKeysResponse) GetSealedBids() [][]byte {
@@ -1656,7 +1753,7 @@ type GetBidKeysRequest struct {
 
 func (x *GetBidKeysRequest) Reset() {
 	*x = GetBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1765,7 @@ func (x *GetBidKeysRequest) String() string {
 func (*GetBidKeysRequest) ProtoMessage() {}
 
 func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1778,7 @@ func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetBidKeysRequest) GetRound() uint64 {
@@ -1715,7 +1812,7 @@ type GetBidKeysResponse struct {
 
 func (x *GetBidKeysResponse) Reset() {
 	*x = GetBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1824,7 @@ func (x *GetBidKeysResponse) String() string {
 func (*GetBidKeysResponse) ProtoMessage() {}
 
 func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1837,7 @@ func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetBidKeysResponse) GetKeys() []byte {
@@ -1761,7 +1858,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1870,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1883,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -1814,7 +1911,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1923,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1936,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -1865,7 +1962,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1974,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1987,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EnrollTradersResponse) GetResult() *ChangeResult {
@@ -1914,7 +2011,7 @@ type ChangeGuard struct {
 
 func (x *ChangeGuard) Reset() {
 	*x = ChangeGuard{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2023,7 @@ func (x *ChangeGuard) String() string {
 func (*ChangeGuard) ProtoMessage() {}
 
 func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2036,7 @@ func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
 func (*ChangeGuard) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeGuard) GetChangeId() []byte {
@@ -1970,7 +2067,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2079,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2092,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeResult) GetRevision() uint64 {
@@ -2030,7 +2127,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2139,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2152,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -2081,7 +2178,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2190,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2203,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeTradersResponse) GetResult() *ChangeResult {
@@ -2126,7 +2223,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2235,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2248,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -2171,7 +2268,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2280,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2293,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -2219,7 +2316,7 @@ type SetCutoffMarginRequest struct {
 
 func (x *SetCutoffMarginRequest) Reset() {
 	*x = SetCutoffMarginRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2328,7 @@ func (x *SetCutoffMarginRequest) String() string {
 func (*SetCutoffMarginRequest) ProtoMessage() {}
 
 func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2341,7 @@ func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
@@ -2272,7 +2369,7 @@ type SetCutoffMarginResponse struct {
 
 func (x *SetCutoffMarginResponse) Reset() {
 	*x = SetCutoffMarginResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2381,7 @@ func (x *SetCutoffMarginResponse) String() string {
 func (*SetCutoffMarginResponse) ProtoMessage() {}
 
 func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2394,7 @@ func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
@@ -2363,7 +2460,14 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x11GetBidRootRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\"<\n" +
 	"\x12GetBidRootResponse\x12&\n" +
-	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\"Q\n" +
+	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\"L\n" +
+	"\x13GetBidHashesRequest\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\"5\n" +
+	"\x14GetBidHashesResponse\x12\x1d\n" +
+	"\n" +
+	"bid_hashes\x18\x01 \x03(\fR\tbidHashes\"Q\n" +
 	"\n" +
 	"MerkleLeaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
@@ -2481,7 +2585,7 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x12\x1a\n" +
 	"\x16REFUSAL_REASON_EXPIRED\x10\v\x12\"\n" +
 	"\x1eREFUSAL_REASON_MARKET_RETIRING\x102\x12#\n" +
-	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z2\xc0\x02\n" +
+	"\x1fREFUSAL_REASON_ROUND_SHARE_USED\x10Z2\x96\x03\n" +
 	"\n" +
 	"BidService\x12I\n" +
 	"\n" +
@@ -2489,7 +2593,8 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\tLookupBid\x12\x1b.tuvalo.v1.LookupBidRequest\x1a\x1c.tuvalo.v1.LookupBidResponse\x12O\n" +
 	"\fGetInclusion\x12\x1e.tuvalo.v1.GetInclusionRequest\x1a\x1f.tuvalo.v1.GetInclusionResponse\x12N\n" +
 	"\n" +
-	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x012[\n" +
+	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\fGetBidHashes\x12\x1e.tuvalo.v1.GetBidHashesRequest\x1a\x1f.tuvalo.v1.GetBidHashesResponse\"\x03\x90\x02\x012[\n" +
 	"\fProofService\x12K\n" +
 	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xcc\x04\n" +
 	"\x0fExchangeService\x12H\n" +
@@ -2515,7 +2620,7 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(Limit)(0),                      // 0: tuvalo.v1.Limit
 	(RefusalReason)(0),              // 1: tuvalo.v1.RefusalReason
@@ -2529,35 +2634,37 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*BidRoot)(nil),                 // 9: tuvalo.v1.BidRoot
 	(*GetBidRootRequest)(nil),       // 10: tuvalo.v1.GetBidRootRequest
 	(*GetBidRootResponse)(nil),      // 11: tuvalo.v1.GetBidRootResponse
-	(*MerkleLeaf)(nil),              // 12: tuvalo.v1.MerkleLeaf
-	(*GetInclusionRequest)(nil),     // 13: tuvalo.v1.GetInclusionRequest
-	(*GetInclusionResponse)(nil),    // 14: tuvalo.v1.GetInclusionResponse
-	(*GetProofsRequest)(nil),        // 15: tuvalo.v1.GetProofsRequest
-	(*GetProofsResponse)(nil),       // 16: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                   // 17: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),        // 18: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),       // 19: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),               // 20: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),            // 21: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),    // 22: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),   // 23: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),       // 24: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),      // 25: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                  // 26: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),    // 27: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),   // 28: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),             // 29: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),            // 30: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),    // 31: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),   // 32: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),      // 33: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),     // 34: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),  // 35: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil), // 36: tuvalo.v1.SetCutoffMarginResponse
-	(*Anchor)(nil),                  // 37: tuvalo.v1.Anchor
-	(*Release)(nil),                 // 38: tuvalo.v1.Release
-	(*Attestation)(nil),             // 39: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 40: tuvalo.v1.SignedBidSet
+	(*GetBidHashesRequest)(nil),     // 12: tuvalo.v1.GetBidHashesRequest
+	(*GetBidHashesResponse)(nil),    // 13: tuvalo.v1.GetBidHashesResponse
+	(*MerkleLeaf)(nil),              // 14: tuvalo.v1.MerkleLeaf
+	(*GetInclusionRequest)(nil),     // 15: tuvalo.v1.GetInclusionRequest
+	(*GetInclusionResponse)(nil),    // 16: tuvalo.v1.GetInclusionResponse
+	(*GetProofsRequest)(nil),        // 17: tuvalo.v1.GetProofsRequest
+	(*GetProofsResponse)(nil),       // 18: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                   // 19: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),        // 20: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),       // 21: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),               // 22: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),            // 23: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),    // 24: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),   // 25: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),       // 26: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),      // 27: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                  // 28: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),    // 29: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),   // 30: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),             // 31: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),            // 32: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),    // 33: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),   // 34: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),      // 35: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),     // 36: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),  // 37: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil), // 38: tuvalo.v1.SetCutoffMarginResponse
+	(*Anchor)(nil),                  // 39: tuvalo.v1.Anchor
+	(*Release)(nil),                 // 40: tuvalo.v1.Release
+	(*Attestation)(nil),             // 41: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 42: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2568,54 +2675,56 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	5,  // 5: tuvalo.v1.LookupBidResponse.receipt:type_name -> tuvalo.v1.Receipt
 	9,  // 6: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
 	9,  // 7: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
-	12, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	37, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	17, // 10: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	38, // 11: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	39, // 12: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	39, // 13: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	37, // 14: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	14, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
+	39, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	19, // 10: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	40, // 11: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	41, // 12: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	41, // 13: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	39, // 14: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
 	9,  // 15: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	37, // 16: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	20, // 17: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	21, // 18: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	38, // 19: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	39, // 16: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	22, // 17: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	23, // 18: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	40, // 19: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
 	9,  // 20: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	40, // 21: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	37, // 22: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	21, // 23: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	26, // 24: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	29, // 25: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	30, // 26: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	29, // 27: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	30, // 28: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	26, // 29: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	42, // 21: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	39, // 22: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	23, // 23: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	28, // 24: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	31, // 25: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	32, // 26: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	31, // 27: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	32, // 28: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	28, // 29: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
 	2,  // 30: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
 	7,  // 31: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	13, // 32: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	15, // 32: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
 	10, // 33: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	15, // 34: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	18, // 35: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	22, // 36: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	24, // 37: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	27, // 38: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	31, // 39: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	33, // 40: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	35, // 41: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	3,  // 42: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	8,  // 43: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	14, // 44: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	11, // 45: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	16, // 46: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	19, // 47: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	23, // 48: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	25, // 49: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	28, // 50: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	32, // 51: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	34, // 52: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	36, // 53: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	42, // [42:54] is the sub-list for method output_type
-	30, // [30:42] is the sub-list for method input_type
+	12, // 34: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	17, // 35: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	20, // 36: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	24, // 37: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	26, // 38: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	29, // 39: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	33, // 40: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	35, // 41: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	37, // 42: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	3,  // 43: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	8,  // 44: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	16, // 45: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	11, // 46: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	13, // 47: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	18, // 48: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	21, // 49: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	25, // 50: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	27, // 51: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	30, // 52: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	34, // 53: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	36, // 54: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	38, // 55: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	43, // [43:56] is the sub-list for method output_type
+	30, // [30:43] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
 	30, // [30:30] is the sub-list for extension extendee
 	0,  // [0:30] is the sub-list for field type_name
@@ -2637,7 +2746,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

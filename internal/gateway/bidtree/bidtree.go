@@ -97,6 +97,15 @@ func (c *Cache) WaitInclusion(ctx context.Context, round network.Round, bidHash 
 	return proof.Inclusion{Root: tree.ComputeRoot(round), Leaves: tree.Prove(bidHash)}, nil
 }
 
+// WaitHashes waits for the close of round and returns up to count of its sorted bid hashes from index first.
+func (c *Cache) WaitHashes(ctx context.Context, round network.Round, first, count uint64) ([]network.Hash, error) {
+	tree, err := c.waitTree(ctx, round, true)
+	if err != nil {
+		return nil, err
+	}
+	return tree.ListHashes(first, count), nil
+}
+
 func (c *Cache) waitTree(ctx context.Context, round network.Round, public bool) (*proof.BidTree, error) {
 	if err := errors.Join(c.log.WaitClosed(ctx, round), c.log.GetProgress().CheckRetained(round)); err != nil {
 		return nil, err

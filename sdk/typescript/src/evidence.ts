@@ -8,7 +8,7 @@ import { GetInclusionResponseSchema, ReceiptSchema } from "./generated/tuvalo/v1
 import { AnchorSchema, EndorsedEpochSchema, ReleaseSchema, RosterChangeSchema, SignedAssignmentSchema } from "./generated/tuvalo/v1/network_pb.js";
 import { RFC_3339_PATTERN } from "./genesis.js";
 import { type Fields, parseJson, readBytes, readFields, readList, readMessage, refuseUnknownFields } from "./json-forms.js";
-import { decodeReceipt, type Inclusion, prepareVerifier, type Receipt, type Release, verifyInclusion } from "./statements.js";
+import { checkLeaves, decodeReceipt, type Inclusion, prepareVerifier, type Receipt, type Release, verifyInclusion } from "./statements.js";
 
 const REQUIRED_FIELDS = ["round", "epoch", "trader", "bidId", "bidHash", "gateway", "signature"];
 
@@ -97,7 +97,7 @@ function readAnchor(saved: unknown) {
 }
 
 async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Receipt, saved: unknown) {
-  const { anchor, lostAnchor, schedule, bidHash: namedHash = bidHash, ...response } = readFields(saved);
+  const { anchor, lostAnchor, schedule, bidHashes, bidHash: namedHash = bidHash, ...response } = readFields(saved);
   if (String(namedHash).toLowerCase() !== bidHash) throw new VerificationError(`the inclusion proof is not for bid hash ${bidHash}`);
   if (schedule === undefined) throw new TypeError("the inclusion proof has no schedule records");
   const { rosterChanges = [], epoch, assignment, ...otherRecords } = readFields(schedule);
@@ -110,6 +110,7 @@ async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Re
   const endorsed = readMessage(EndorsedEpochSchema, { ...readFields(record), endorsements });
   const entry = await chain.verifyEntry(round, readMessage(SignedAssignmentSchema, assignment), endorsed);
   const { included, root } = await verifyInclusion(chain, round, bidHash, readMessage(GetInclusionResponseSchema, response));
+  if (bidHashes !== undefined) checkLeaves(root, readList("bidHashes", bidHashes).map((hash) => readBytes("bidHashes", hash)));
   if (anchor !== undefined) await verifyAnchor(chain, entry, root, readAnchor(anchor));
   if (lostAnchor !== undefined) await verifyLostAnchor(chain, entry, root, readAnchor(lostAnchor));
   return { entry, conclusions: { included, anchored: anchor !== undefined } };

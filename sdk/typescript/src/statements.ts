@@ -146,6 +146,20 @@ function computeMerkleRoot(bidHash: Uint8Array, index: bigint, size: bigint, pat
   return child && sha256(concatBytes(Uint8Array.of(1), isLeft ? child : sibling, isLeft ? sibling : child));
 }
 
+function computeTreeRoot(bidHashes: Uint8Array[]): Uint8Array {
+  if (bidHashes.length <= 1) return sha256(bidHashes.length === 0 ? new Uint8Array() : concatBytes(Uint8Array.of(0), bidHashes[0]));
+  const leftSize = 2 ** (31 - Math.clz32(bidHashes.length - 1));
+  return sha256(concatBytes(Uint8Array.of(1), computeTreeRoot(bidHashes.slice(0, leftSize)), computeTreeRoot(bidHashes.slice(leftSize))));
+}
+
+/** Checks that `bidHashes` are ascending, and are all leaves of `root`. */
+export function checkLeaves(root: MerkleProof["root"], bidHashes: Uint8Array[]): void {
+  const isSorted = bidHashes.every((hash, index) => hash.length === HASH_SIZE && (index === 0 || encodeHex(bidHashes[index - 1]) <= encodeHex(hash)));
+  if (!isSorted || bidHashes.length !== root.bidCount || encodeHex(computeTreeRoot(bidHashes)) !== root.root) {
+    throw new VerificationError(`round ${root.round}: bidHashes are not the sorted leaves of its root`);
+  }
+}
+
 export async function verifyBidRoot(chain: Chain, round: number, root: wire.BidRoot | undefined): Promise<MerkleProof["root"]> {
   const subject = `bid root of round ${round}`;
   if (root?.round !== BigInt(round)) throw new VerificationError(`${subject} is missing`);
@@ -159,7 +173,7 @@ export async function verifyInclusion(chain: Chain, round: number, bidHash: stri
   const subject = `bid root of round ${round}`;
   if (!root || leaves.length > 2) throw new VerificationError(`${subject} is missing or has more than 2 leaves`);
   const signed = await verifyBidRoot(chain, round, root);
-  if (root.bidCount === 0n && !equalBytes(root.root, sha256(new Uint8Array()))) throw new VerificationError(`${subject} has 0 bids, but is not that of an empty tree`);
+  if (root.bidCount === 0n && !equalBytes(root.root, computeTreeRoot([]))) throw new VerificationError(`${subject} has 0 bids, but is not that of an empty tree`);
   const decoded = leaves.map((leaf) => {
     const computed = leaf.index < root.bidCount && leaf.bidHash.length === HASH_SIZE && computeMerkleRoot(leaf.bidHash, leaf.index, root.bidCount, leaf.path);
     if (!computed || !equalBytes(computed, root.root)) throw new VerificationError(`${subject}: the path of leaf ${leaf.index} does not lead to it`);

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { Chain } from "../dist/chain.js";
 import { Genesis } from "../dist/genesis.js";
 import { Client, TraderKey, VerificationError } from "../dist/index.js";
-import { verifyInclusion } from "../dist/statements.js";
+import { checkLeaves, verifyInclusion } from "../dist/statements.js";
 import { decodeHex, readVectors } from "./support/vectors.js";
 
 const { genesis, receipt, inclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
@@ -65,4 +65,11 @@ test("a round without bids has only the empty root", async () => {
   };
   await proveAbsence(createHash("sha256").digest());
   await assert.rejects(proveAbsence(decodeHex(inclusion.root.root)), /empty tree/);
+});
+
+test("saved bid hashes must be all sorted leaves of the root", () => {
+  const { bid_hashes: texts, inclusions } = readVectors("network");
+  const [hashes, root] = [texts.map((text) => decodeHex(text)), { bidCount: texts.length, root: inclusions[0].inclusion.root.root }];
+  checkLeaves(root, hashes);
+  for (const altered of [hashes.toReversed(), hashes.slice(1), hashes.with(0, new Uint8Array(32))]) assert.throws(() => checkLeaves(root, altered), VerificationError);
 });

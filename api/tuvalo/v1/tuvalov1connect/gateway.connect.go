@@ -47,6 +47,8 @@ const (
 	BidServiceGetInclusionProcedure = "/tuvalo.v1.BidService/GetInclusion"
 	// BidServiceGetBidRootProcedure is the fully-qualified name of the BidService's GetBidRoot RPC.
 	BidServiceGetBidRootProcedure = "/tuvalo.v1.BidService/GetBidRoot"
+	// BidServiceGetBidHashesProcedure is the fully-qualified name of the BidService's GetBidHashes RPC.
+	BidServiceGetBidHashesProcedure = "/tuvalo.v1.BidService/GetBidHashes"
 	// ProofServiceGetProofsProcedure is the fully-qualified name of the ProofService's GetProofs RPC.
 	ProofServiceGetProofsProcedure = "/tuvalo.v1.ProofService/GetProofs"
 	// ExchangeServiceOpenRoundProcedure is the fully-qualified name of the ExchangeService's OpenRound
@@ -84,6 +86,8 @@ type BidServiceClient interface {
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
 	GetBidRoot(context.Context, *connect.Request[v1.GetBidRootRequest]) (*connect.Response[v1.GetBidRootResponse], error)
+	// Waits until the round has closed, and lists the leaves of its root. Only all of them show that the leaves are sorted.
+	GetBidHashes(context.Context, *connect.Request[v1.GetBidHashesRequest]) (*connect.Response[v1.GetBidHashesResponse], error)
 }
 
 // NewBidServiceClient constructs a client for the tuvalo.v1.BidService service. By default, it uses
@@ -122,6 +126,13 @@ func NewBidServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		getBidHashes: connect.NewClient[v1.GetBidHashesRequest, v1.GetBidHashesResponse](
+			httpClient,
+			baseURL+BidServiceGetBidHashesProcedure,
+			connect.WithSchema(bidServiceMethods.ByName("GetBidHashes")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -131,6 +142,7 @@ type bidServiceClient struct {
 	lookupBid    *connect.Client[v1.LookupBidRequest, v1.LookupBidResponse]
 	getInclusion *connect.Client[v1.GetInclusionRequest, v1.GetInclusionResponse]
 	getBidRoot   *connect.Client[v1.GetBidRootRequest, v1.GetBidRootResponse]
+	getBidHashes *connect.Client[v1.GetBidHashesRequest, v1.GetBidHashesResponse]
 }
 
 // SubmitBids calls tuvalo.v1.BidService.SubmitBids.
@@ -153,6 +165,11 @@ func (c *bidServiceClient) GetBidRoot(ctx context.Context, req *connect.Request[
 	return c.getBidRoot.CallUnary(ctx, req)
 }
 
+// GetBidHashes calls tuvalo.v1.BidService.GetBidHashes.
+func (c *bidServiceClient) GetBidHashes(ctx context.Context, req *connect.Request[v1.GetBidHashesRequest]) (*connect.Response[v1.GetBidHashesResponse], error) {
+	return c.getBidHashes.CallUnary(ctx, req)
+}
+
 // BidServiceHandler is an implementation of the tuvalo.v1.BidService service.
 type BidServiceHandler interface {
 	// Idempotent on (trader, bid ID). Each bid has its own verdict. If the call
@@ -165,6 +182,8 @@ type BidServiceHandler interface {
 	GetInclusion(context.Context, *connect.Request[v1.GetInclusionRequest]) (*connect.Response[v1.GetInclusionResponse], error)
 	// Waits until the round has closed. Unlike an inclusion, a root outlasts the retention of its bids.
 	GetBidRoot(context.Context, *connect.Request[v1.GetBidRootRequest]) (*connect.Response[v1.GetBidRootResponse], error)
+	// Waits until the round has closed, and lists the leaves of its root. Only all of them show that the leaves are sorted.
+	GetBidHashes(context.Context, *connect.Request[v1.GetBidHashesRequest]) (*connect.Response[v1.GetBidHashesResponse], error)
 }
 
 // NewBidServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -199,6 +218,13 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	bidServiceGetBidHashesHandler := connect.NewUnaryHandler(
+		BidServiceGetBidHashesProcedure,
+		svc.GetBidHashes,
+		connect.WithSchema(bidServiceMethods.ByName("GetBidHashes")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.v1.BidService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BidServiceSubmitBidsProcedure:
@@ -209,6 +235,8 @@ func NewBidServiceHandler(svc BidServiceHandler, opts ...connect.HandlerOption) 
 			bidServiceGetInclusionHandler.ServeHTTP(w, r)
 		case BidServiceGetBidRootProcedure:
 			bidServiceGetBidRootHandler.ServeHTTP(w, r)
+		case BidServiceGetBidHashesProcedure:
+			bidServiceGetBidHashesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -232,6 +260,10 @@ func (UnimplementedBidServiceHandler) GetInclusion(context.Context, *connect.Req
 
 func (UnimplementedBidServiceHandler) GetBidRoot(context.Context, *connect.Request[v1.GetBidRootRequest]) (*connect.Response[v1.GetBidRootResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.GetBidRoot is not implemented"))
+}
+
+func (UnimplementedBidServiceHandler) GetBidHashes(context.Context, *connect.Request[v1.GetBidHashesRequest]) (*connect.Response[v1.GetBidHashesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.BidService.GetBidHashes is not implemented"))
 }
 
 // ProofServiceClient is a client for the tuvalo.v1.ProofService service.

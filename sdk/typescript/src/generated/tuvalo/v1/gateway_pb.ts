@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/gateway.proto.
  */
 export const file_tuvalo_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIj8KEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgiVQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIiIKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEIjYKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QiOwoKTWVya2xlTGVhZhINCgVpbmRleBgBIAEoBBIQCghiaWRfaGFzaBgCIAEoDBIMCgRwYXRoGAMgAygMIjYKE0dldEluY2x1c2lvblJlcXVlc3QSDQoFcm91bmQYASABKAQSEAoIYmlkX2hhc2gYAiABKAwilAEKFEdldEluY2x1c2lvblJlc3BvbnNlEiAKBHJvb3QYASABKAsyEi50dXZhbG8udjEuQmlkUm9vdBIlCgZsZWF2ZXMYAiADKAsyFS50dXZhbG8udjEuTWVya2xlTGVhZhIhCgZhbmNob3IYAyABKAsyES50dXZhbG8udjEuQW5jaG9yEhAKCGJpZF9oYXNoGAQgASgMInEKEEdldFByb29mc1JlcXVlc3QSEwoLZmlyc3Rfcm91bmQYASABKAQSDQoFY291bnQYAiABKA0SIgoaaW5jbHVkZV9sYXRlcl9hdHRlc3RhdGlvbnMYAyABKAgSFQoNb21pdF9iaWRfc2V0cxgEIAEoCCI1ChFHZXRQcm9vZnNSZXNwb25zZRIgCgZwcm9vZnMYASADKAsyEC50dXZhbG8udjEuUHJvb2YihgIKBVByb29mEiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIsCgxhdHRlc3RhdGlvbnMYAiADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SMgoSbGF0ZXJfYXR0ZXN0YXRpb25zGAMgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uEiEKBmFuY2hvchgEIAEoCzIRLnR1dmFsby52MS5BbmNob3ISKwoPaW5jb21wbGV0ZV9yb290GAUgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJgoLbG9zdF9hbmNob3IYBiABKAsyES50dXZhbG8udjEuQW5jaG9yIkcKEE9wZW5Sb3VuZFJlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJhChFPcGVuUm91bmRSZXNwb25zZRIiCgRiaWRzGAEgAygLMhQudHV2YWxvLnYxLk9wZW5lZEJpZBIoCgdzdW1tYXJ5GAIgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJuCglPcGVuZWRCaWQSDQoFaW5kZXgYASABKAQSDgoGdHJhZGVyGAIgASgMEg4KBmJpZF9pZBgDIAEoDBIQCghiaWRfaGFzaBgEIAEoDBIPCgdpbnZhbGlkGAUgASgIEg8KB3BheWxvYWQYBiABKAwivAEKDFJvdW5kU3VtbWFyeRIjCgdyZWxlYXNlGAEgASgLMhIudHV2YWxvLnYxLlJlbGVhc2USIAoEcm9vdBgCIAEoCzISLnR1dmFsby52MS5CaWRSb290EhgKEHN0cmlwZV9iaWRfY291bnQYAyABKAQSKAoHYmlkX3NldBgEIAEoCzIXLnR1dmFsby52MS5TaWduZWRCaWRTZXQSIQoGYW5jaG9yGAUgASgLMhEudHV2YWxvLnYxLkFuY2hvciJLChRTdHJlYW1CaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNInUKFVN0cmVhbUJpZEtleXNSZXNwb25zZRITCgtzZWFsZWRfYmlkcxgBIAMoDBIPCgdpbmRleGVzGAIgAygEEgwKBGtleXMYAyABKAwSKAoHc3VtbWFyeRgEIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkiRgoRR2V0QmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDwoHaW5kZXhlcxgCIAMoBBIRCghzZXF1ZW5jZRiHASABKA0iIgoSR2V0QmlkS2V5c1Jlc3BvbnNlEgwKBGtleXMYASABKAwiMwoGVHJhZGVyEhAKCGlkZW50aXR5GAEgASgMEhcKD2JpZHNfcGVyX3NlY29uZBgCIAEoDSJhChRFbnJvbGxUcmFkZXJzUmVxdWVzdBIiCgd0cmFkZXJzGAEgAygLMhEudHV2YWxvLnYxLlRyYWRlchIlCgVndWFyZBgCIAEoCzIWLnR1dmFsby52MS5DaGFuZ2VHdWFyZCJAChVFbnJvbGxUcmFkZXJzUmVzcG9uc2USJwoGcmVzdWx0GAEgASgLMhcudHV2YWxvLnYxLkNoYW5nZVJlc3VsdCI4CgtDaGFuZ2VHdWFyZBIRCgljaGFuZ2VfaWQYASABKAwSFgoOa25vd25fcmV2aXNpb24YAiABKAQiSAoMQ2hhbmdlUmVzdWx0EhAKCHJldmlzaW9uGAEgASgEEhAKCGNvbmZsaWN0GAIgASgIEhQKDHdhc19lbnJvbGxlZBgDIAMoCCJRChRSZXZva2VUcmFkZXJzUmVxdWVzdBISCgppZGVudGl0aWVzGAEgAygMEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFVJldm9rZVRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IiMKEkxpc3RUcmFkZXJzUmVxdWVzdBINCgVhZnRlchgBIAEoDCI5ChNMaXN0VHJhZGVyc1Jlc3BvbnNlEiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyIj0KFlNldEN1dG9mZk1hcmdpblJlcXVlc3QSEQoJbWFyZ2luX21zGAEgASgNEhAKCHJldmlzaW9uGAIgASgEIj4KF1NldEN1dG9mZk1hcmdpblJlc3BvbnNlEhEKCW1hcmdpbl9tcxgBIAEoDRIQCghyZXZpc2lvbhgCIAEoBCpeCgVMaW1pdBIVChFMSU1JVF9VTlNQRUNJRklFRBAAEhAKDExJTUlUX1RSQURFUhABEhYKEkxJTUlUX0dBVEVXQVlfTE9BRBACEhQKEExJTUlUX0RJU0tfU1BBQ0UQAyrQAwoNUmVmdXNhbFJlYXNvbhIeChpSRUZVU0FMX1JFQVNPTl9VTlNQRUNJRklFRBAAEhwKGFJFRlVTQUxfUkVBU09OX01BTEZPUk1FRBABEhwKGFJFRlVTQUxfUkVBU09OX09WRVJTSVpFRBACEiAKHFJFRlVTQUxfUkVBU09OX0JBRF9TSUdOQVRVUkUQAxIfChtSRUZVU0FMX1JFQVNPTl9OT1RfRU5ST0xMRUQQBBIeChpSRUZVU0FMX1JFQVNPTl9VTlNDSEVEVUxFRBAFEh4KGlJFRlVTQUxfUkVBU09OX1dST05HX0VQT0NIEAYSGwoXUkVGVVNBTF9SRUFTT05fVE9PX0xBVEUQBxIeChpSRUZVU0FMX1JFQVNPTl9JRF9DT05GTElDVBAIEh8KG1JFRlVTQUxfUkVBU09OX1JBVEVfTElNSVRFRBAJEh0KGVJFRlVTQUxfUkVBU09OX1JPVU5EX0ZVTEwQChIaChZSRUZVU0FMX1JFQVNPTl9FWFBJUkVEEAsSIgoeUkVGVVNBTF9SRUFTT05fTUFSS0VUX1JFVElSSU5HEDISIwofUkVGVVNBTF9SRUFTT05fUk9VTkRfU0hBUkVfVVNFRBBaMsACCgpCaWRTZXJ2aWNlEkkKClN1Ym1pdEJpZHMSHC50dXZhbG8udjEuU3VibWl0Qmlkc1JlcXVlc3QaHS50dXZhbG8udjEuU3VibWl0Qmlkc1Jlc3BvbnNlEkYKCUxvb2t1cEJpZBIbLnR1dmFsby52MS5Mb29rdXBCaWRSZXF1ZXN0GhwudHV2YWxvLnYxLkxvb2t1cEJpZFJlc3BvbnNlEk8KDEdldEluY2x1c2lvbhIeLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEluY2x1c2lvblJlc3BvbnNlEk4KCkdldEJpZFJvb3QSHC50dXZhbG8udjEuR2V0QmlkUm9vdFJlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkUm9vdFJlc3BvbnNlIgOQAgEyWwoMUHJvb2ZTZXJ2aWNlEksKCUdldFByb29mcxIbLnR1dmFsby52MS5HZXRQcm9vZnNSZXF1ZXN0GhwudHV2YWxvLnYxLkdldFByb29mc1Jlc3BvbnNlIgOQAgEyzAQKD0V4Y2hhbmdlU2VydmljZRJICglPcGVuUm91bmQSGy50dXZhbG8udjEuT3BlblJvdW5kUmVxdWVzdBocLnR1dmFsby52MS5PcGVuUm91bmRSZXNwb25zZTABElQKDVN0cmVhbUJpZEtleXMSHy50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1JlcXVlc3QaIC50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1Jlc3BvbnNlMAESSQoKR2V0QmlkS2V5cxIcLnR1dmFsby52MS5HZXRCaWRLZXlzUmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRLZXlzUmVzcG9uc2USUgoNRW5yb2xsVHJhZGVycxIfLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVzcG9uc2USUgoNUmV2b2tlVHJhZGVycxIfLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVzcG9uc2USTAoLTGlzdFRyYWRlcnMSHS50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXF1ZXN0Gh4udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVzcG9uc2USWAoPU2V0Q3V0b2ZmTWFyZ2luEiEudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlcXVlc3QaIi50dXZhbG8udjEuU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_network]);
+  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIj8KEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgiVQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIiIKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEIjYKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QiOQoTR2V0QmlkSGFzaGVzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBITCgtmaXJzdF9pbmRleBgCIAEoBCIqChRHZXRCaWRIYXNoZXNSZXNwb25zZRISCgpiaWRfaGFzaGVzGAEgAygMIjsKCk1lcmtsZUxlYWYSDQoFaW5kZXgYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSDAoEcGF0aBgDIAMoDCI2ChNHZXRJbmNsdXNpb25SZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKCGJpZF9oYXNoGAIgASgMIpQBChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYSIQoGYW5jaG9yGAMgASgLMhEudHV2YWxvLnYxLkFuY2hvchIQCghiaWRfaGFzaBgEIAEoDCJxChBHZXRQcm9vZnNSZXF1ZXN0EhMKC2ZpcnN0X3JvdW5kGAEgASgEEg0KBWNvdW50GAIgASgNEiIKGmluY2x1ZGVfbGF0ZXJfYXR0ZXN0YXRpb25zGAMgASgIEhUKDW9taXRfYmlkX3NldHMYBCABKAgiNQoRR2V0UHJvb2ZzUmVzcG9uc2USIAoGcHJvb2ZzGAEgAygLMhAudHV2YWxvLnYxLlByb29mIoYCCgVQcm9vZhIjCgdyZWxlYXNlGAEgASgLMhIudHV2YWxvLnYxLlJlbGVhc2USLAoMYXR0ZXN0YXRpb25zGAIgAygLMhYudHV2YWxvLnYxLkF0dGVzdGF0aW9uEjIKEmxhdGVyX2F0dGVzdGF0aW9ucxgDIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIhCgZhbmNob3IYBCABKAsyES50dXZhbG8udjEuQW5jaG9yEisKD2luY29tcGxldGVfcm9vdBgFIAEoCzISLnR1dmFsby52MS5CaWRSb290EiYKC2xvc3RfYW5jaG9yGAYgASgLMhEudHV2YWxvLnYxLkFuY2hvciJHChBPcGVuUm91bmRSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0iYQoRT3BlblJvdW5kUmVzcG9uc2USIgoEYmlkcxgBIAMoCzIULnR1dmFsby52MS5PcGVuZWRCaWQSKAoHc3VtbWFyeRgCIAEoCzIXLnR1dmFsby52MS5Sb3VuZFN1bW1hcnkibgoJT3BlbmVkQmlkEg0KBWluZGV4GAEgASgEEg4KBnRyYWRlchgCIAEoDBIOCgZiaWRfaWQYAyABKAwSEAoIYmlkX2hhc2gYBCABKAwSDwoHaW52YWxpZBgFIAEoCBIPCgdwYXlsb2FkGAYgASgMIrwBCgxSb3VuZFN1bW1hcnkSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiAKBHJvb3QYAiABKAsyEi50dXZhbG8udjEuQmlkUm9vdBIYChBzdHJpcGVfYmlkX2NvdW50GAMgASgEEigKB2JpZF9zZXQYBCABKAsyFy50dXZhbG8udjEuU2lnbmVkQmlkU2V0EiEKBmFuY2hvchgFIAEoCzIRLnR1dmFsby52MS5BbmNob3IiSwoUU3RyZWFtQmlkS2V5c1JlcXVlc3QSDQoFcm91bmQYASABKAQSDgoGc3RyaXBlGAIgASgNEhQKDHN0cmlwZV9jb3VudBgDIAEoDSJ1ChVTdHJlYW1CaWRLZXlzUmVzcG9uc2USEwoLc2VhbGVkX2JpZHMYASADKAwSDwoHaW5kZXhlcxgCIAMoBBIMCgRrZXlzGAMgASgMEigKB3N1bW1hcnkYBCABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5IkYKEUdldEJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg8KB2luZGV4ZXMYAiADKAQSEQoIc2VxdWVuY2UYhwEgASgNIiIKEkdldEJpZEtleXNSZXNwb25zZRIMCgRrZXlzGAEgASgMIjMKBlRyYWRlchIQCghpZGVudGl0eRgBIAEoDBIXCg9iaWRzX3Blcl9zZWNvbmQYAiABKA0iYQoURW5yb2xsVHJhZGVyc1JlcXVlc3QSIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXISJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVRW5yb2xsVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiOAoLQ2hhbmdlR3VhcmQSEQoJY2hhbmdlX2lkGAEgASgMEhYKDmtub3duX3JldmlzaW9uGAIgASgEIkgKDENoYW5nZVJlc3VsdBIQCghyZXZpc2lvbhgBIAEoBBIQCghjb25mbGljdBgCIAEoCBIUCgx3YXNfZW5yb2xsZWQYAyADKAgiUQoUUmV2b2tlVHJhZGVyc1JlcXVlc3QSEgoKaWRlbnRpdGllcxgBIAMoDBIlCgVndWFyZBgCIAEoCzIWLnR1dmFsby52MS5DaGFuZ2VHdWFyZCJAChVSZXZva2VUcmFkZXJzUmVzcG9uc2USJwoGcmVzdWx0GAEgASgLMhcudHV2YWxvLnYxLkNoYW5nZVJlc3VsdCIjChJMaXN0VHJhZGVyc1JlcXVlc3QSDQoFYWZ0ZXIYASABKAwiOQoTTGlzdFRyYWRlcnNSZXNwb25zZRIiCgd0cmFkZXJzGAEgAygLMhEudHV2YWxvLnYxLlRyYWRlciI9ChZTZXRDdXRvZmZNYXJnaW5SZXF1ZXN0EhEKCW1hcmdpbl9tcxgBIAEoDRIQCghyZXZpc2lvbhgCIAEoBCI+ChdTZXRDdXRvZmZNYXJnaW5SZXNwb25zZRIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQqXgoFTGltaXQSFQoRTElNSVRfVU5TUEVDSUZJRUQQABIQCgxMSU1JVF9UUkFERVIQARIWChJMSU1JVF9HQVRFV0FZX0xPQUQQAhIUChBMSU1JVF9ESVNLX1NQQUNFEAMq0AMKDVJlZnVzYWxSZWFzb24SHgoaUkVGVVNBTF9SRUFTT05fVU5TUEVDSUZJRUQQABIcChhSRUZVU0FMX1JFQVNPTl9NQUxGT1JNRUQQARIcChhSRUZVU0FMX1JFQVNPTl9PVkVSU0laRUQQAhIgChxSRUZVU0FMX1JFQVNPTl9CQURfU0lHTkFUVVJFEAMSHwobUkVGVVNBTF9SRUFTT05fTk9UX0VOUk9MTEVEEAQSHgoaUkVGVVNBTF9SRUFTT05fVU5TQ0hFRFVMRUQQBRIeChpSRUZVU0FMX1JFQVNPTl9XUk9OR19FUE9DSBAGEhsKF1JFRlVTQUxfUkVBU09OX1RPT19MQVRFEAcSHgoaUkVGVVNBTF9SRUFTT05fSURfQ09ORkxJQ1QQCBIfChtSRUZVU0FMX1JFQVNPTl9SQVRFX0xJTUlURUQQCRIdChlSRUZVU0FMX1JFQVNPTl9ST1VORF9GVUxMEAoSGgoWUkVGVVNBTF9SRUFTT05fRVhQSVJFRBALEiIKHlJFRlVTQUxfUkVBU09OX01BUktFVF9SRVRJUklORxAyEiMKH1JFRlVTQUxfUkVBU09OX1JPVU5EX1NIQVJFX1VTRUQQWjKWAwoKQmlkU2VydmljZRJJCgpTdWJtaXRCaWRzEhwudHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXF1ZXN0Gh0udHV2YWxvLnYxLlN1Ym1pdEJpZHNSZXNwb25zZRJGCglMb29rdXBCaWQSGy50dXZhbG8udjEuTG9va3VwQmlkUmVxdWVzdBocLnR1dmFsby52MS5Mb29rdXBCaWRSZXNwb25zZRJPCgxHZXRJbmNsdXNpb24SHi50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVxdWVzdBofLnR1dmFsby52MS5HZXRJbmNsdXNpb25SZXNwb25zZRJOCgpHZXRCaWRSb290EhwudHV2YWxvLnYxLkdldEJpZFJvb3RSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZFJvb3RSZXNwb25zZSIDkAIBElQKDEdldEJpZEhhc2hlcxIeLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXF1ZXN0Gh8udHV2YWxvLnYxLkdldEJpZEhhc2hlc1Jlc3BvbnNlIgOQAgEyWwoMUHJvb2ZTZXJ2aWNlEksKCUdldFByb29mcxIbLnR1dmFsby52MS5HZXRQcm9vZnNSZXF1ZXN0GhwudHV2YWxvLnYxLkdldFByb29mc1Jlc3BvbnNlIgOQAgEyzAQKD0V4Y2hhbmdlU2VydmljZRJICglPcGVuUm91bmQSGy50dXZhbG8udjEuT3BlblJvdW5kUmVxdWVzdBocLnR1dmFsby52MS5PcGVuUm91bmRSZXNwb25zZTABElQKDVN0cmVhbUJpZEtleXMSHy50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1JlcXVlc3QaIC50dXZhbG8udjEuU3RyZWFtQmlkS2V5c1Jlc3BvbnNlMAESSQoKR2V0QmlkS2V5cxIcLnR1dmFsby52MS5HZXRCaWRLZXlzUmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRLZXlzUmVzcG9uc2USUgoNRW5yb2xsVHJhZGVycxIfLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5FbnJvbGxUcmFkZXJzUmVzcG9uc2USUgoNUmV2b2tlVHJhZGVycxIfLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVxdWVzdBogLnR1dmFsby52MS5SZXZva2VUcmFkZXJzUmVzcG9uc2USTAoLTGlzdFRyYWRlcnMSHS50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXF1ZXN0Gh4udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVzcG9uc2USWAoPU2V0Q3V0b2ZmTWFyZ2luEiEudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlcXVlc3QaIi50dXZhbG8udjEuU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2VCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_network]);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsRequest
@@ -347,6 +347,47 @@ export const GetBidRootResponseSchema: GenMessage<GetBidRootResponse> = /*@__PUR
   messageDesc(file_tuvalo_v1_gateway, 9);
 
 /**
+ * @generated from message tuvalo.v1.GetBidHashesRequest
+ */
+export type GetBidHashesRequest = Message<"tuvalo.v1.GetBidHashesRequest"> & {
+  /**
+   * @generated from field: uint64 round = 1;
+   */
+  round: bigint;
+
+  /**
+   * @generated from field: uint64 first_index = 2;
+   */
+  firstIndex: bigint;
+};
+
+/**
+ * Describes the message tuvalo.v1.GetBidHashesRequest.
+ * Use `create(GetBidHashesRequestSchema)` to create a new message.
+ */
+export const GetBidHashesRequestSchema: GenMessage<GetBidHashesRequest> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 10);
+
+/**
+ * @generated from message tuvalo.v1.GetBidHashesResponse
+ */
+export type GetBidHashesResponse = Message<"tuvalo.v1.GetBidHashesResponse"> & {
+  /**
+   * Up to 2,048 hashes from `first_index`, in ascending order. Empty beyond the last.
+   *
+   * @generated from field: repeated bytes bid_hashes = 1;
+   */
+  bidHashes: Uint8Array[];
+};
+
+/**
+ * Describes the message tuvalo.v1.GetBidHashesResponse.
+ * Use `create(GetBidHashesResponseSchema)` to create a new message.
+ */
+export const GetBidHashesResponseSchema: GenMessage<GetBidHashesResponse> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 11);
+
+/**
  * @generated from message tuvalo.v1.MerkleLeaf
  */
 export type MerkleLeaf = Message<"tuvalo.v1.MerkleLeaf"> & {
@@ -371,7 +412,7 @@ export type MerkleLeaf = Message<"tuvalo.v1.MerkleLeaf"> & {
  * Use `create(MerkleLeafSchema)` to create a new message.
  */
 export const MerkleLeafSchema: GenMessage<MerkleLeaf> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 10);
+  messageDesc(file_tuvalo_v1_gateway, 12);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionRequest
@@ -393,7 +434,7 @@ export type GetInclusionRequest = Message<"tuvalo.v1.GetInclusionRequest"> & {
  * Use `create(GetInclusionRequestSchema)` to create a new message.
  */
 export const GetInclusionRequestSchema: GenMessage<GetInclusionRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 11);
+  messageDesc(file_tuvalo_v1_gateway, 13);
 
 /**
  * @generated from message tuvalo.v1.GetInclusionResponse
@@ -431,7 +472,7 @@ export type GetInclusionResponse = Message<"tuvalo.v1.GetInclusionResponse"> & {
  * Use `create(GetInclusionResponseSchema)` to create a new message.
  */
 export const GetInclusionResponseSchema: GenMessage<GetInclusionResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 12);
+  messageDesc(file_tuvalo_v1_gateway, 14);
 
 /**
  * @generated from message tuvalo.v1.GetProofsRequest
@@ -469,7 +510,7 @@ export type GetProofsRequest = Message<"tuvalo.v1.GetProofsRequest"> & {
  * Use `create(GetProofsRequestSchema)` to create a new message.
  */
 export const GetProofsRequestSchema: GenMessage<GetProofsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 13);
+  messageDesc(file_tuvalo_v1_gateway, 15);
 
 /**
  * @generated from message tuvalo.v1.GetProofsResponse
@@ -486,7 +527,7 @@ export type GetProofsResponse = Message<"tuvalo.v1.GetProofsResponse"> & {
  * Use `create(GetProofsResponseSchema)` to create a new message.
  */
 export const GetProofsResponseSchema: GenMessage<GetProofsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 14);
+  messageDesc(file_tuvalo_v1_gateway, 16);
 
 /**
  * @generated from message tuvalo.v1.Proof
@@ -536,7 +577,7 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 15);
+  messageDesc(file_tuvalo_v1_gateway, 17);
 
 /**
  * @generated from message tuvalo.v1.OpenRoundRequest
@@ -566,7 +607,7 @@ export type OpenRoundRequest = Message<"tuvalo.v1.OpenRoundRequest"> & {
  * Use `create(OpenRoundRequestSchema)` to create a new message.
  */
 export const OpenRoundRequestSchema: GenMessage<OpenRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 16);
+  messageDesc(file_tuvalo_v1_gateway, 18);
 
 /**
  * The stream is any number of messages with bids, in any order of index, and ends with the summary.
@@ -590,7 +631,7 @@ export type OpenRoundResponse = Message<"tuvalo.v1.OpenRoundResponse"> & {
  * Use `create(OpenRoundResponseSchema)` to create a new message.
  */
 export const OpenRoundResponseSchema: GenMessage<OpenRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 17);
+  messageDesc(file_tuvalo_v1_gateway, 19);
 
 /**
  * @generated from message tuvalo.v1.OpenedBid
@@ -636,7 +677,7 @@ export type OpenedBid = Message<"tuvalo.v1.OpenedBid"> & {
  * Use `create(OpenedBidSchema)` to create a new message.
  */
 export const OpenedBidSchema: GenMessage<OpenedBid> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 18);
+  messageDesc(file_tuvalo_v1_gateway, 20);
 
 /**
  * @generated from message tuvalo.v1.RoundSummary
@@ -677,7 +718,7 @@ export type RoundSummary = Message<"tuvalo.v1.RoundSummary"> & {
  * Use `create(RoundSummarySchema)` to create a new message.
  */
 export const RoundSummarySchema: GenMessage<RoundSummary> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 19);
+  messageDesc(file_tuvalo_v1_gateway, 21);
 
 /**
  * The fields are those of OpenRoundRequest.
@@ -706,7 +747,7 @@ export type StreamBidKeysRequest = Message<"tuvalo.v1.StreamBidKeysRequest"> & {
  * Use `create(StreamBidKeysRequestSchema)` to create a new message.
  */
 export const StreamBidKeysRequestSchema: GenMessage<StreamBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 20);
+  messageDesc(file_tuvalo_v1_gateway, 22);
 
 /**
  * The stream is complete once it has delivered the summary and a key for every bid.
@@ -749,7 +790,7 @@ export type StreamBidKeysResponse = Message<"tuvalo.v1.StreamBidKeysResponse"> &
  * Use `create(StreamBidKeysResponseSchema)` to create a new message.
  */
 export const StreamBidKeysResponseSchema: GenMessage<StreamBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 21);
+  messageDesc(file_tuvalo_v1_gateway, 23);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysRequest
@@ -780,7 +821,7 @@ export type GetBidKeysRequest = Message<"tuvalo.v1.GetBidKeysRequest"> & {
  * Use `create(GetBidKeysRequestSchema)` to create a new message.
  */
 export const GetBidKeysRequestSchema: GenMessage<GetBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 22);
+  messageDesc(file_tuvalo_v1_gateway, 24);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysResponse
@@ -799,7 +840,7 @@ export type GetBidKeysResponse = Message<"tuvalo.v1.GetBidKeysResponse"> & {
  * Use `create(GetBidKeysResponseSchema)` to create a new message.
  */
 export const GetBidKeysResponseSchema: GenMessage<GetBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 23);
+  messageDesc(file_tuvalo_v1_gateway, 25);
 
 /**
  * @generated from message tuvalo.v1.Trader
@@ -823,7 +864,7 @@ export type Trader = Message<"tuvalo.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 24);
+  messageDesc(file_tuvalo_v1_gateway, 26);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersRequest
@@ -847,7 +888,7 @@ export type EnrollTradersRequest = Message<"tuvalo.v1.EnrollTradersRequest"> & {
  * Use `create(EnrollTradersRequestSchema)` to create a new message.
  */
 export const EnrollTradersRequestSchema: GenMessage<EnrollTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 25);
+  messageDesc(file_tuvalo_v1_gateway, 27);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersResponse
@@ -864,7 +905,7 @@ export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> &
  * Use `create(EnrollTradersResponseSchema)` to create a new message.
  */
 export const EnrollTradersResponseSchema: GenMessage<EnrollTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 26);
+  messageDesc(file_tuvalo_v1_gateway, 28);
 
 /**
  * Makes an enrolment or revocation safe to send more than once. Without it, a
@@ -893,7 +934,7 @@ export type ChangeGuard = Message<"tuvalo.v1.ChangeGuard"> & {
  * Use `create(ChangeGuardSchema)` to create a new message.
  */
 export const ChangeGuardSchema: GenMessage<ChangeGuard> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 27);
+  messageDesc(file_tuvalo_v1_gateway, 29);
 
 /**
  * @generated from message tuvalo.v1.ChangeResult
@@ -926,7 +967,7 @@ export type ChangeResult = Message<"tuvalo.v1.ChangeResult"> & {
  * Use `create(ChangeResultSchema)` to create a new message.
  */
 export const ChangeResultSchema: GenMessage<ChangeResult> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 28);
+  messageDesc(file_tuvalo_v1_gateway, 30);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersRequest
@@ -950,7 +991,7 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
  * Use `create(RevokeTradersRequestSchema)` to create a new message.
  */
 export const RevokeTradersRequestSchema: GenMessage<RevokeTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 29);
+  messageDesc(file_tuvalo_v1_gateway, 31);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersResponse
@@ -967,7 +1008,7 @@ export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> &
  * Use `create(RevokeTradersResponseSchema)` to create a new message.
  */
 export const RevokeTradersResponseSchema: GenMessage<RevokeTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 30);
+  messageDesc(file_tuvalo_v1_gateway, 32);
 
 /**
  * @generated from message tuvalo.v1.ListTradersRequest
@@ -986,7 +1027,7 @@ export type ListTradersRequest = Message<"tuvalo.v1.ListTradersRequest"> & {
  * Use `create(ListTradersRequestSchema)` to create a new message.
  */
 export const ListTradersRequestSchema: GenMessage<ListTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 31);
+  messageDesc(file_tuvalo_v1_gateway, 33);
 
 /**
  * @generated from message tuvalo.v1.ListTradersResponse
@@ -1005,7 +1046,7 @@ export type ListTradersResponse = Message<"tuvalo.v1.ListTradersResponse"> & {
  * Use `create(ListTradersResponseSchema)` to create a new message.
  */
 export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 32);
+  messageDesc(file_tuvalo_v1_gateway, 34);
 
 /**
  * @generated from message tuvalo.v1.SetCutoffMarginRequest
@@ -1032,7 +1073,7 @@ export type SetCutoffMarginRequest = Message<"tuvalo.v1.SetCutoffMarginRequest">
  * Use `create(SetCutoffMarginRequestSchema)` to create a new message.
  */
 export const SetCutoffMarginRequestSchema: GenMessage<SetCutoffMarginRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 33);
+  messageDesc(file_tuvalo_v1_gateway, 35);
 
 /**
  * The setting after the call.
@@ -1056,7 +1097,7 @@ export type SetCutoffMarginResponse = Message<"tuvalo.v1.SetCutoffMarginResponse
  * Use `create(SetCutoffMarginResponseSchema)` to create a new message.
  */
 export const SetCutoffMarginResponseSchema: GenMessage<SetCutoffMarginResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 34);
+  messageDesc(file_tuvalo_v1_gateway, 36);
 
 /**
  * @generated from enum tuvalo.v1.Limit
@@ -1231,6 +1272,16 @@ export const BidService: GenService<{
     methodKind: "unary";
     input: typeof GetBidRootRequestSchema;
     output: typeof GetBidRootResponseSchema;
+  },
+  /**
+   * Waits until the round has closed, and lists the leaves of its root. Only all of them show that the leaves are sorted.
+   *
+   * @generated from rpc tuvalo.v1.BidService.GetBidHashes
+   */
+  getBidHashes: {
+    methodKind: "unary";
+    input: typeof GetBidHashesRequestSchema;
+    output: typeof GetBidHashesResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_tuvalo_v1_gateway, 0);
