@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -158,4 +159,14 @@ func TestSilenceDoesNotConfirmASlowClock(t *testing.T) {
 	m.remainingCount.Store(0)
 	_, err := m.client.Submit(ctx, sealed)
 	require.ErrorIs(t, err, client.ErrTooLate)
+}
+
+func TestParsedBidIsNotSentAfterItsKey(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	parsed := check(bid.Parse(m.sealBid(t).Bytes()))
+	check(m.client.GetRelease(ctx, parsed.Round))
+	_, _ = m.client.Submit(ctx, parsed) // Only the requests matter.
+	knownbug.ExpectFailure(t, "Submit takes a parsed bid for a resubmission, and sends it after its round's key", func(t require.TestingT) {
+		require.Empty(t, m.getRequests())
+	})
 }

@@ -53,6 +53,9 @@ type Finding struct {
 	orderHash network.Hash
 }
 
+// GetChain returns the chain that the evidence was verified against, with the rosters that it holds.
+func (f *Finding) GetChain() *network.Chain { return f.chain }
+
 // VerifyEvidence verifies any saved evidence offline: a proof file, a round export, an inclusion proof or
 // receipts, from the CLI, either SDK or the HTTP API. Only a receipt can need more rosters in chain than the genesis.
 //

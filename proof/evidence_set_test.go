@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -150,4 +151,12 @@ func TestProofOfAMarkedRoundStatesItsMarkAndLostAnchor(t *testing.T) {
 	}
 	_, err := verify(&root, a.anchor, nil)
 	require.ErrorContains(t, err, "the anchor states other bids")
+}
+
+func TestGetProofsResponseVerifies(t *testing.T) {
+	a := newAuction(t, 1)
+	_, err := a.verifyText(t, encodeJSON(map[string]any{"proofs": []*Proof{newProof(a.Network, auditedRound)}}))
+	knownbug.ExpectFailure(t, "a GetProofs response lacks the schedule records that an offline verifier needs", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }

@@ -36,5 +36,6 @@ func TestAuditAcceptsAReceiptWithItsOwnRosters(t *testing.T) {
 	}))
 	require.NoError(t, os.WriteFile(cluster.Join("check.json"), run("bid check receipt.json --json"), 0o600))
 	run("round audit round.jsonl --receipt check.json")
+	run("round audit round.jsonl --receipt receipt.json --receipt check.json")
 	run("verify round.jsonl check.json receipt.json round.jsonl")
 }

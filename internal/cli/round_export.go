@@ -107,8 +107,8 @@ func newRoundAuditCommand() *cobra.Command {
 		}
 		buffer := bufferOutput(command)
 		audit, err := auditFile(command, buffer, chain, arguments[0])
-		for index := 0; index < len(*receiptPaths) && err == nil; index++ {
-			err = checkReceiptFile(command, audit, (*receiptPaths)[index])
+		if err == nil {
+			err = checkReceiptFiles(command, audit, *receiptPaths)
 		}
 		if err == nil {
 			anchors.addRound(audit.Round, audit.Opening.Anchored)
@@ -140,40 +140,68 @@ func auditFile(command *cobra.Command, buffer *bufio.Writer, chain *network.Chai
 	})
 }
 
-// checkReceiptFile requires that the file has a receipt for the audited round, and that the round holds each such bid.
-func checkReceiptFile(command *cobra.Command, audit *proof.Audit, path string) error {
+// checkReceiptFiles requires that each file has a receipt for the audited round, and that the round holds each such bid.
+func checkReceiptFiles(command *cobra.Command, audit *proof.Audit, paths []string) error {
+	type postponedReceipt struct {
+		path  string
+		saved *proof.SavedBid
+	}
+	var postponed []postponedReceipt
+	chain := audit.GetChain().SelectMarketID(audit.GetChain().MarketID)
+	checkReceipt := func(saved *proof.SavedBid) error {
+		finding, err := saved.Verify(chain)
+		if err != nil {
+			return err
+		}
+		// Another receipt may need the rosters that this entry holds.
+		chain = finding.GetChain()
+		if receipt := finding.Receipt; receipt.Round == audit.Round && !audit.HasBid(receipt.BidHash) {
+			return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+		}
+		return nil
+	}
+	for _, path := range paths {
+		err := readReceipts(command, path, audit.Round, func(saved *proof.SavedBid) error {
+			err := checkReceipt(saved)
+			if !errors.Is(err, network.ErrUnknownRoster) {
+				return err
+			} else if saved.GetReceipt().Round == audit.Round {
+				postponed = append(postponed, postponedReceipt{path, saved})
+			}
+			return nil
+		})
+		if err != nil {
+			return fmt.Errorf("receipt %s: %w", path, err)
+		}
+	}
+	for _, waiting := range postponed {
+		if err := checkReceipt(waiting.saved); err != nil {
+			return fmt.Errorf("receipt %s: %w", waiting.path, err)
+		}
+	}
+	return nil
+}
+
+// readReceipts calls visit for each entry of a file that has a receipt, and fails unless one is for round.
+func readReceipts(command *cobra.Command, path string, round network.Round, visit func(*proof.SavedBid) error) error {
 	input, err := openInput(command, path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	checkedCount := 0
+	hasRound := false
 	err = proof.ReadSavedBids(input, func(saved *proof.SavedBid) error {
 		receipt := saved.GetReceipt()
 		if receipt == nil {
 			return nil
 		}
-		// A receipt for a later round can name a roster that the export lacks.
-		chain := audit.GetChain()
-		_, err := saved.Verify(chain.SelectMarketID(chain.MarketID))
-		if receipt.Round != audit.Round && (err == nil || errors.Is(err, network.ErrUnknownRoster)) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		checkedCount++
-		if audit.HasBid(receipt.BidHash) {
-			return nil
-		}
-		return fmt.Errorf("the export is valid, but round %d lacks the acknowledged bid %s", audit.Round, receipt.BidID)
+		hasRound = hasRound || receipt.Round == round
+		return visit(saved)
 	})
-	if err == nil && checkedCount == 0 {
-		err = fmt.Errorf("found no receipt for round %d", audit.Round)
+	if err == nil && !hasRound {
+		return fmt.Errorf("found no receipt for round %d", round)
 	}
-	if err != nil {
-		return fmt.Errorf("receipt %s: %w", path, err)
-	}
-	return nil
+	return err
 }
 
 func printAudit(command *cobra.Command, audit *proof.Audit) error {

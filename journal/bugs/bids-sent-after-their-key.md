@@ -31,6 +31,7 @@ The first attempt trusted that estimate from any node. In the partition it was t
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
 for overdue rounds are refused, because their keys can follow at any moment. In the SDKs, a bid that was parsed from bytes still counts as a resubmission.
+The check of `bid send` would close that gap, but was not built there. `TestParsedBidIsNotSentAfterItsKey` is expected to fail.
 
 ## Tests
 

@@ -6,13 +6,16 @@ Found by models that tested the evidence, roster changes and the clients.
 |---|---|---|
 | Proof files of a created market | The writer stopped at the roster of the round's epoch, which can be older than the market | It writes the rosters up to the market's creation. An earlier version's file verifies with `--rosters` |
 | A `SubmitBids` response for a marked round | No verifier knew `incomplete_rounds` | It is accepted, and named as unsigned |
-| `round audit --receipt` with a receipt signed after the export's rosters | The receipt was verified a second time without its own file's rosters | It is verified once |
+| `round audit --receipt` with a receipt signed after the export's rosters | The receipt was verified a second time without its own file's rosters | It is verified once, with the rosters of all receipt files |
 | Every receipt after a torn line of `bid stream` | The next run continued that line, and the reader stopped at it | The stream ends the line. The reader checks the later lines, and then fails for the torn one |
 | A valid receipt at a live page whose gateway had missed a roster change | An unknown roster counted as the viewer's mistake | The answer is 503, which the page retries |
 | TypeScript's `lookupBid` as the first call in a created market | It signed before the market's name was resolved | It signs afterwards |
 
 TypeScript's `verifyReceipt` also reported a changed roster version as a timeout, and other changes as `RangeError` or `TypeError`. Each is now a
 `VerificationError`. For a roster version, that takes one node more than the market has gateways.
+
+Still open: `verify` refuses a raw `GetProofs` or `GetRound` response. It lacks the epoch's public key and endorsements, so no offline verifier can
+check it until the response carries them. No such change was attempted. `TestGetProofsResponseVerifies` is expected to fail.
 
 Tests: `TestProofFileOfACreatedMarketVerifies`, `TestResponseForAMarkedRoundVerifies`, `TestAuditAcceptsAReceiptWithItsOwnRosters`, `TestReceiptsAfterATornLineAreVerified`,
 `TestReceiptOfAnUnknownRosterIsWorthARetry`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.
