@@ -6,8 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -65,6 +69,7 @@ func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T
 	}
 	removed.Kill()
 	require.NotEmpty(t, listShareFiles())
+	missedRound := decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
 
 	added := d.createNode(network.RoleKeyper, "acme", "")
 	d.startNodes(added)
@@ -80,5 +85,51 @@ func TestKeyperThatWasDownDuringItsRemovalErasesItsSharesAndRetires(t *testing.T
 
 	d.startNodes(removed)
 	d.waitForReadiness("the node is retired", removed)
+	httpClient := node.NewPublicClient(node.NewEnvironment().Dial)
+	defer httpClient.CloseIdleConnections()
+	response, err := tuvalov1connect.NewProofServiceClient(httpClient, "https://"+founders[network.RoleGateway][0].Config.PublicListen).GetProofs(
+		t.Context(), connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: missedRound, IncludeLaterAttestations: true}))
+	require.NoError(t, err)
+	require.Len(t, response.Msg.GetProofs()[0].GetLaterAttestations(), 1, "the removed keyper has attested its missed round")
 	wait.Until(d, wait.NewCheck("no secret share file", func() bool { return len(listShareFiles()) == 0 }))
+}
+
+// The gateways lack all attestations of a retired committee, as they do if they are away for longer than its erasure waits.
+func TestRetiredCommitteeSuppliesTheProofsThatTheGatewaysLack(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	founders := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})
+	removed, gateway := founders[network.RoleKeyper][0], founders[network.RoleGateway][0]
+	round := decodeLines[roundLine](d, d.runCommand("round get +2 --json %s", networkFlags))[0].Round
+	added := d.createNode(network.RoleKeyper, "acme", "")
+	d.startNodes(added)
+	d.changeRoster(formatReplacement([]*operatedNode{removed}, []*operatedNode{added}), listKeyDirectories(removed)...)
+	d.waitForReadiness("the node is retired", removed)
+
+	removed.Stop()
+	d.wipeNodes(gateway)
+	d.startNodes(removed)
+	d.waitForReadiness("the default market has not confirmed", removed)
+	d.startNodes(gateway)
+	d.waitForStatus(`needs_recovery .* the gateway group was founded before`)
+	d.recoverGroup(gateway, "")
+	d.waitForReadiness("the node is retired", removed)
+	removed.Stop()
+	d.runCommand("proof export %d --output proof.json %s", round, networkFlags)
+	d.runCommand("proof verify proof.json --network network.json")
+}
+
+func TestCommitteeStatusLooksBeyondTheLatestRelease(t *testing.T) {
+	t.Parallel()
+	d := newDeployment(t)
+	keypers := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleKeyper]
+	added := []*operatedNode{d.createNode(network.RoleKeyper, "acme", "")}
+	d.runCommand("round get +1 %s", networkFlags)
+	d.changeRoster(formatReplacement(keypers, added), listKeyDirectories(keypers...)...)
+	// Without releases the status cannot change before it is read.
+	keypers[0].Stop()
+	d.changeRoster(formatReplacement(added, keypers), listKeyDirectories(added...)...)
+	require.False(t, d.fetchTakeoverStatus().InEffect, "an epoch of the intermediate committee may still be scheduled")
+	d.startNodes(keypers...)
+	wait.Until(d, wait.NewCheck("the takeover", func() bool { return d.fetchTakeoverStatus().InEffect }))
 }

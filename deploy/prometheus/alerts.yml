@@ -24,6 +24,10 @@ groups:
         expr: tuvalo_gateway_closed_round < tuvalo:overdue_round and tuvalo_gateway_closed_round < tuvalo_released_round
         labels: {severity: critical}
         annotations: {summary: "Rounds are released but not closed, so they cannot open."}
+      - alert: TuvaloProofsStalled
+        expr: tuvalo_gateway_proof_overdue == 1 and tuvalo:overdue_round
+        labels: {severity: critical}
+        annotations: {summary: "Rounds are released but get no proof."}
   - name: tuvalo
     rules:
       - alert: TuvaloNodeDown

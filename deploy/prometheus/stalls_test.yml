@@ -84,3 +84,15 @@ tests:
         exp_alerts:
           - exp_labels: {instance: unreleased, severity: critical}
             exp_annotations: {summary: "Rounds are triggered but not released."}
+  - interval: 15s
+    input_series:
+      - {series: 'tuvalo_genesis_time_seconds{instance="unproved"}', values: '1x8'}
+      - {series: 'tuvalo_period_seconds{instance="unproved"}', values: '1x8'}
+      - {series: 'tuvalo_gateway_proof_overdue{instance="unproved"}', values: '0x4 1x3'}
+    alert_rule_test:
+      - {eval_time: 70s, alertname: TuvaloProofsStalled, exp_alerts: []}
+      - eval_time: 80s
+        alertname: TuvaloProofsStalled
+        exp_alerts:
+          - exp_labels: {instance: unproved, severity: critical}
+            exp_annotations: {summary: "Rounds are released but get no proof."}

@@ -15,6 +15,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -45,6 +46,15 @@ func (g *gateway) newProofSource() proofSource {
 	promauto.With(g.runtime.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tuvalo_gateway_queued_attestations", Help: "Attestations that wait for verification."},
 		func() float64 { return float64(local.GetQueueLength()) })
+	promauto.With(g.runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tuvalo_gateway_proof_overdue", Help: "1 if the newest released round that has been due for 8 s has no proof.",
+	}, func() float64 {
+		if local.IsProofOverdue(g.runtime.Env.Now()) {
+			return 1
+		}
+		return 0
+	})
+	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(local, g.runtime.Env.Now), node.HandlerOptions))
 	return local
 }
 

@@ -47,6 +47,8 @@ var serviceRules = map[string]routeRule{
 	"RosterService":        {anyone, []network.Role{network.RoleRegistry}},
 	"AnchorService":        {anyone, []network.Role{network.RoleRegistry}},
 	"BidService":           {anyone, []network.Role{network.RoleGateway}},
+	"HandoverService":      {anyone, []network.Role{network.RoleGateway}},
+	"VoterService":         {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},
 	"CredentialService":    {exchangeOnly, []network.Role{network.RoleGateway}},

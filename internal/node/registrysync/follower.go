@@ -50,6 +50,8 @@ type Follower struct {
 	probes   *probes
 	heads    *heads
 	voters   *voterTracker
+	// checkRemainingWork fails while a removed node has to keep running although its last epoch is erased.
+	checkRemainingWork func() error
 	// demands queues rounds whose entries a caller missed.
 	demands         chan network.Round
 	lookupSemaphore *semaphore.Weighted
@@ -88,7 +90,7 @@ func (v *view) getRange() (first, last network.Round) {
 // New loads the local copy and registers the follower's handlers and tasks.
 func New(config Config) (*Follower, error) {
 	f := &Follower{
-		config: config, store: &store{config: config},
+		config: config, store: &store{config: config}, checkRemainingWork: func() error { return nil },
 		demands: make(chan network.Round, maxDemandCount), lookupSemaphore: semaphore.NewWeighted(1),
 	}
 	loaded, err := f.loadView()
@@ -184,6 +186,8 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 			status.Problems,
 			"the node is retired: it was removed from the roster and its last epoch is erased; stop it",
 		)
+	} else if err := f.checkRemainingWork(); err != nil && f.IsLastEpochErased() {
+		status.Problems = append(status.Problems, err.Error())
 	} else if last == 0 {
 		status.Problems = append(status.Problems, "no epoch is scheduled yet")
 	} else if latest.GetRound() > last {

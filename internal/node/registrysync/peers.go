@@ -53,10 +53,15 @@ func (f *Follower) listPeerMembers(roster *network.Roster, role network.Role) []
 }
 
 // isRetired reports whether the network no longer needs this node.
-func (f *Follower) isRetired() bool { return f.isLastEpochErased() && !f.voters.mayVote(f.config.Self) }
+func (f *Follower) isRetired() bool {
+	return f.IsLastEpochErased() && !f.voters.mayVote(f.config.Self) && f.checkRemainingWork() == nil
+}
 
-// isLastEpochErased reports whether the newest roster that lists this node has no epoch left that is not erased.
-func (f *Follower) isLastEpochErased() bool {
+// DelayRetirement keeps the node from being retired while check fails. It may be called only during setup.
+func (f *Follower) DelayRetirement(check func() error) { f.checkRemainingWork = check }
+
+// IsLastEpochErased reports whether the newest roster that lists this node has no epoch left that is not erased.
+func (f *Follower) IsLastEpochErased() bool {
 	current := f.view.Load()
 	for count := current.chain.GetLatestRoster().Version + 1; count > 0; count-- {
 		if roster, err := current.chain.GetRoster(count - 1); err == nil {

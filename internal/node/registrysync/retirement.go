@@ -54,7 +54,7 @@ func (f *Follower) runRetirementCheck(ctx context.Context) error {
 	defer client.CloseIdleConnections()
 	startedAt, attemptCount := time.Now(), 0
 	for checkCount := 0; wakeup.Sleep(ctx, retirementCheckInterval) && !f.isRetired(); checkCount++ {
-		if f.isLastEpochErased() {
+		if f.IsLastEpochErased() {
 			f.voters.fetchReport(ctx, client, checkCount)
 		}
 		_, receivedAt := f.GetTrigger()

@@ -32,13 +32,20 @@ func (a *attester) findOwnIndex(round network.Round) (index network.KeyperIndex,
 	return network.KeyperIndex(position), isMember, nil
 }
 
-// encodeAttestations reads from the round log, which returns only synced records.
 func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, error) {
+	attestations, err := a.listAttestations(first, count)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(&peerpb.AttestationBatch{Attestations: attestations})
+}
+
+// listAttestations reads from the round log, which returns only synced records.
+func (a *attester) listAttestations(first network.Round, count int) (attestations []*peerpb.RoundAttestation, err error) {
 	records, err := a.store.rounds.ReadRange(first, count)
 	if err != nil {
 		return nil, err
 	}
-	var batch peerpb.AttestationBatch
 	for _, record := range records {
 		// A round whose entry is being fetched again is left to a later request.
 		round := record.Release.Round
@@ -55,7 +62,7 @@ func (a *attester) encodeAttestations(first network.Round, count int) ([]byte, e
 			attestation = network.Attest(a.key, index, a.networkID, &record.Release, heldAtMillis)
 		}
 		item := &peerpb.RoundAttestation{Round: uint64(round), Attestation: convert.EncodeAttestation(attestation)}
-		batch.Attestations = append(batch.Attestations, item)
+		attestations = append(attestations, item)
 	}
-	return proto.Marshal(&batch)
+	return attestations, nil
 }

@@ -1,8 +1,11 @@
 package releasedriver
 
 import (
+	"context"
 	"crypto/ed25519"
+	"net"
 	"net/http"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
@@ -19,9 +22,14 @@ type Config struct {
 	// Secrets supplies a keyper's shares, and AttestationKey is its identity key. An observer has neither.
 	Secrets        release.Secrets
 	AttestationKey ed25519.PrivateKey
+	// Dial and Now serve only a removed keyper that the mesh refuses.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Now  func() time.Time
 }
 
 // NewObserverConfig returns the Config of a node that signs nothing.
 func NewObserverConfig(runtime *node.Runtime, follower *registrysync.Follower) Config {
-	return Config{Host: runtime.GetHost(), Data: runtime.Data, Public: runtime.Public, Follower: follower}
+	return Config{
+		Host: runtime.GetHost(), Data: runtime.Data, Public: runtime.Public, Follower: follower, Dial: runtime.Env.Dial, Now: runtime.Env.Now,
+	}
 }

@@ -8,7 +8,7 @@
 //   - Readers use an immutable view and never take that mutex on the way to a
 //     release, so no number of clients can delay a round.
 //   - An attestation is sent only for a release that is read back from the synced round log,
-//     and its time is never before the moment at which the node served that release.
+//     and its time is never before the moment at which the node served that release. handover.go has the one exception.
 //   - A release is served as soon as it is verified. It is unique, so losing it
 //     in a power failure delays a later answer but cannot change it.
 package releasedriver
@@ -136,6 +136,7 @@ func (r *Releaser) registerAttestations() {
 	config.Go("release timestamps", clock.run)
 	r.writer.sender = &attestationSender{mesh: config.Mesh, follower: r.follower, encode: encode, wake: make(chan struct{}, 1)}
 	config.Go("attestation pusher", r.writer.sender.run)
+	registerHandover(config, r.writer.attester)
 	config.Mesh.HandleCall(transport.KindFetchAttestations, func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
 		first, count, err := r.calls.admitRangeRequest(from, payload, MaxAttestationBatch)
 		if err != nil {

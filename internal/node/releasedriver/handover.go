@@ -1,0 +1,126 @@
+package releasedriver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// The erasure of a removed keyper's last epoch waits only for a threshold of its committee, and only for 48 hours.
+// The mesh then refuses that keyper, so it hands its remaining attestations over at the gateways' public listeners.
+// It is retired once the default market has its attestation of each of its rounds.
+
+const (
+	// MaxHandoverCount attestations fit into a public request.
+	MaxHandoverCount        = 32
+	handoverRetryDelay      = 200 * time.Millisecond
+	handoverTimeout         = 5 * time.Second
+	maxHandoverResponseSize = 1 << 20
+)
+
+type handover struct {
+	config     Config
+	attester   *attester
+	isComplete atomic.Bool
+}
+
+func registerHandover(config Config, attester *attester) {
+	h := &handover{config: config, attester: attester}
+	config.Follower.DelayRetirement(func() error {
+		if h.isComplete.Load() {
+			return nil
+		}
+		return errors.New("the default market has not confirmed that it has all attestations of this removed keyper; keep it running")
+	})
+	config.Go("attestation handover", h.run)
+}
+
+func (h *handover) run(ctx context.Context) error {
+	follower := h.config.Follower
+	for !follower.IsLastEpochErased() {
+		if !wakeup.Sleep(ctx, time.Second) {
+			return nil
+		}
+	}
+	client := node.NewPublicClient(h.config.Dial)
+	client.Timeout = handoverTimeout
+	defer client.CloseIdleConnections()
+	request := &peerpb.HandOverAttestationsRequest{Keyper: h.config.Self[:]}
+	for gatewayIndex := 0; ; {
+		gateways := follower.GetChain().GetLatestRoster().Gateways
+		gateway := gateways[gatewayIndex%len(gateways)]
+		service := peerpbconnect.NewHandoverServiceClient(
+			client, gateway.URL, protolimit.ClientOption, connect.WithReadMaxBytes(maxHandoverResponseSize))
+		response, err := service.HandOverAttestations(ctx, connect.NewRequest(request))
+		if err == nil && response.Msg.GetIsComplete() {
+			h.isComplete.Store(true)
+			return nil
+		} else if err == nil {
+			err = h.advanceRequest(request, response.Msg)
+		}
+		if err != nil {
+			h.config.Log.Debug("attestations not handed over", "gateway", gateway.Name, "error", err)
+			if gatewayIndex++; !wakeup.Sleep(ctx, handoverRetryDelay) {
+				return nil
+			}
+		}
+	}
+}
+
+// advanceRequest makes request the answer to response.
+func (h *handover) advanceRequest(request *peerpb.HandOverAttestationsRequest, response *peerpb.HandOverAttestationsResponse) (err error) {
+	isRepeated := response.GetNextRound() <= request.GetFirstRound() && (len(request.GetAttestations()) > 0 || len(response.GetReleases()) == 0)
+	request.FirstRound, request.Attestations = response.GetNextRound(), nil
+	if len(response.GetReleases()) > 0 {
+		request.Attestations, err = h.attestReleases(response)
+	}
+	if err == nil && isRepeated {
+		err = fmt.Errorf("the gateway has not advanced beyond round %d", response.GetNextRound())
+	}
+	return err
+}
+
+func (h *handover) attestReleases(response *peerpb.HandOverAttestationsResponse) (attestations []*peerpb.RoundAttestation, err error) {
+	var reader convert.Reader
+	chain, encoded := h.config.Follower.GetChain(), response.GetReleases()
+	releases := convert.Map(encoded[:min(len(encoded), MaxHandoverCount)], reader.ReadRelease)
+	entry, err := schedule.VerifyEntry(chain, response.GetEntry())
+	if err := errors.Join(reader.Err, err); err != nil {
+		return nil, err
+	}
+	if err := proof.VerifyReleases(chain, entry, releases); err != nil {
+		return nil, err
+	}
+	index, isMember := entry.Epoch.Roster.FindMember(network.RoleKeyper, h.config.Self)
+	if !isMember {
+		return nil, fmt.Errorf("this keyper is not in the committee of round %d", releases[0].Round)
+	}
+	// The registry's clocks are out of reach. The later of two others precedes the release only if both are slow.
+	heldAtMillis := max(uint64(h.config.Now().UnixMilli()), response.GetTimeMs()) + 1
+	for _, release := range releases {
+		saved, err := h.attester.listAttestations(release.Round, 1)
+		if err != nil {
+			return nil, err
+		}
+		if len(saved) == 0 {
+			attestation := network.Attest(h.attester.key, network.KeyperIndex(index), chain.ID, &release, heldAtMillis)
+			saved = append(saved, &peerpb.RoundAttestation{Round: uint64(release.Round), Attestation: convert.EncodeAttestation(attestation)})
+		}
+		attestations = append(attestations, saved...)
+	}
+	return attestations, nil
+}
