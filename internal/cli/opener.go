@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -34,12 +35,13 @@ func NewOpenerCommand() *cobra.Command {
 	address := run.Flags().String("listen", "", "serve the exchange at this `HOST:PORT`")
 	adminAddress := run.Flags().String("admin-listen", "", "serve /metrics and /readyz at this `HOST:PORT`")
 	var exchange network.Identity
-	run.Flags().Func("exchange", "the `IDENTITY` of the exchange's root key, if that of the network file has been replaced",
+	run.Flags().Func("exchange", "the `IDENTITY` of the exchange's root key, if it has been replaced and the opener reaches no node",
 		func(text string) error { return exchange.UnmarshalText([]byte(text)) })
 	requireFlags(run, "key", "listen")
 	run.RunE = func(command *cobra.Command, _ []string) (err error) {
 		prepareServerProcess(command)
 		config := opener.Config{Exchange: exchange, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
+		config.Dial = node.NewEnvironment().Dial
 		if config.Genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -125,6 +126,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, strict, guard)))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, strict, guard)))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
+	nodeRuntime.Public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{g}, node.HandlerOptions))
 	if config.ServeDrand {
 		drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,

@@ -148,6 +148,17 @@ func limitConnections(server *http.Server, pool *fairshare.Pool) {
 	}
 }
 
+// LimitOpenerConnections gives server the connection limits of a gateway's public listener. The result takes the
+// connection of the request that has ctx out of the competition between anonymous clients, while owner has room for it.
+func LimitOpenerConnections(server *http.Server, roster *network.Roster, metrics prometheus.Registerer, log *slog.Logger,
+) (exemptConnection func(ctx context.Context, owner any), err error) {
+	limits, err := deriveConnectionLimits(roster)
+	evictable, exempt := limits.dividePublic(network.RoleGateway)
+	limitConnections(server, newLimit("listen", "connections", int64(evictable), metrics, log))
+	quota := fairshare.NewQuota(int64(exempt))
+	return func(ctx context.Context, owner any) { ctx.Value(connectionKey{}).(*connection).tryExempt(quota, owner) }, err
+}
+
 // allowUncountedResponse reports whether the request that has ctx may stop counting before its response has left.
 // The server can then end the stream in the same frame as the body. A client that does not read gains only a few.
 func allowUncountedResponse(ctx context.Context) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,27 +17,30 @@ import (
 )
 
 // accessPolicy admits the exchange's root key, and a key whose certificate carries the root's grant to
-// read the bids of any market of the network. An opener knows no revocations, so it
+// read the bids of any market of the network. An opener can miss a revocation, so it
 // answers each client only from what that client has sent.
 type accessPolicy struct {
-	root      network.Identity
+	authority *authority
 	networkID network.Hash
+	// exemptConnection keeps strangers from evicting the connection of the request that has ctx.
+	exemptConnection func(ctx context.Context, owner any)
 }
 
 // findGrant returns the grant, in force now, of the key that the client has proved in the handshake.
 func (p accessPolicy) findGrant(state *tls.ConnectionState) (credential.Grant, error) {
+	_, root := p.authority.getState()
 	identity, err := pinnedtls.GetRemoteIdentity(state)
-	if err != nil || identity == p.root {
-		return credential.Grant{ID: credential.ID(identity), Issuer: p.root}, err
+	if err != nil || identity == root {
+		return credential.Grant{ID: credential.ID(identity), Issuer: root}, err
 	}
 	err = fmt.Errorf("identity %s is not the exchange's root key %s (see --exchange), or a credential of it that reads bids",
-		identity, p.root)
+		identity, root)
 	// A client attaches one grant. Verifying any number would let a stranger spend the opener's time.
 	attachments := state.PeerCertificates[0].Subject.OrganizationalUnit
 	if len(attachments) != 1 || attachments[0] == "" {
 		return credential.Grant{}, err
 	}
-	grant, grantError := credential.VerifyGrantOfAnyMarket(attachments[0], p.root, p.networkID, time.Now())
+	grant, grantError := credential.VerifyGrantOfAnyMarket(attachments[0], root, p.networkID, time.Now())
 	if grantError != nil || grant.ID != credential.ID(identity) || !grant.Allows(credential.ScopeReadBids) {
 		return credential.Grant{}, errors.Join(err, grantError)
 	}
@@ -59,12 +63,22 @@ type callerKey struct{}
 func (p accessPolicy) authorizeRequests(next http.Handler) http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var ended context.Context
 		grant, err := p.findGrant(request.TLS)
+		if err == nil {
+			var endRequest func()
+			ended, endRequest = p.authority.beginRequest(grant, strings.Join(request.TLS.PeerCertificates[0].Subject.OrganizationalUnit, ""))
+			defer endRequest()
+			err = context.Cause(ended)
+		}
 		if err != nil {
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnauthenticated, err)) // The caller may be gone.
 			return
 		}
-		ctx := context.WithValue(request.Context(), callerKey{}, network.Identity(grant.ID))
+		p.exemptConnection(request.Context(), grant.ID)
+		ctx, end := context.WithCancelCause(context.WithValue(request.Context(), callerKey{}, network.Identity(grant.ID)))
+		defer end(nil)
+		defer context.AfterFunc(ended, func() { end(context.Cause(ended)) })()
 		if !grant.IsRoot() {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithDeadlineCause(ctx, grant.ExpiresAt, fmt.Errorf("credential %q has expired", grant.Name))

@@ -38,8 +38,10 @@ const (
 // Config describes one opener.
 type Config struct {
 	Genesis *network.Genesis
-	// Exchange is the exchange's root key. Zero selects that of the genesis.
+	// Exchange is the exchange's root key, until a roster replaces it. Zero selects that of the genesis.
 	Exchange network.Identity
+	// Dial, if set, lets the opener ask the nodes for new root keys and revocations.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Key is the identity that the exchange's list of openers names.
 	Key      ed25519.PrivateKey
 	Listener net.Listener
@@ -62,9 +64,8 @@ func Run(ctx context.Context, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pool, registry, mux := keypool.New(config.ThreadCount), prometheus.NewRegistry(), http.NewServeMux()
 	mux.Handle(tuvalov1connect.NewOpenerServiceHandler(newService(config.Genesis, pool, registry), node.BulkHandlerOptions))
-	access := accessPolicy{root: config.Exchange, networkID: config.Genesis.ComputeID()}
+	access := accessPolicy{authority: newAuthority(config.Genesis, config.Exchange), networkID: config.Genesis.ComputeID()}
 	server := &http.Server{
-		Handler:           access.authorizeRequests(mux),
 		TLSConfig:         access.newTLSConfig(certificate),
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: silenceTimeout,
@@ -73,6 +74,16 @@ func Run(ctx context.Context, config Config) error {
 			MaxReceiveBufferPerConnection: receiveWindow,
 		},
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	if access.exemptConnection, err = node.LimitOpenerConnections(server, &config.Genesis.Roster, registry, config.Logger); err != nil {
+		return err
+	}
+	server.Handler = access.authorizeRequests(mux)
+	if config.Dial != nil {
+		group.Go(func() error {
+			access.authority.run(ctx, node.NewPublicClient(config.Dial))
+			return nil
+		})
 	}
 	group.Go(func() error {
 		if err := server.ServeTLS(node.RetryingListener{Listener: config.Listener}, "", ""); !errors.Is(err, http.ErrServerClosed) {

@@ -11,9 +11,6 @@
 // decryption seed, with the network ID as salt and the domain of `stored-secret-share` or `stored-key-share` as info.
 // A secret share's associated data is the digest D(stored-secret-share; epoch, epoch hash), and a key share's binds
 // its epoch and round.
-//
-// Reading the identity key also authorizes the operator's calls that can discard data: they carry
-// its signature on D(admin-call; nonce*, port*, procedure*).
 package keystore
 
 import (
