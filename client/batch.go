@@ -21,8 +21,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// A bid is sent at once unless a request left less than batchSpacing ago or
-// maxActiveBatches are in flight. Otherwise it joins the next batch.
+// A bid is sent at once unless a request left less than batchSpacing ago, maxActiveBatches
+// are in flight or the uploadWindow is full. Otherwise it joins the next batch.
 const (
 	// batchSpacing trades up to this delay for fewer requests, each of which costs a gateway as much as
 	// several bids. See journal/intake-speed.md.
@@ -81,6 +81,7 @@ type batch struct {
 	cancel       context.CancelFunc
 	waitingCount atomic.Int32
 	lastError    atomic.Pointer[error]
+	isAnswered   atomic.Bool
 }
 
 // add takes a submission unless its submitter has left.
@@ -113,6 +114,7 @@ func (c *Client) sendInBatch(ctx context.Context, sealed *bid.Sealed) batchOutco
 		case queue <- item:
 			queue = nil
 		case outcome := <-item.outcome:
+			item.batch.leave() // The batch may go on for other bids, after a split.
 			return outcome
 		case <-ctx.Done():
 			return item.abandon(ctx)
@@ -154,13 +156,13 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 	sender.firstHedges = rate.NewLimiter(rate.Every(hedgeDelay/2), 1)
 	sender.latency.gateways = map[*endpoint]gatewayLatency{}
 	sender.maxBytes.Store(maxBatchBytes)
-	slots := make(chan struct{}, maxActiveBatches)
+	slots, window := make(chan struct{}, maxActiveBatches), newUploadWindow()
 	for {
 		slots <- struct{}{} // Every sender frees its slot when ctx ends.
 		next := &batch{}
 		next.ctx, next.cancel = context.WithCancel(ctx)
 		next.waitingCount.Add(1) // Held while the batch is being filled.
-		maxBytes := int(sender.maxBytes.Load())
+		maxBytes := min(window.waitForSpace(ctx), int(sender.maxBytes.Load()))
 		for len(next.submissions) == 0 || (len(c.submissions) > 0 && len(next.submissions) < maxBatchBids && next.byteCount < maxBytes) {
 			select {
 			case item := <-c.submissions:
@@ -175,8 +177,10 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 		if len(slots) > pacedBatchCount/4 {
 			c.distances.requestMeasurement() // Before the first answers, which may be seconds away.
 		}
+		removeBatch := window.addBatch(next.byteCount)
 		senders.Go(func() {
 			sender.sendBids(next, next.submissions)
+			removeBatch(next.isAnswered.Load())
 			next.cancel()
 			<-slots
 			if sender.latency.getMean() > 2*nearMargin { // The gateways may be in several regions.
@@ -226,6 +230,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	plan := callPlan{
 		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
+		isUpload:   true,
 		allowHedge: func() bool { return s.allowHedge(len(items), time.Since(start)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
@@ -253,9 +258,15 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	}
 	if result.isTooLarge {
 		s.maxBytes.Store(min(s.maxBytes.Load(), int64(byteCount/2)))
-		s.sendBids(b, items[:len(items)/2])
+		// A single bid may be too large as well, and is then repeated until its submitter leaves.
+		var halves sync.WaitGroup
+		halves.Go(func() { s.sendBids(b, items[:len(items)/2]) })
 		s.sendBids(b, items[len(items)/2:])
+		halves.Wait()
 		return
+	}
+	if err == nil {
+		b.isAnswered.Store(true)
 	}
 	verifier := new(proof.ReceiptVerifier)
 	for index, item := range items {

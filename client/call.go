@@ -40,6 +40,8 @@ type callPlan struct {
 	extraDelay time.Duration
 	// allowHedge, if set, makes further nodes join a silent one singly, and is asked before each.
 	allowHedge func() bool
+	// isUpload doubles a node's attemptTimeout each time that it expires, because a repeated request starts from its first byte.
+	isUpload bool
 	// refusalCount is the number of distinct nodes whose equal refusals end the
 	// call; 0 means a majority. The call also ends once every node has refused.
 	refusalCount int
@@ -134,8 +136,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 		zero      T
 		attempts  sync.WaitGroup
 		outcomes  = make(chan outcome, maxOverdueAttempts)
-		startedAt = map[*endpoint]time.Time{} // Active attempts only.
-		tried     = map[*endpoint]bool{}      // In the current pass over the nodes.
+		startedAt = map[*endpoint]time.Time{}     // Active attempts only.
+		tried     = map[*endpoint]bool{}          // In the current pass over the nodes.
+		timeouts  = map[*endpoint]time.Duration{} // Of uploads that have timed out.
 		refused   = refusals{}
 		retry     retryCounter
 		lastError error
@@ -150,8 +153,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 				continue
 			}
 			startedAt[node], tried[node] = time.Now(), true
+			timeout := cmp.Or(timeouts[node], attemptTimeout)
 			attempts.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, attemptTimeout+min(max(time.Until(plan.dueAt), 0), time.Minute))
+				ctx, cancel := context.WithTimeout(ctx, timeout+min(max(time.Until(plan.dueAt), 0), time.Minute))
 				defer cancel()
 				value, err := attempt(ctx, node)
 				outcomes <- outcome{node, value, err}
@@ -175,6 +179,11 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			return zero, explainTimeout(ctx, lastError)
 		case <-timer.C:
 			width := plan.getNextWidth(len(startedAt))
+			if len(startedAt) < width && time.Now().After(plan.dueAt) {
+				for node := range startedAt {
+					node.discardIdleConnections()
+				}
+			}
 			if len(startedAt) < width && !startNext() {
 				clear(tried)
 			}
@@ -196,6 +205,9 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 			}
 			if isExpired(ctx) {
 				continue // The caller's deadline is no fault of the node.
+			}
+			if timeout := cmp.Or(timeouts[result.node], attemptTimeout); plan.isUpload && time.Since(started) > timeout/2 {
+				timeouts[result.node] = 2 * timeout
 			}
 			lastError = fmt.Errorf("%s: %w", result.node.member.Name, result.err)
 			if result.node == c.pinned && connect.CodeOf(result.err) == connect.CodeUnimplemented {

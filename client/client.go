@@ -31,7 +31,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -40,9 +39,9 @@ import (
 type Options struct {
 	// Market is the name or the ID, in hex, of the market that the client uses. Empty selects the default market.
 	Market string
-	// RosterFile is the path of a file from "tuvalo committee export". The client verifies it and starts from its
-	// latest roster, so it is needed once no URL of the genesis reaches a node.
-	RosterFile string
+	// RosterChanges is the list "roster_changes" of "tuvalo committee export", or an earlier client's GetChain().GetChangesAfter(0).
+	// The client verifies them and starts from the latest roster. They are needed once no URL of the genesis reaches a node.
+	RosterChanges []network.RosterChange
 	// TLS replaces the default TLS configuration, for example to trust a private CA.
 	TLS *tls.Config
 	// Dial replaces the function that opens a TCP connection to a node or a proxy.
@@ -112,10 +111,10 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 		return nil, err
 	}
 	chain := network.NewChain(genesis)
-	if options.RosterFile != "" {
+	for _, change := range options.RosterChanges {
 		var err error
-		if chain, err = descriptor.ExtendChainFromFile(chain, options.RosterFile); err != nil {
-			return nil, err
+		if chain, err = chain.Extend(change); err != nil {
+			return nil, fmt.Errorf("roster changes: %w", err)
 		}
 	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}

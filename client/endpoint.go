@@ -42,6 +42,7 @@ type endpoint struct {
 	opener      tuvalov1connect.OpenerServiceClient
 	rosters     tuvalov1connect.RosterServiceClient
 	credentials tuvalov1connect.CredentialServiceClient
+	transport   *schemeTransport
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
 	// roundTrip is the fastest probe of distanceMeter in nanoseconds, or 0. A mean would measure queues too.
@@ -53,6 +54,13 @@ type endpoint struct {
 func (e *endpoint) markFailed()     { e.failedAt.Store(time.Now().UnixNano()) }
 func (e *endpoint) markHealthy()    { e.failedAt.Store(0) }
 func (e *endpoint) isHealthy() bool { return e.failedAt.Load() == 0 }
+
+// discardIdleConnections follows a silence of the node, so that the next request is not sent on another dead connection.
+func (e *endpoint) discardIdleConnections() {
+	if e.transport != nil {
+		e.transport.discardUncheckedConnections()
+	}
+}
 
 func (e *endpoint) getRoundTrip() time.Duration { return time.Duration(e.roundTrip.Load()) }
 
@@ -100,6 +108,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 	options := connect.WithClientOptions(connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseSize), protolimit.ClientOption)
 	node := &endpoint{
 		member:      member,
+		transport:   p.httpClient.Transport.(*schemeTransport),
 		node:        tuvalov1connect.NewNodeServiceClient(p.httpClient, member.URL, options),
 		schedule:    tuvalov1connect.NewScheduleServiceClient(p.httpClient, member.URL, options),
 		rounds:      tuvalov1connect.NewRoundServiceClient(p.httpClient, member.URL, options),

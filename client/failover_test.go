@@ -53,3 +53,20 @@ func TestRefusalsAtDifferentTimesDoNotEndALongPoll(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestRequestThatOutlastsTheAttemptTimeoutSucceedsInTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := []*endpoint{{}, {}, {}}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		plan := callPlan{listNodes: func() []*endpoint { return nodes }, isUpload: true}
+		_, err := callNodes(ctx, &Client{lifetime: ctx}, plan, func(ctx context.Context, _ *endpoint) (any, error) {
+			select {
+			case <-time.After(3 * attemptTimeout):
+			case <-ctx.Done():
+			}
+			return nil, ctx.Err()
+		})
+		require.NoError(t, err)
+	})
+}

@@ -84,7 +84,10 @@ func (f *fetcher) addParts(ctx context.Context, allowedBytes uint64) {
 		}
 		f.requestedCount += count
 		f.job.addPart(ctx, int(count*bidSize), func(ctx context.Context, worker int, _ uint32) (func(), error) {
-			fetched, err := f.fetchRange(ctx, f.opening.gateways[worker], firstIndex, int(count))
+			gateway := f.opening.gateways[worker]
+			fetched, err := callWithDuplicates(ctx, f.opening, gateway, fetchDuplicates, func(ctx context.Context) (bidRange, error) {
+				return f.fetchRange(ctx, gateway, firstIndex, int(count))
+			})
 			return func() { f.addRange(int(firstIndex), fetched) }, err
 		})
 	}
@@ -144,9 +147,12 @@ func (f *fetcher) addRange(firstIndex int, fetched bidRange) {
 }
 
 func (f *fetcher) handleError(worker int, err error) error {
-	// Only expiry is a verdict on the round. An index may be refused because another gateway's count is wrong.
-	if isRefusal(err) && connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		err = markInvalid(err)
+	// An index may be refused because another gateway's count is wrong, so that is no verdict on the round or the caller.
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange:
+		if isRefusal(err) {
+			err = markInvalid(err)
+		}
 	}
 	return f.opening.handleGatewayError(f.opening.gateways[worker], err)
 }

@@ -100,6 +100,10 @@ func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime)
 
 // sendEvent makes the goroutine of run call handle. An error of handle ends the opening.
 func (o *opening) sendEvent(ctx context.Context, handle func() error) {
+	// A cancelled watch must not report a later step after an earlier one, such as the anchor, was dropped.
+	if ctx.Err() != nil {
+		return
+	}
 	select {
 	case o.events <- handle:
 	case <-ctx.Done():

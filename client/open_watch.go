@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,12 @@ type roundEvidence struct {
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
 func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 	for retry := (retryCounter{}); ; {
-		err := o.readWatch(ctx, gateway)
+		// The round key must not queue behind sealed bids, so it comes on the connection for small calls.
+		connection := o.exchange.client.nodes.getEndpoint(gateway.member)
+		_, err := callWithDuplicates(ctx, o, connection, watchDuplicates, func(ctx context.Context) (any, error) {
+			// An event may have been dropped if ctx has ended.
+			return nil, cmp.Or(o.readWatch(ctx, gateway, connection), ctx.Err())
+		})
 		if err == nil || isExpired(ctx) {
 			return
 		}
@@ -36,15 +42,14 @@ func (o *opening) watchGateway(ctx context.Context, gateway *endpoint) {
 	}
 }
 
-func (o *opening) readWatch(ctx context.Context, gateway *endpoint) error {
+func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) error {
 	request, err := newAuthorizedRequest(o.exchange, gateway, &tuvalov1.WatchOpeningRequest{Round: uint64(o.target.Round)})
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// The round key must not queue behind sealed bids, so it comes on the connection for small calls.
-	stream, err := o.exchange.client.nodes.getEndpoint(gateway.member).opening.WatchOpening(ctx, request)
+	stream, err := connection.opening.WatchOpening(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -171,6 +176,7 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 	if message.GetAnchor() == nil && !message.GetRoot().GetMayBeIncomplete() {
 		o.addWithheldAnchor(ctx, set.BidSet)
 	}
-	o.sendEvent(ctx, func() error { o.release = &release; return nil })
+	// The watch that set the round key may have been cancelled before it reported that.
+	o.sendEvent(ctx, func() error { o.release = &release; return o.deriver.handleRoundKey() })
 	return nil
 }

@@ -65,7 +65,9 @@ func (o *opening) listKeyWorkers() (workers []keyWorker) {
 	for index, gateway := range gateways {
 		deriveKeys := func(_, ctx context.Context, part keyPart, sequence uint32) ([]byte, error) {
 			request := func(ctx context.Context, connection *endpoint, indexes []uint32) ([]byte, error) {
-				return o.deriveAtGateway(ctx, connection, indexes, sequence)
+				return callWithDuplicates(ctx, o, connection, keyDuplicates, func(ctx context.Context) ([]byte, error) {
+					return o.deriveAtGateway(ctx, connection, indexes, sequence)
+				})
 			}
 			if rotation := o.getRotation(gateway); rotation != nil {
 				return rotation.requestKeys(ctx, part.indexes, request)

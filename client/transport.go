@@ -8,13 +8,24 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 )
 
-const maxErrorSize = 64 << 10
+const (
+	maxErrorSize = 64 << 10
+	// An HTTP/2 connection that has been silent for pingInterval is closed unless it answers a ping
+	// within pingTimeout. Their sum leaves time to reconnect within the 3 s in which a round opens.
+	pingInterval = time.Second
+	pingTimeout  = 1500 * time.Millisecond
+	// discardInterval bounds the handshakes that a merely slow node causes over HTTP/1.1.
+	discardInterval = time.Second
+)
 
 // errRequestTooLarge comes from a proxy. A node reports its own limits as Connect errors.
 var errRequestTooLarge = errors.New("a proxy refused the request as too large (HTTP 413)")
@@ -24,6 +35,9 @@ var errRequestTooLarge = errors.New("a proxy refused the request as too large (H
 type schemeTransport struct {
 	secure, plain    *http.Transport
 	acceptIncomplete bool
+	// usesHTTP1 is set by the first such response. discards limits discardUncheckedConnections.
+	usesHTTP1 atomic.Bool
+	discards  rate.Sometimes
 }
 
 func newHTTPClient(options Options) *http.Client {
@@ -49,11 +63,12 @@ func newHTTPClient(options Options) *http.Client {
 			IdleConnTimeout:     time.Minute,
 			MaxIdleConnsPerHost: maxActiveBatches,
 			DisableCompression:  true,
-			// Pings only discard dead connections. Failover does not wait for them.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 5 * time.Second},
+			// Failover waits for a ping only if the connections to all nodes have died together.
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
 		}
 	}
-	transport := schemeTransport{newTransport(), newTransport(), options.AcceptIncomplete}
+	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete}
+	transport.discards.Interval = discardInterval
 	transport.plain.Protocols.SetUnencryptedHTTP2(true)
 	transport.secure.Protocols.SetHTTP2(true)
 	transport.secure.Protocols.SetHTTP1(true)
@@ -63,7 +78,7 @@ func newHTTPClient(options Options) *http.Client {
 	return &http.Client{Transport: transport, CheckRedirect: refuseRedirect}
 }
 
-func (t schemeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	transport := t.secure
 	if request.URL.Scheme == "http" {
 		transport = t.plain
@@ -73,6 +88,9 @@ func (t schemeTransport) RoundTrip(request *http.Request) (*http.Response, error
 		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
 	}
 	response, err := transport.RoundTrip(request)
+	if err == nil && response.ProtoMajor == 1 {
+		t.usesHTTP1.Store(true)
+	}
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err
 	}
@@ -90,8 +108,15 @@ func (t schemeTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return response, nil
 }
 
+// discardUncheckedConnections closes the idle connections if they use HTTP/1.1, which has no ping that would find dead ones.
+func (t *schemeTransport) discardUncheckedConnections() {
+	if t.usesHTTP1.Load() {
+		t.discards.Do(t.secure.CloseIdleConnections)
+	}
+}
+
 // CloseIdleConnections is what http.Client's method of that name calls.
-func (t schemeTransport) CloseIdleConnections() {
+func (t *schemeTransport) CloseIdleConnections() {
 	t.secure.CloseIdleConnections()
 	t.plain.CloseIdleConnections()
 }

@@ -16,7 +16,10 @@ import (
 // maxBidLineSize is twice the largest payload in hexadecimal.
 const maxBidLineSize = 4 * bid.MaxPayloadSize
 
-var errBadLine = errors.New("bad line")
+var (
+	errBadLine   = errors.New("bad line")
+	errBlankLine = fmt.Errorf("%w: it is blank", errBadLine)
+)
 
 // bidLine is one input line of "bid stream".
 type bidLine struct {
@@ -34,7 +37,7 @@ func markBadLine(err error) error {
 	return fmt.Errorf("%w: %w", errBadLine, err)
 }
 
-// readBidLines calls handle for each line of input that is not blank. A bad line does not affect the next one.
+// readBidLines calls handle for each line of input. A bad line does not affect the next one.
 func readBidLines(input io.Reader, handle func(bidLine) error) error {
 	reader := bufio.NewReaderSize(input, maxBidLineSize)
 	for number, isLast := 1, false; !isLast; number++ {
@@ -47,10 +50,13 @@ func readBidLines(input io.Reader, handle func(bidLine) error) error {
 		if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
 			return fmt.Errorf("read line %d: %w", number, err)
 		}
-		if line.err == nil {
-			if text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte(byteOrderMark))); len(text) == 0 {
-				continue
-			}
+		switch text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte(byteOrderMark))); {
+		case line.err != nil:
+		case len(text) == 0 && isLast:
+			return nil // No line follows the last newline.
+		case len(text) == 0:
+			line.err = errBlankLine
+		default:
 			line.round, line.payload, err = parseBidLine(text)
 			line.err = markBadLine(err)
 		}

@@ -27,9 +27,12 @@ func TestBidLinesAreReadAsPeopleSaveThem(t *testing.T) {
 		`{"round":"18","payload":"` + hex.EncodeToString(largest) + `"}`
 	require.Equal(t, []bidLine{
 		{number: 1, round: roundSelector{number: 5, relative: true}, payload: []byte(":+")},
+		{number: 2, err: errBlankLine},
+		{number: 3, err: errBlankLine},
 		{number: 4, round: roundSelector{number: 17}, payload: []byte{}},
 		{number: 5, round: roundSelector{number: 18}, payload: largest},
 	}, collectBidLines(t, text))
+	require.Len(t, collectBidLines(t, text+"\n"), 5)
 }
 
 func TestBadBidLineNamesItsCauseAndSparesTheNextLine(t *testing.T) {

@@ -46,7 +46,7 @@ func newBidStreamCommand() *cobra.Command {
 		Use: "stream", Short: "Seal and submit a bid for each line of standard input", Args: cobra.NoArgs,
 		Long: "Reads lines of {\"round\": 17 or \"+5\", \"payload\": HEX}, and prints one line of JSON for each, in order: the receipt,\n" +
 			"or an object with \"error\" and \"reason\". It submits up to 8,192 bids at a time, so to order two bids, wait for the\n" +
-			"first receipt. The exit status is 3 if any outcome is unknown, and otherwise 1 if any line has no receipt.",
+			"first receipt. The exit status is 3 if any outcome is unknown, and otherwise 1 if any line that is not blank has no receipt.",
 		Example: `  echo '{"round": "+5", "payload": "31323530"}' | tuvalo bid stream --network network.json --key trader.key`,
 	}
 	keepsSealed := addKeepSealedFlag(command)
@@ -217,6 +217,10 @@ func newFailureOutput(lineNumber int, err error) failureOutput {
 }
 
 func (s *bidStream) countResult(lineNumber int, err error) {
+	// A blank line has an answer, so that the caller stays in step, but it is no bid that has failed.
+	if errors.Is(err, errBlankLine) {
+		return
+	}
 	if s.lineCount++; err == nil {
 		return
 	}

@@ -161,8 +161,8 @@ func (s *session) listRevocationMarkets(revoked client.Grant) ([]network.Market,
 
 func (s *session) revokeInMarket(market network.Market, id client.CredentialID) error {
 	marketID := market.ComputeID(s.genesis.ComputeID())
-	rosterPath, _ := s.command.Flags().GetString("rosters")
-	connection, err := client.Connect(s.ctx, s.genesis, client.Options{Market: marketID.String(), RosterFile: rosterPath})
+	options := client.Options{Market: marketID.String(), RosterChanges: s.client.GetChain().GetChangesAfter(0)}
+	connection, err := client.Connect(s.ctx, s.genesis, options)
 	if err != nil {
 		return err
 	}

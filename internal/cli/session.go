@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -93,11 +94,11 @@ func addChainFlags(command *cobra.Command) (loadChain func() (*network.Chain, er
 
 // attachSession adds the common flags to command and makes it call run with a connected client.
 func attachSession(command *cobra.Command, flags sessionFlags, run func(s *session, arguments []string) error) *cobra.Command {
-	var keyPath, openersPath string
+	var keyPath, openersPath, rosterPath string
 	var options client.Options
 	var timeout time.Duration
 	networkPath := addNetworkFlag(command)
-	command.Flags().StringVar(&options.RosterFile, "rosters", "",
+	command.Flags().StringVar(&rosterPath, "rosters", "",
 		"start from the nodes in this `FILE` of \"committee export\", if those of the network file are gone")
 	if !flags.spansMarkets {
 		addMarketFlag(command, &options.Market)
@@ -132,6 +133,13 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		s := &session{command: command, ctx: command.Context(), timeout: timeout}
 		if s.genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
+		}
+		if rosterPath != "" {
+			chain, err := descriptor.ExtendChainFromFile(network.NewChain(s.genesis), rosterPath)
+			if err != nil {
+				return err
+			}
+			options.RosterChanges = chain.GetChangesAfter(0)
 		}
 		if flags.key == exchangeKey {
 			s.credential, err = client.LoadCredential(keyPath)

@@ -13,6 +13,7 @@ import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurrou
 import { Genesis, readInteger } from "./genesis.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
+import { extendChainFromFile } from "./roster-file.js";
 import { Schedule } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
@@ -36,6 +37,8 @@ export interface CallOptions {
 export interface ClientOptions {
   /** The name or the ID of the market to use. Absent means the default market. The first call looks a name up, once. */
   market?: string;
+  /** The file of `tuvalo committee export`, as text or parsed JSON. It is verified, and needed once no URL of the network file reaches a node. */
+  rosters?: string | object;
   /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. */
   fetch?: typeof fetch;
 }
@@ -57,6 +60,7 @@ export class Client {
   readonly periodMs: number;
   readonly #genesis: Genesis;
   readonly #nodes: NodePool;
+  readonly #rostersLoaded: Promise<void>;
   readonly #schedule: Schedule;
   readonly #submitter: Submitter;
   readonly #triggers: TriggerTracker;
@@ -72,6 +76,8 @@ export class Client {
     this.networkId = encodeHex(this.#genesis.networkId);
     this.periodMs = this.#genesis.periodMs;
     this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
+    this.#rostersLoaded = options.rosters === undefined ? Promise.resolve() : extendChainFromFile(this.#nodes.chain, options.rosters);
+    this.#rostersLoaded.catch(() => {}); // Every call reports the error.
     this.#schedule = new Schedule(this.#nodes);
     this.#submitter = new Submitter(this.#nodes);
     this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
@@ -239,6 +245,7 @@ export class Client {
   async *watchReleases(from: RoundOrTime | "latest" = "latest", { signal }: Pick<CallOptions, "signal"> = {}): AsyncGenerator<Release, void> {
     const scope = new Scope(signal);
     try {
+      await this.#rostersLoaded;
       if (from === "latest") {
         const latest = await fetchLatestRelease(this.#nodes, this.#schedule, scope);
         from = latest.round + 1;
@@ -267,6 +274,7 @@ export class Client {
 
   async #run<T>(options: CallOptions | undefined, task: (scope: Scope) => Promise<T>, dueAtMs = 0): Promise<T> {
     return this.#createScope(options, dueAtMs).run(async (scope) => {
+      await this.#rostersLoaded;
       await this.#nodes.resolveMarket(scope);
       scope.signal.throwIfAborted();
       return task(scope);

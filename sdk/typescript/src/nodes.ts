@@ -61,6 +61,8 @@ export interface CallPlan {
   extraHedgeDelayMs?: number;
   /** Makes further nodes join a silent one singly, for a call whose copies add to an overload. */
   hedgesSingly?: boolean;
+  /** Doubles a node's timeout each time that it expires, because a repeated request starts from its first byte. */
+  isUpload?: boolean;
   excluded?: Endpoint[];
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
@@ -163,10 +165,11 @@ export class NodePool {
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, excluded, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, isUpload, excluded, refusalCount } = plan;
     const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
     const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
+    const timeoutsMs = new Map<Endpoint, number>();
     let timer: ReturnType<typeof setTimeout> | undefined;
     let passCount = 0;
 
@@ -203,11 +206,15 @@ export class NodePool {
         startAttempts(1);
       };
       const startAttempt = (endpoint: Endpoint) => {
-        const current = { scope: new Scope(signal).setTimeout(ATTEMPT_TIMEOUT_MS + clampTimeUntil(dueAtMs, MAX_LONG_POLL_MS)), startedAtMs: Date.now() };
+        const timeoutMs = timeoutsMs.get(endpoint) ?? ATTEMPT_TIMEOUT_MS;
+        const current = { scope: new Scope(signal).setTimeout(timeoutMs + clampTimeUntil(dueAtMs, MAX_LONG_POLL_MS)), startedAtMs: Date.now() };
         tried.add(endpoint);
         active.set(endpoint, current);
         void attempt(endpoint, current.scope.signal)
-          .finally(() => active.delete(endpoint))
+          .finally(() => {
+            active.delete(endpoint);
+            if (isUpload && current.scope.signal.aborted) timeoutsMs.set(endpoint, 2 * timeoutMs);
+          })
           .then((result) => handleResult(endpoint, current.startedAtMs, result), (error: unknown) => handleError(endpoint, error))
           .finally(() => current.scope.end());
       };

@@ -95,11 +95,11 @@ export class Schedule {
   }
 
   /** Returns undefined for a round beyond the schedule. */
-  async #fetchEntry(scope: Scope, round: number): Promise<ScheduleEntry | undefined> {
+  async #fetchEntry(scope: Scope, round: number, refusalCount = REFUSAL_COUNT): Promise<ScheduleEntry | undefined> {
     if (this.#fetching && !this.#findEntry(round)) await scope.sleep(SHARED_FETCH_TIMEOUT_MS, this.#fetching);
     const cached = this.#findEntry(round);
     if (cached) return cached;
-    const fetching = this.nodes.call(scope, { roles: ALL_ROLES, refusalCount: REFUSAL_COUNT }, (endpoint, signal) => this.getEntryFrom(endpoint, signal, round));
+    const fetching = this.nodes.call(scope, { roles: ALL_ROLES, refusalCount }, (endpoint, signal) => this.getEntryFrom(endpoint, signal, round));
     this.#fetching = fetching;
     try {
       return await fetching;
@@ -117,6 +117,9 @@ export class Schedule {
     if (entry) return entry;
     const { status } = await this.fetchStatus(scope);
     const lastRound = Number(status.lastScheduledRound);
+    // If the refusals were outdated, only those of all nodes end the call.
+    const repeated = round <= lastRound && (await this.#fetchEntry(scope, round, Infinity));
+    if (repeated) return repeated;
     const retryAt = new Date(this.nodes.chain.genesis.estimateSchedulingTimeMs(round, lastRound, Number(status.triggeredRound)));
     const advice = `retry at ${retryAt.toISOString()}, or ask the exchange to raise the registry's epochs_ahead`;
     const message = `round ${round} is beyond the schedule, whose last round is ${lastRound}; ${advice}`;

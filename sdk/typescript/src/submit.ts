@@ -13,6 +13,13 @@ const MAX_ACTIVE_BATCHES = 4;
 const MAX_BATCH_BIDS = 1024;
 /** Leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request. */
 const MAX_BATCH_BYTES = (1 << 20) - (32 << 10);
+/** Requests that share a link advance together, so the unanswered bytes are limited to what it has carried in this time. */
+const TARGET_UPLOAD_LATENCY_MS = 2000;
+/** These bytes and their hedges cross a link of 1 Mbit/s within the timeout of an attempt. */
+const MIN_UPLOAD_WINDOW = 128 << 10;
+/** Applies from the first fast answer, so that a burst after a light load leaves at once. */
+const FAST_UPLOAD_WINDOW = 1 << 20;
+const MAX_UPLOAD_GROWTH = 4;
 const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
 
@@ -57,6 +64,8 @@ function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal):
 export class Submitter {
   readonly #queue = new Set<Submission>();
   #activeCount = 0;
+  #activeBytes = 0;
+  #windowBytes = MIN_UPLOAD_WINDOW;
   /** A moving average. The hedge delay grows with it, so that overload is not multiplied. */
   #meanLatencyMs = 0;
   /** Falls when a proxy refuses a smaller request. */
@@ -79,27 +88,38 @@ export class Submitter {
   }
 
   #dispatchBatches(): void {
-    while (this.#activeCount < MAX_ACTIVE_BATCHES && this.#queue.size > 0) {
+    while (this.#activeCount < MAX_ACTIVE_BATCHES && this.#activeBytes < this.#windowBytes && this.#queue.size > 0) {
       const batch: Submission[] = [];
       let byteCount = 0;
       for (const submission of this.#queue) {
         this.#queue.delete(submission);
         byteCount += submission.bid.bytes.length;
-        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= this.#maxBatchBytes) break;
+        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= Math.min(this.#maxBatchBytes, this.#windowBytes - this.#activeBytes)) break;
       }
       this.#activeCount++;
-      void this.#sendBatch(batch).finally(() => {
-        this.#activeCount--;
-        this.#dispatchBatches();
-      });
+      const [flightBytes, startMs] = [(this.#activeBytes += byteCount), performance.now()];
+      void this.#sendBatch(batch)
+        .then((isAnswered) => this.#adaptWindow(flightBytes, performance.now() - startMs, isAnswered))
+        .finally(() => {
+          this.#activeCount--;
+          this.#activeBytes -= byteCount;
+          this.#dispatchBatches();
+        });
     }
   }
 
-  /** Repeats the request until every submission has a verdict or has ended. */
-  async #sendBatch(batch: Submission[]): Promise<void> {
+  #adaptWindow(flightBytes: number, latencyMs: number, isAnswered: boolean): void {
+    const growth = Math.min(TARGET_UPLOAD_LATENCY_MS / latencyMs, MAX_UPLOAD_GROWTH);
+    if (growth < 1) this.#windowBytes = Math.max(flightBytes * growth, MIN_UPLOAD_WINDOW);
+    else if (isAnswered) this.#windowBytes = Math.max(this.#windowBytes, flightBytes * growth, growth === MAX_UPLOAD_GROWTH ? FAST_UPLOAD_WINDOW : 0);
+  }
+
+  /** Repeats the request until every submission has a verdict or has ended, and reports whether a gateway has answered. */
+  async #sendBatch(batch: Submission[]): Promise<boolean> {
     const waiting = new Set(batch);
     const scope = new Scope();
     let overloaded: Endpoint | undefined;
+    let isAnswered = false;
     for (const submission of batch) {
       submission.scope.signal.addEventListener("abort", () => {
         // The last verdict must not cancel its own attempt, whose success updates the nodes' health.
@@ -107,9 +127,10 @@ export class Submitter {
       });
     }
     try {
-      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
+      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, isUpload: true, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
+          isAnswered ||= verdicts.length > 0;
           if (verdicts.some(({ outcome }) => outcome.case === "refusal" && outcome.value.limit === WireLimit.GATEWAY_LOAD)) overloaded = gateway;
         } catch (error) {
           if (hasCause(error, isTooLarge) && waiting.size > 1) return;
@@ -122,14 +143,13 @@ export class Submitter {
     }
     // This client keeps to one gateway, so later requests must move away from one that sheds load.
     if (overloaded) this.nodes.markFailed(overloaded);
-    if (waiting.size === 0) return;
+    if (waiting.size === 0) return isAnswered;
     // Only a request that was too large leaves submissions waiting.
     const remaining = [...waiting];
     this.#maxBatchBytes = Math.min(this.#maxBatchBytes, remaining.reduce((sum, { bid }) => sum + bid.bytes.length, 0) / 2);
-    for (const half of [remaining.splice(0, remaining.length / 2), remaining]) {
-      const active = half.filter((submission) => !submission.scope.signal.aborted);
-      if (active.length > 0) await this.#sendBatch(active);
-    }
+    // A single bid may be too large as well, and is then repeated until its caller leaves, so no half waits for the other.
+    const halves = [remaining.splice(0, remaining.length / 2), remaining].map((half) => half.filter((submission) => !submission.scope.signal.aborted));
+    return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half)))).includes(true);
   }
 
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {

@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// droppableConn discards what is written once its generation has passed, as a NAT does that has lost its state.
+type droppableConn struct {
+	net.Conn
+	generation        int32
+	currentGeneration *atomic.Int32
+}
+
+func (c droppableConn) Write(data []byte) (int, error) {
+	if c.generation < c.currentGeneration.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestCallLeavesSilentlyDroppedConnections(t *testing.T) {
+	t.Parallel()
+	for name, isHTTP2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var generation atomic.Int32
+			options := Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, network, address)
+				return droppableConn{conn, generation.Load(), &generation}, err
+			}}
+			var members []network.Member
+			for range 3 {
+				server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+					writer.Header().Set("Content-Type", "application/proto")
+				}))
+				server.EnableHTTP2 = isHTTP2
+				server.StartTLS()
+				defer server.Close()
+				options.TLS = server.Client().Transport.(*http.Transport).TLSClientConfig
+				members = append(members, network.Member{URL: server.URL})
+			}
+			fetchStatus := func(ctx context.Context, node *endpoint) (any, error) {
+				return node.node.GetStatus(ctx, connect.NewRequest(&tuvalov1.GetStatusRequest{}))
+			}
+			nodes := newEndpointPool(nil, options).orderGroups([][]network.Member{members})
+			for _, node := range nodes {
+				_, err := fetchStatus(t.Context(), node)
+				require.NoError(t, err)
+			}
+			generation.Add(1)
+			// The limit allows for a loaded machine, and is below the timeout of an attempt.
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			defer cancel()
+			_, err := callNodes(ctx, &Client{lifetime: ctx}, callPlan{listNodes: func() []*endpoint { return nodes }}, fetchStatus)
+			require.NoError(t, err)
+		})
+	}
+}
