@@ -141,3 +141,29 @@ func TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestLostVotersGiveUpTheirCommandsWhenTheyReturn(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.checkConverged()
+		acknowledged, backup := maps.Clone(c.acknowledged), c.backUp(2)
+		c.kill(3, 4)
+		c.propose(c.waitLeader(0, 1, 2), 10)
+		for _, index := range []int{0, 1} {
+			require.NoError(c.t, c.getGroup(index).WaitReadIndex(c.t.Context()))
+		}
+		c.flushStates(0, 1)
+		c.kill(0, 1, 2)
+		c.restore(2, backup)
+		c.acknowledged = acknowledged
+		c.start(2, 3, 4)
+		for _, index := range []int{0, 1} {
+			c.WaitUntil("the declaration", func() bool { return c.getGroup(2).DeclareLost(c.t.Context(), getTestIdentity(index)) == nil })
+		}
+		c.waitLeader(2, 3, 4)
+		c.start(0, 1)
+		c.checkConverged()
+		for _, index := range []int{0, 1} {
+			require.LessOrEqual(c.t, getCount(c.getGroup(index).metrics.rejoins.WithLabelValues("rolled_back")), 1)
+		}
+	})
+}

@@ -7,10 +7,13 @@ acknowledges. Two of them are restored from backups, and go on with the other tw
 small test log compact. In production that takes hours. Each time, Raft acknowledged entries that the replica did not have. After the
 snapshot, its history claimed rounds whose sequences now belonged to other bids.
 
-**Fix.** A replica gives up its files when an append from beyond a fence has a later term at an index that it has applied. It compares with the applied position, not
+**Fix.** A replica gives up its files when a leader's append has a later term at an index that it has applied. It compares with the applied position, not
 with the log, which may still hold entries that are being replaced. A snapshot cannot show a contradiction, so any snapshot from beyond a fence makes the
 history verify its archive and unsettled rounds. A new generation would have done both, but would have ended all credentials after an ordinary power loss.
 
+A model that tested the confirmation found the same loop after `declare-lost`, also in the registry, and got receipts from two of five gateways through it.
+The first fix had looked only beyond a fence, which the registry never has.
+
 **Cost.** That verification, for a gateway that misses a restart of its whole group and then needs a snapshot.
 
-**Tests.** `replication.TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten` and `bidlog.TestDistrustedRecordsAreVerifiedAfterASnapshotOfTheSameGeneration`.
+**Tests.** `replication.TestReplicaGivesUpCommandsThatRolledBackVotersHaveForgotten`, `TestLostVotersGiveUpTheirCommandsWhenTheyReturn` and `bidlog.TestDistrustedRecordsAreVerifiedAfterASnapshotOfTheSameGeneration`.

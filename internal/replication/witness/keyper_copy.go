@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -67,24 +66,32 @@ func (s *Server) isVouchedFor() bool {
 
 // mergeKeyperCopy adds further keypers' answers to copies. It merges them, and reports true, once a threshold has answered.
 func (s *Server) mergeKeyperCopy(ctx context.Context, copies map[network.Identity]*peerpb.GenerationTable) bool {
-	roster := s.follower.GetNewestCommittee()
-	keypers := listIdentities(roster.Keypers)
-	maps.DeleteFunc(copies, func(keyper network.Identity, _ *peerpb.GenerationTable) bool {
-		return !slices.Contains(keypers, keyper)
-	})
 	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
 	defer cancel()
-	silent := slices.DeleteFunc(keypers, func(keyper network.Identity) bool { return copies[keyper] != nil })
+	silent := slices.DeleteFunc(s.follower.ListPeers(network.RoleKeyper), func(keyper network.Identity) bool { return copies[keyper] != nil })
 	fetch := transport.NewCall[peerpb.GenerationTable](s.runtime.Mesh, transport.KindFetchGenerationCopy, &peerpb.GenerationTable{})
 	for result := range transport.CallAll(ctx, silent, fetch) {
 		if result.Err == nil || errors.Is(result.Err, transport.ErrUnsupportedKind) {
 			copies[result.Peer] = cmp.Or(result.Value, &peerpb.GenerationTable{})
 		}
 	}
-	if len(copies) < roster.Threshold {
+	// The incoming committee may be down while the serving one releases rounds, and the reverse.
+	latest, _ := s.follower.GetTrigger()
+	serving, err := s.follower.GetEntry(latest.GetRound())
+	return s.mergeCommitteeCopy(s.follower.GetNewestCommittee(), copies) || err == nil && s.mergeCommitteeCopy(serving.Epoch.Roster, copies)
+}
+
+func (s *Server) mergeCommitteeCopy(committee *network.Roster, copies map[network.Identity]*peerpb.GenerationTable) bool {
+	var answers []*peerpb.GenerationTable
+	for _, keyper := range committee.Keypers {
+		if answer := copies[keyper.Identity]; answer != nil {
+			answers = append(answers, answer)
+		}
+	}
+	if len(answers) < committee.Threshold {
 		return false
 	}
-	supported := selectSupportedRecords(slices.Collect(maps.Values(copies)), len(roster.Keypers)-roster.Threshold+1)
+	supported := selectSupportedRecords(answers, len(committee.Keypers)-committee.Threshold+1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for market, other := range supported {

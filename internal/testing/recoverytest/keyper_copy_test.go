@@ -79,3 +79,29 @@ func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
 	})
 	require.Len(t, r.listStoredBids(r.client), len(r.listReceipts()))
 }
+
+func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	serving := r.GetNodes(network.RoleKeyper)[0]
+	incoming, err := r.AddNode(network.RoleKeyper, "incoming", false)
+	require.NoError(t, err)
+	require.NoError(t, incoming.Start())
+	runCommand := func(arguments ...string) (string, error) {
+		output, err := devnettest.RunCommand(devnettest.NewCommand(r.ctx, arguments...), "")
+		return string(output), err
+	}
+	networkFlag := "--network=" + r.Join(devnet.NetworkFileName)
+	_, err = runCommand("committee", "propose", networkFlag, "--key", serving.Config.KeyDirectory,
+		"--remove", serving.Name, "--add", r.Join("nodes", incoming.Name, "descriptor.json"))
+	require.NoError(t, err)
+	registries := r.GetNodes(network.RoleRegistry)
+	wait.UntilEvery(t, 200*time.Millisecond, wait.NewCheck("a scheduled takeover", func() bool {
+		_, _ = runCommand("admin", "request-dkg", "--admin", registries[0].AdminURL) // One may be running.
+		output, _ := runCommand("committee", "status", networkFlag)
+		return strings.Contains(output, "take over at ")
+	}))
+	incoming.Kill()
+	r.restartNodes(append(registries, r.gateways...), keepDisk)
+	r.submitBids()
+}

@@ -10,6 +10,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -37,5 +38,5 @@ func countElections(firstTerm, lastTerm uint64) Figure {
 	if firstTerm == 0 || lastTerm < firstTerm {
 		return Figure(math.NaN())
 	}
-	return Figure(lastTerm - firstTerm)
+	return Figure(recovery.CountUsedTerms(firstTerm, lastTerm))
 }
