@@ -187,6 +187,24 @@ func TestPowerLossAtEveryWriteOfAReplay(t *testing.T) {
 	})
 }
 
+// damageAtDifferentIndexes starts three replicas whose states are commands apart, and have each lost another record.
+func (c *cluster) damageAtDifferentIndexes(commands [2][]string) network.Hash {
+	c.startRecordCluster(true)
+	c.commitRecords(commands[0]...)
+	c.flushStates(1)
+	expectedHash := c.commitRecords(commands[1]...)
+	c.flushStates(2)
+	c.kill(0, 1, 2)
+	appliedIndexes := map[uint64]bool{}
+	c.beforeRun = func(_ int, group *Group) { appliedIndexes[group.store.readApplied().GetIndex()] = true }
+	for index, text := range []string{"<old 11>", "<old 19>", "<old 28>"} {
+		c.damageTables(index, text, 0xff, 0xff)
+	}
+	c.start(0, 1, 2)
+	require.Len(c.t, appliedIndexes, 3)
+	return expectedHash
+}
+
 // The replicas cannot reach a common index, because none can load its state.
 func TestReplicasThatStopAtDifferentIndexesCompleteEachOther(t *testing.T) {
 	for name, commands := range map[string][2][]string{
@@ -196,19 +214,7 @@ func TestReplicasThatStopAtDifferentIndexesCompleteEachOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runStoppedCluster(t, 3, 1, func(c *cluster) {
-				c.startRecordCluster(true)
-				c.commitRecords(commands[0]...)
-				c.flushStates(1)
-				expectedHash := c.commitRecords(commands[1]...)
-				c.flushStates(2)
-				c.kill(0, 1, 2)
-				appliedIndexes := map[uint64]bool{}
-				c.beforeRun = func(_ int, group *Group) { appliedIndexes[group.store.readApplied().GetIndex()] = true }
-				for index, text := range []string{"<old 11>", "<old 19>", "<old 28>"} {
-					c.damageTables(index, text, 0xff, 0xff)
-				}
-				c.start(0, 1, 2)
-				require.Len(c.t, appliedIndexes, 3)
+				expectedHash := c.damageAtDifferentIndexes(commands)
 				c.requireRepair(expectedHash, 0, 1, 2)
 			})
 		})

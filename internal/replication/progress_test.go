@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -182,13 +181,8 @@ func TestVoterWithAHungDiskDoesNotKeepRestartedOnesFromElecting(t *testing.T) {
 	}
 }
 
-func isRaftMessage(kind transport.Kind, payload []byte, types ...raftpb.MessageType) bool {
-	message := &raftpb.Message{}
-	return kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil && slices.Contains(types, message.GetType())
-}
-
 func dropAppendResponses(_, _ int, kind transport.Kind, payload []byte) verdict {
-	if isRaftMessage(kind, payload, raftpb.MsgAppResp) {
+	if getMessageType(kind, payload) == raftpb.MsgAppResp {
 		return dropMessage
 	}
 	return deliverMessage
@@ -202,7 +196,7 @@ func (c *slowCluster) startPacketLoss(isLossy func(from, to int) bool) (stopLoss
 	bursts.Go(func() {
 		for ctx.Err() == nil {
 			c.network.setFilter(func(from, to int, kind transport.Kind, payload []byte) verdict {
-				if isLossy(from, to) && !isRaftMessage(kind, payload, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp) {
+				if isLossy(from, to) && !slices.Contains([]raftpb.MessageType{raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp}, getMessageType(kind, payload)) {
 					return holdMessage
 				}
 				return deliverMessage
