@@ -21,7 +21,8 @@ Each run applied the loss to every new leader for 120 s, on a busy machine:
 | The leader decides | 9 | 5.9 s | 12 |
 | The followers decide | 1 | 3.1 s | 20 |
 
-**What remains.** The followers need a few seconds of statuses, during which a round can still be late.
+**What remains.** The followers need a few seconds of statuses, during which a round can still be late. A second run had no late round.
+They do not see a loss of only the packets to the leader: `replication.TestLeaderThatLosesOnlyIncomingPacketsIsReplaced` is an expected failure.
 
 **Cost.** A leader that pauses twice within some seconds, for 0.4 s or more, while its followers do not, is replaced too.
 

@@ -52,6 +52,8 @@ type Replica struct {
 	// History is in Directory, which is in memory.
 	History   *bidstore.Store
 	Directory *datadir.Directory
+	// AfterView, if set, runs at the end of each view.
+	AfterView func()
 }
 
 // NewCluster returns a cluster with an empty log in the newest format.
@@ -156,6 +158,9 @@ func (r *Replica) CatchUp() { require.NoError(r.cluster.t, r.WaitReadIndex(conte
 func (r *Replica) View(read func(pebble.Reader) error) error {
 	snapshot := r.Store.NewSnapshot()
 	defer snapshot.Close()
+	if r.AfterView != nil {
+		defer r.AfterView()
+	}
 	return read(snapshot)
 }
 
