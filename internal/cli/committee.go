@@ -42,7 +42,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
 		}
-		if err := assignGateways(s.client.GetChain(), *removed, added); err != nil {
+		if err := assignGateways(s.client.GetChain(), command.Flags().Changed("market"), *removed, added); err != nil {
 			return err
 		}
 		next, err := descriptor.DeriveRoster(s.client.GetChain(), *removed, added, *threshold)

@@ -187,7 +187,7 @@ func checkBidsExpired(s *session, market network.Market) error {
 
 // assignGateways puts the gateways that "committee propose" adds into the market of --market, which must exist.
 // Without that, a gateway whose descriptor names no market joins that of the removed ones.
-func assignGateways(chain *network.Chain, removed []string, added []descriptor.Descriptor) error {
+func assignGateways(chain *network.Chain, hasMarketFlag bool, removed []string, added []descriptor.Descriptor) error {
 	if !chain.IsDefaultMarket() {
 		if err := descriptor.AssignMarket(added, chain.GetMarketName()); err != nil {
 			return err
@@ -207,7 +207,7 @@ func assignGateways(chain *network.Chain, removed []string, added []descriptor.D
 		if member.Role != network.RoleGateway {
 			continue
 		}
-		if member.Market == "" && len(vacatedMarkets) == 1 {
+		if member.Market == "" && !hasMarketFlag && len(vacatedMarkets) == 1 {
 			member.Market = vacatedMarkets[0]
 		}
 		if _, exists := roster.FindMarket(member.Market); !exists {

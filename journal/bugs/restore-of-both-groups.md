@@ -19,3 +19,4 @@ keypers have been down since the backups. The only cure would be to refuse all b
 
 **Tests.** `recoverytest.TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate`, `witness.TestKeypersCopiesNeedNotBeEqualAndLiarsRaiseNothing`, and for the
 cost `recoverytest.TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry` and `TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost`.
+What remains is the expected failure `TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers`.

@@ -6,5 +6,6 @@
 
 **Fix.** Such a gateway joins the market of the removed ones. A proposal that shrinks one market and grows another is refused, because a gateway's key
 serves one market for good. Refusing alone would have left the runbook's command useless in named markets.
+The first fix also overrode an explicit `--market default`, as a model that tested it found.
 
 **Test.** `markettest.TestSuccessorJoinsTheMarketOfTheGatewayThatItReplaces`.

@@ -21,5 +21,6 @@ func TestSuccessorJoinsTheMarketOfTheGatewayThatItReplaces(t *testing.T) {
 	requireFailure(t, cluster, `market "closing" would lose a gateway and market "other" would gain one`, "%s --market other", replacement)
 	requireFailure(t, cluster, `market "closing" would lose a gateway and the default market would gain one`,
 		"%s --add nodes/second/descriptor.json --remove %s", replacement, cluster.GetGateways("")[0].Name)
+	requireFailure(t, cluster, "the default market would gain one", "%s --market default", replacement)
 	require.Contains(t, requireSuccess(t, cluster, "%s", replacement), "add market closing's gateway successor")
 }

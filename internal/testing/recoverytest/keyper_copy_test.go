@@ -2,6 +2,7 @@ package recoverytest
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,8 +12,10 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // copyDuration is more than a registry node takes to ask the keypers for its copy, and then to renew that.
@@ -104,4 +107,32 @@ func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
 	incoming.Kill()
 	r.restartNodes(append(registries, r.gateways...), keepDisk)
 	r.submitBids()
+}
+
+func TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	keyper, backup, restored := r.GetNodes(network.RoleKeyper)[0], r.TempDir(), r.GetNodes(network.RoleGateway, network.RoleRegistry)
+	r.submitBids()
+	keyper.Kill()
+	for _, node := range restored {
+		r.restartNodes([]*devnet.Node{node}, func(node *devnet.Node) {
+			require.NoError(t, copyDisk(filepath.Join(backup, node.Name), node.Config.DataDirectory))
+		})
+		wait.Until(t, func() error { return r.checkReady(r.GetNodes(network.RoleRegistry)) })
+	}
+	var lost *proof.Receipt
+	wait.Until(t, func() (err error) {
+		lost, err = r.submitBid(r.ctx, r.TraderKey, 1000)
+		return err
+	})
+	r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+	require.NoError(t, keyper.Start())
+	r.waitUntilCurrent(r.gateways)
+	lookup, err := r.client.LookupBid(r.ctx, r.TraderKey, lost.BidID)
+	require.NoError(t, err)
+	marked := r.fetchAnswers(r.gateways[0], r.client).IncompleteRounds
+	knownbug.ExpectFailure(t, "an acknowledged bid is lost without a mark", func(t require.TestingT) {
+		require.True(t, lookup.Receipt != nil || marked.Contains(lost.Round))
+	})
 }
