@@ -220,8 +220,9 @@ func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
 	server := httptest.NewServer(n.runtime.Public)
 	defer server.Close()
 	client := tuvalov1connect.NewScheduleServiceClient(server.Client(), server.URL)
+	// No registry node runs, so nothing confirms that round 120 is beyond the schedule.
 	for round, expected := range map[uint64]connect.Code{
-		0: connect.CodeInvalidArgument, 99: connect.CodeNotFound, 120: connect.CodeOutOfRange, 1 << 63: connect.CodeInvalidArgument, math.MaxUint64: connect.CodeInvalidArgument,
+		0: connect.CodeInvalidArgument, 99: connect.CodeNotFound, 120: connect.CodeUnavailable, 1 << 63: connect.CodeInvalidArgument, math.MaxUint64: connect.CodeInvalidArgument,
 	} {
 		if _, err := client.GetAssignment(t.Context(), connect.NewRequest(&tuvalov1.GetAssignmentRequest{Round: round})); connect.CodeOf(err) != expected {
 			t.Errorf("round %d gave %v, expected %s", round, err, expected)
