@@ -10,15 +10,21 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/mutationtest"
 )
 
-func runScenario(t *testing.T, binary, name string) ([]byte, error) {
-	return exec.CommandContext(t.Context(), binary, "run", "../../scenarios/"+name+".toml", "--json", "--dir", t.TempDir()).CombinedOutput()
+func runScenario(t *testing.T, binary, name string, flags ...string) ([]byte, error) {
+	return exec.CommandContext(t.Context(), binary, append([]string{"run", "../../scenarios/" + name + ".toml", "--json"}, flags...)...).CombinedOutput()
 }
 
-func TestPromisesHoldThroughFaults(t *testing.T) {
+func buildBench(t *testing.T) string {
+	t.Helper()
 	binary := filepath.Join(t.TempDir(), "tuvalo-bench")
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
+	return binary
+}
+
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	binary := buildBench(t)
 	for _, name := range []string{"smoke-faults", "smoke-slow-link", "smoke-markets"} {
 		t.Run(name, func(t *testing.T) {
 			output, err := runScenario(t, binary, name)
@@ -41,7 +47,7 @@ func TestMutationEditsApply(t *testing.T) { mutationtest.RequireEditsApply(t, ".
 
 func TestMutationsAreFound(t *testing.T) {
 	mutationtest.Run(t, "../..", []string{"build"}, func(t *testing.T, binary, check string) {
-		if output, err := runScenario(t, binary, "smoke-faults"); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {
+		if output, err := runScenario(t, binary, "smoke-faults", "--dir", t.TempDir()); err == nil || !bytes.Contains(output, []byte(`"check":"`+check+`"`)) {
 			t.Errorf("the run did not fail with %s:\n%s", check, output)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -65,6 +66,9 @@ func (p *printer) printReport(report *scenario.Report) {
 		recovery := report.Recoveries[name]
 		p.printLine(nil, "recovery %s: missed %d rounds; live after %.0f ms, caught up after %.0f ms, attested after %.0f ms",
 			name, recovery.MissedRoundCount, recovery.LiveMs, recovery.CaughtUpMs, recovery.AttestedMs)
+	}
+	for _, pause := range report.BenchPauses {
+		p.printLine(nil, "%8.3f s  tuvalo-bench itself paused for %.0f ms, from %s", pause.OffsetMs/1000, pause.DurationMs, pause.Start.Format(time.RFC3339Nano))
 	}
 	for _, result := range report.Expectations {
 		verdict := "met   "

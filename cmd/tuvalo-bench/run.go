@@ -35,7 +35,7 @@ func newRunCommand() *cobra.Command {
 	set := command.Flags()
 	set.BoolVar(&flags.asJSON, "json", false, "print one JSON object per line; the last is the report")
 	set.BoolVar(&flags.promisesOnly, "promises-only", false, "report missed expectations without failing")
-	set.StringVar(&flags.options.Directory, "dir", "", "keep the devnet and its logs in this directory (default: a temporary one, kept only after a violation)")
+	set.StringVar(&flags.options.Directory, "dir", "", "keep the devnet and its logs in this directory (default: a temporary one, kept unless the run passes)")
 	flags.addFlags(command)
 	set.StringVar(&flags.options.Market, "market", "", "load, open and check only this one of the scenario's markets")
 	set.IntVar(&flags.options.GeneratorCount, "generators", 0, `leave the bids to this many "generate" processes; needs --network`)
@@ -87,15 +87,16 @@ func (f *runFlags) run(command *cobra.Command, path string) error {
 		if report.ViolationCount > 0 {
 			err = errors.Join(err, fmt.Errorf("%d violations", report.ViolationCount))
 		}
+		if err == nil && report.MissedCount > 0 && !f.promisesOnly {
+			err = fmt.Errorf("%d missed expectations", report.MissedCount)
+		}
 	}
-	if isTemporary && err != nil && command.Context().Err() == nil {
+	// An interrupted run also keeps its logs, because a supervisor's timeout is how a hung run ends.
+	if err != nil && f.options.Directory != "" {
 		return fmt.Errorf("%w; the nodes' logs are in %s", err, f.options.Directory)
 	}
 	if isTemporary {
-		err = errors.Join(err, os.RemoveAll(f.options.Directory))
-	}
-	if err == nil && report.MissedCount > 0 && !f.promisesOnly {
-		return fmt.Errorf("%d missed expectations", report.MissedCount)
+		return os.RemoveAll(f.options.Directory)
 	}
 	return err
 }

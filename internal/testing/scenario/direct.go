@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ const (
 	queryInterval  = 25 * time.Millisecond
 	queryTimeout   = 2 * time.Second
 	lateBidTimeout = 10 * time.Second
+	// proofBatchTimeout allows for 256 proofs with all their attestations between regions.
+	proofBatchTimeout = 20 * time.Second
 )
 
 var retryableCodes = []connect.Code{connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeResourceExhausted, connect.CodeCanceled, connect.CodeAborted}
@@ -146,8 +149,8 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 }
 
 // fetchProofs returns the proofs of first and as many rounds up to last as gateway has ready.
-func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, first, last network.Round) ([]checker.Proof, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, first, last network.Round, timeout time.Duration) ([]checker.Proof, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := tuvalov1connect.NewProofServiceClient(r.http, gateway.URL).GetProofs(ctx,
 		connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(min(last-first+1, 256)), IncludeLaterAttestations: true}))
@@ -169,20 +172,20 @@ func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, firs
 // recordEarlyProof keeps a proof as it is right after the release, for comparison at the end.
 func (r *recorder) recordEarlyProof(ctx context.Context, round network.Round) {
 	gateways := r.client.GetChain().GetGateways()
-	if proofs, err := r.fetchProofs(ctx, gateways[int(round)%len(gateways)], round, round); err == nil {
+	if proofs, err := r.fetchProofs(ctx, gateways[int(round)%len(gateways)], round, round, queryTimeout); err == nil {
 		r.record(func(history *checker.History) { history.Proofs = append(history.Proofs, proofs...) })
 	}
 }
 
 // collectProofs fetches the proofs of first to last from gateway. It fetches a
-// proof again until isComplete accepts it or deadline has passed.
+// proof again until isComplete accepts it or deadline has passed. It retries a failed request until ctx ends.
 func (r *recorder) collectProofs(ctx context.Context, gateway network.Member, first, last network.Round, deadline checker.Instant, isComplete func(checker.Proof) bool) ([]checker.Proof, error) {
 	var collected []checker.Proof
 	for next := first; next <= last; {
 		expired := checker.Now() > deadline
-		proofs, err := r.fetchProofs(ctx, gateway, next, last)
-		if ctx.Err() != nil || (expired && len(proofs) == 0) {
-			return collected, fmt.Errorf("%s has no proof of round %d: %w", gateway.Name, next, err)
+		proofs, err := r.fetchProofs(ctx, gateway, next, last, proofBatchTimeout)
+		if ctx.Err() != nil || (expired && err != nil && !isRetryable(err)) {
+			return collected, fmt.Errorf("%s has no proof of round %d: %w", gateway.Name, next, cmp.Or(err, ctx.Err()))
 		}
 		if incomplete := slices.IndexFunc(proofs, func(proof checker.Proof) bool { return !expired && !isComplete(proof) }); incomplete >= 0 {
 			proofs = proofs[:incomplete]

@@ -21,6 +21,9 @@ type Report struct {
 	Windows      map[string]WindowReport `json:"windows,omitempty"`
 	Recoveries   map[string]Recovery     `json:"recoveries,omitempty"`
 	Expectations []ExpectationResult     `json:"expectations,omitempty"`
+	// BenchPauses lists the pauses of this process from the start of the load, and MaxBenchPauseMs is the longest.
+	BenchPauses     []Pause `json:"bench_pauses,omitempty"`
+	MaxBenchPauseMs Figure  `json:"max_bench_pause_ms"`
 
 	Violations []checker.Violation `json:"-"`
 	Rounds     []RoundResult       `json:"-"`

@@ -115,13 +115,15 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	if err := r.prepareClients(setupContext, splitLoads(scenario, markets)); err != nil {
 		return nil, err
 	}
+	stopRecordingPauses := recordPauses(ctx, r.start)
+	defer stopRecordingPauses()
 	if err := r.runLoad(ctx); err != nil {
 		return nil, err
 	}
 	if r.settle(ctx); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return r.createReport(ctx)
+	return r.createReport(ctx, stopRecordingPauses())
 }
 
 func (o *Options) checkScenario(scenario *Scenario) error {

@@ -103,7 +103,7 @@ func (r *runner) completeHistories(ctx context.Context, outages outageLog) (hist
 	return histories, nil
 }
 
-func (r *runner) createReport(ctx context.Context) (*Report, error) {
+func (r *runner) createReport(ctx context.Context, pauses []Pause) (*Report, error) {
 	outages := r.timeline.outages
 	var outageErr error
 	if r.options.OutageFile != "" {
@@ -120,6 +120,10 @@ func (r *runner) createReport(ctx context.Context) (*Report, error) {
 		for _, err := range recorder.failures {
 			report.Violations = append(report.Violations, checker.Violation{Check: "no_recovery", Detail: err.Error(), Market: recorder.history.Market})
 		}
+	}
+	report.BenchPauses = pauses
+	for _, pause := range pauses {
+		report.MaxBenchPauseMs = max(report.MaxBenchPauseMs, pause.DurationMs)
 	}
 	report.ViolationCount = len(report.Violations)
 	for _, window := range r.scenario.Windows {
