@@ -19,7 +19,7 @@ const (
 	// minRecalledLateness is the mean below which earlier gaps are forgotten.
 	minRecalledLateness = time.Millisecond
 	// latenessFactor is large, because losses are random.
-	latenessFactor = 16
+	latenessFactor = 64
 	// latenessDecayDivisor gives the means a time constant of 40 ticks, two seconds.
 	latenessDecayDivisor = 40
 	// maxLatenessSample bounds the time for which a mean recalls an absence.
