@@ -220,19 +220,17 @@ func (c *cluster) kill(indexes ...int) {
 	}
 	close(powerCut)
 	for _, index := range indexes {
-		if err := c.shutDown(index); err != nil && !errors.Is(err, errKilled) {
+		if err := c.shutDown(index); err != nil {
 			c.t.Errorf("node %d stopped with: %v", index, err)
 		}
 		c.nodes[index].disk = disks[index]
 	}
 }
 
-var errKilled = errors.New("killed")
-
-// stopIfRunning stops r without a leadership transfer, and without the flush of a shutdown.
+// stopIfRunning stops r without a leadership transfer, and so without delay.
 func (r *replica) stopIfRunning() {
 	if r != nil {
-		r.stop(errKilled)
+		r.stop(errShutdown)
 	}
 }
 

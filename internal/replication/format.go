@@ -61,7 +61,11 @@ func (g *Group) GetMemberReports() []MemberReport {
 func (g *Group) GetFormerSettings(identity network.Identity) []byte {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for _, former := range g.memberships[0].GetFormerMembers() {
+	return findFormerSettings(g.memberships[0], identity)
+}
+
+func findFormerSettings(membership *peerpb.ReplicationMembership, identity network.Identity) []byte {
+	for _, former := range membership.GetFormerMembers() {
 		if getIdentity(former) == identity {
 			return former.GetSettings()
 		}

@@ -44,13 +44,17 @@ type memberState struct {
 	settings     []byte
 }
 
-// planChange returns the next change, or nil. A leader never removes itself: if it is the only voter
-// left to remove, isLeaderObsolete asks it to transfer its leadership.
+// planChange returns the next change, or nil. A leader never removes itself. If it is not a desired voter and has
+// no change to make, isLeaderObsolete asks it to transfer its leadership, because the registry anchors none of its rounds.
 func (p *membershipPlanner) planChange() (change *raftpb.ConfChange, isLeaderObsolete bool) {
 	if change := cmp.Or(p.planLearnerRemoval(), p.planLearnerAddition(), p.planPromotion(), p.planPlaceholder()); change != nil {
 		return change, false
 	}
-	return p.planVoterRemoval()
+	if change := p.planVoterRemoval(); change != nil {
+		return change, false
+	}
+	leader := findReplica(p.current, p.leaderID)
+	return nil, leader != nil && !slices.Contains(p.desired, Member{Identity: getIdentity(leader)})
 }
 
 func (p *membershipPlanner) planLearnerRemoval() *raftpb.ConfChange {
@@ -113,17 +117,24 @@ func (p *membershipPlanner) planPlaceholder() *raftpb.ConfChange {
 	}
 	voters := listVoterIdentities(p.current, 0)
 	for _, member := range p.desired {
-		if !member.NonVoting && !slices.Contains(voters, member.Identity) {
-			return p.newSafeChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: newRandomID(), Identity: member.Identity[:]})
+		if member.NonVoting || slices.Contains(voters, member.Identity) {
+			continue
 		}
+		// Unknown settings would stop the expiry of bids, and the leader's add no value to the group's range.
+		raftID, settings := newRandomID(), findFormerSettings(p.current, member.Identity)
+		if settings == nil {
+			settings = p.states[p.leaderID].settings
+		}
+		p.states[raftID] = memberState{settings: settings}
+		return p.newSafeChange(raftpb.ConfChangeAddNode, &peerpb.ReplicationMember{RaftId: raftID, Identity: member.Identity[:]})
 	}
 	return nil
 }
 
 // planVoterRemoval also demotes a voter that should become a non-voting member.
-func (p *membershipPlanner) planVoterRemoval() (change *raftpb.ConfChange, isLeaderObsolete bool) {
+func (p *membershipPlanner) planVoterRemoval() *raftpb.ConfChange {
 	if !p.mayRemoveVoter() {
-		return nil, false
+		return nil
 	}
 	voters := &peerpb.ReplicationMembership{Members: listVoters(p.current)}
 	isPromotionPending := slices.ContainsFunc(p.desired, func(member Member) bool {
@@ -140,16 +151,15 @@ func (p *membershipPlanner) planVoterRemoval() (change *raftpb.ConfChange, isLea
 		case !state.isSuperseded && !p.isHistoryHeld(listVoterIdentities(p.current, voter.GetRaftId())):
 			continue
 		case voter.GetRaftId() == p.leaderID:
-			isLeaderObsolete = true
 			continue
 		case isDesired && !state.isSuperseded:
 			changeType = raftpb.ConfChangeAddLearnerNode
 		}
 		if change := p.newSafeChange(changeType, voter); change != nil {
-			return change, false
+			return change
 		}
 	}
-	return nil, isLeaderObsolete
+	return nil
 }
 
 // newSafeChange returns nil if the change would leave no active majority.

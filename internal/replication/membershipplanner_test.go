@@ -32,6 +32,10 @@ func TestMembershipPlannerOrdersItsChanges(t *testing.T) {
 			desired: []int{1, 2, 4}, inactive: []int{3}, lagging: []int{4}, expected: []string{"learner 4", "remove 3"},
 		},
 		"missing history": {desired: []int{1, 2, 4}, isHistoryMissing: true, expected: []string{"learner 4", "voter 4"}},
+		"missing history, replaced leader": {
+			desired: []int{2, 3, 4}, isHistoryMissing: true, expected: []string{"learner 4", "voter 4", "transfer"},
+		},
+		"lagging learner, replaced leader": {desired: []int{2, 3, 4}, lagging: []int{4}, expected: []string{"learner 4", "transfer"}},
 		"missing history, lost voter": {
 			desired: []int{1, 2, 3}, inactive: []int{3}, lost: []int{3}, isHistoryMissing: true, expected: []string{"remove 3"},
 		},

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,19 @@ func TestFewerThanAMajorityOfTheDesiredVotersAcknowledgeNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A voter whose settings are unknown would stop the expiry of bids.
+func TestEveryVoterOfAGroupThatIsRebuiltWithoutDataHasSettings(t *testing.T) {
+	runStoppedCluster(t, 5, 1, func(c *cluster) {
+		c.bootstrap = false
+		c.configure = func(_ int, config *Config) { config.Settings = []byte("settings") }
+		c.start(0, 1, 2)
+		require.Zero(c.t, c.surveyReplicas(0).VoterCount)
+		c.rebuildFrom(0)
+		c.WaitUntil("four voters with settings", func() bool {
+			reports := c.getGroup(0).GetMemberReports()
+			return len(reports) == 4 && !slices.ContainsFunc(reports, func(report MemberReport) bool { return len(report.Settings) == 0 })
+		})
+	})
 }

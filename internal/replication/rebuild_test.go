@@ -19,6 +19,10 @@ const rebuildCommand = "rebuilt"
 func (c *cluster) surveyReplicas(index int) Survey {
 	<-time.After(peerTimeout)
 	survey, err := c.getGroup(index).SurveyReplicas(c.t.Context())
+	if errors.Is(err, ErrUnavailable) { // The replica is restarting at this instant.
+		<-time.After(peerTimeout / 3)
+		survey, err = c.getGroup(index).SurveyReplicas(c.t.Context())
+	}
 	require.NoError(c.t, err)
 	return survey
 }
@@ -177,6 +181,7 @@ func TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot(t *testing.T)
 				c.kill(0, 1)
 				c.wipeAndStart(2, 3, 4)
 				c.start(0, 1)
+				require.True(c.t, c.surveyReplicas(0).IsMajorityLost())
 				c.dropSnapshots()
 				c.rebuildFrom(0)
 				c.WaitUntil("an empty replica", func() bool { return c.surveyReplicas(1).Replica.Generation == Generation{} })

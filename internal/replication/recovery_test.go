@@ -329,6 +329,7 @@ func TestDeclareLost(t *testing.T) {
 		}
 		leader := c.waitLeader(0, 1, 2)
 		c.WaitUntil("four voters", func() bool { return getCount(c.getGroup(leader).metrics.voters) == 4 })
+		c.requireNever("a quorum of two", func() bool { return getCount(c.getGroup(leader).metrics.voters) != 4 })
 		c.propose(leader, 5)
 		c.wipe(4)
 		c.start(3, 4)

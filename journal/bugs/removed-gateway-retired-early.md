@@ -15,13 +15,15 @@ refuses asks the public listeners. A successor's `history_complete` also waits u
 A recovery made the same mistake: it counted a removed voter's copies as surviving, and then dropped that voter from the group. It now keeps it as a learner, and
 a removed learner also stays until a majority of the voters holds the history.
 
+A removed leader also kept leading for the whole backfill, although the registry anchors only the offers of the roster's voters. It now hands over as soon as one of those can lead.
+
 **Designs that were rejected** (on paper).
 
 - Delaying the erasure: a long backfill would stop the DKGs.
 - Taking the voters from the registry's generation record: a removed gateway can write that record, so a stolen key could keep itself connected for good.
   Keypers do not read it either, and a removed gateway that leads needs them.
 
-**Cost.** A stolen gateway key can connect for as long as it votes, not only until the erasure. `admin declare-lost` now accepts a removed gateway that runs, and ends that.
+**Cost.** A stolen gateway key can connect for as long as it votes, not only until the erasure. `admin declare-lost` now accepts a removed gateway that runs, and ends that once every gateway of the roster has been told.
 A market that has ever removed a gateway sends one small message a second from each gateway to each peer.
 
 **Tests.** `TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory`, `TestRemovedVoterIsDeclaredLostWhileItRuns`,

@@ -11,6 +11,9 @@ had not started, and after a recovery with three of five.
 each of the three restart. A wiped voter's new Raft ID is promoted before the old one is removed, if the other order would lower the quorum. A rebuilt group that only
 three of five have joined gives an absent gateway a vote under a Raft ID that nobody has.
 
+The first version gave that Raft ID no settings, so after a recovery from nothing no bid expired; a model that tested the fix found that. It now has the gateway's last settings, or else the leader's.
+
 **Cost.** With two of five gone, the group stops while a third is down, as the runbook always said. To go on with two of three, remove the lost nodes from the roster.
 
-**Tests.** `TestFewerThanAMajorityOfTheDesiredVotersAcknowledgeNothing`. `TestDeclareLost` expected three voters, which was the bug, and now expects four.
+**Tests.** `TestFewerThanAMajorityOfTheDesiredVotersAcknowledgeNothing`. `TestDeclareLost` expected three voters, which was the bug, and now expects four to stay.
+`TestEveryVoterOfAGroupThatIsRebuiltWithoutDataHasSettings`.
