@@ -11,4 +11,7 @@ reached three, so the limit stayed at its floor.
 
 **Cost.** Up to 16 KiB more per queue can be in the log when a link slows.
 
+**What remains.** If the floor alone takes the leader's link longer than the drain time, the limit still cannot grow. With `slow-link-minority` at a tenth
+of its load and rates, so 36 KB/s, 21% of the bids were acknowledged while the leader was slow. The rest were refused or too late, with no election or violation.
+
 **Test.** `replication.TestCommandsBypassASlowLeader`
