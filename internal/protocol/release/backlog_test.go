@@ -83,17 +83,37 @@ func TestOneWorkerFinishesABacklogDespiteSilentCombiners(t *testing.T) {
 	cluster.RequireReleased(cluster.Nodes[5:], last)
 }
 
+func withholdSignatureShares(message *release.Message) *release.Message {
+	message.Shares = slices.DeleteFunc(message.Shares, func(share release.RoundShare) bool {
+		return share.Stage == release.StageSignature
+	})
+	return message
+}
+
+// Only a threshold runs, so every round needs the restarted keyper's signature share, and hence its copy of the key.
+func TestBacklogIsReleasedWithinTheDeadlineOfARestartAtAnyStage(t *testing.T) {
+	t.Parallel()
+	for _, crashDelayMs := range []int{100, 250, 450, 700, 900} {
+		cluster := newOneCoreCluster(t)
+		startBacklog(cluster, 11, 600)
+		restarting := cluster.Nodes[0]
+		restarting.EditMessage = withholdSignatureShares
+		cluster.Run(time.Duration(crashDelayMs) * time.Millisecond)
+		restarting.Stop(true)
+		restarting.EditMessage = nil
+		restarting.Start()
+		last := cluster.Trigger
+		cluster.Run(3 * time.Second)
+		cluster.RequireReleased(cluster.Nodes[:11], last)
+	}
+}
+
 func TestKeyperThatRestartsInABacklogGetsItsKeysWithoutAStall(t *testing.T) {
 	t.Parallel()
 	cluster := newOneCoreCluster(t)
 	startBacklog(cluster, 11, 600)
 	restarting := cluster.Nodes[0]
-	restarting.EditMessage = func(message *release.Message) *release.Message {
-		message.Shares = slices.DeleteFunc(message.Shares, func(share release.RoundShare) bool {
-			return share.Stage == release.StageSignature
-		})
-		return message
-	}
+	restarting.EditMessage = withholdSignatureShares
 	cluster.Run(1200 * time.Millisecond)
 	restarting.Stop(true)
 	restarting.EditMessage = nil

@@ -112,6 +112,9 @@ func (s *simulation) selectHealedKeypers() (healed []*node) {
 			return n.byzantine == nil && !slices.Contains(cheated, n) && !slices.Contains(healed, n)
 		})
 		if len(candidates) < missingCount {
+			if len(cheated) == 0 {
+				s.checker.fail(checkDeadline, "the healing needs the liars, although no board without coverage has cheated a keyper")
+			}
 			// The liars and their victims together exceed the fault model, so the liars must cooperate.
 			s.countEvent("healing needed the liars")
 			for _, n := range s.keypers {

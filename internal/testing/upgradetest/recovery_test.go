@@ -1,6 +1,8 @@
 package upgradetest
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -16,17 +18,22 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// recoverGateways runs `admin recover` at each gateway in turn until one accepts it.
+// recoverGateways runs `admin recover` once, at the gateway that `status` names for every gateway.
 func (n *fixture) recoverGateways(binaryDirectory string) {
 	n.t.Helper()
-	gateways, attemptCount := n.GetNodes(network.RoleGateway), 0
+	gateways, binary := n.GetNodes(network.RoleGateway), filepath.Join(binaryDirectory, "tuvalo")
+	var target *devnet.Node
 	wait.Until(n.t, func() error {
-		attemptCount++
-		url := gateways[attemptCount%len(gateways)].AdminURL
-		command := exec.CommandContext(n.ctx, filepath.Join(binaryDirectory, "tuvalo"), "admin", "recover", "--admin", url)
-		_, err := devnettest.RunCommand(command, "")
-		return err
+		status, err := n.runClient(binary, "", "status")
+		for _, target = range gateways {
+			if bytes.Count(status, []byte(`run "tuvalo admin recover" at `+target.Name)) == len(gateways) {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the gateways do not all advise a recovery at one node:\n%s", status))
 	})
+	_, err := devnettest.RunCommand(exec.CommandContext(n.ctx, binary, "admin", "recover", "--admin", target.AdminURL), "")
+	require.NoError(n.t, err)
 	n.waitForAdminText("/readyz", "", gateways...)
 }
 

@@ -90,6 +90,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 
 	// The absent keypers have missed key changes, and return with the previous version.
+	n.waitForAdminText("/metrics", "\ntuvalo_dkg_board_version 2\n", registries[0])
 	n.logStep("the absent keypers return")
 	for _, node := range absentKeypers {
 		require.NoError(t, node.Start())
@@ -114,9 +115,12 @@ func TestRollingUpgrade(t *testing.T) {
 			n.downgradeNode(node)
 		}
 	}
+	// A keyper's files have one format in both versions. Only a threshold runs, so the next bid needs this keyper's shares.
+	n.downgradeNode(keypers[0])
 	n.submitBid(4)
 	n.requireBids()
 	n.requireProofs(previousProofPath)
+	n.upgradeNodes(keypers[0])
 
 	// This comes last, because the previous version's clients cannot verify a roster with a named market.
 	n.createMarket("closing")
