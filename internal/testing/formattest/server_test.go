@@ -81,6 +81,8 @@ func (f *fixture) loadNode(t *testing.T, name string) (network.Role, node.Config
 	config, err := node.LoadConfig(f.join("nodes", name, "config.toml"))
 	require.NoError(t, err)
 	config.PublicListen, config.AdminListen, config.LogLevel = anyPort, anyPort, slog.LevelWarn
+	// Most tests start no keyper, whose copies could hide a file that a node cannot read.
+	config.Registry.StartWithoutKeypers = described.Role == network.RoleRegistry
 	return described.Role, config
 }
 

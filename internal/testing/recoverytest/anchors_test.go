@@ -115,13 +115,18 @@ func TestUncommittedAnchorOutlastsACrashOfEveryNode(t *testing.T) {
 func TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 3), "", 1)
-	expected := r.anchorRoundWithout(2)
-	r.restartNodes(r.GetNodes(), r.deleteCountersignatures)
-	// A leader searches the registry as soon as it is elected.
-	r.openAnchor(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(3*time.Second)))
-	actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
+	// On a slow machine the anchor can be committed before the gateways are killed, so one loss in several attempts counts.
+	isKept := true
+	for attemptCount := 0; isKept && attemptCount < 5; attemptCount++ {
+		expected := r.anchorRoundWithout(2)
+		r.restartNodes(r.GetNodes(), r.deleteCountersignatures)
+		// A leader searches the registry as soon as it is elected.
+		r.openAnchor(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(3*time.Second)))
+		actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
+		isKept = actual != nil || isMarked
+	}
 	knownbug.ExpectFailure(t, "an uncommitted anchor is lost without a mark if its signers lose their files", func(t require.TestingT) {
-		require.True(t, actual != nil || isMarked)
+		require.True(t, isKept)
 	})
 }
 
