@@ -16,7 +16,7 @@ const (
 	// maxOverloadAge ends that wait earlier during an overload, counted from a request's arrival. A refusal is answered
 	// with the admitted bids of its request, so this and one slow commit must stay below a second.
 	maxOverloadAge = 400 * time.Millisecond
-	// A proposal takes at most 1/minProposalsPerWindow of the window, which is about what stays open at a cutoff.
+	// A proposal ends with the bid that reaches 1/minProposalsPerWindow of the window, which is about what stays open at a cutoff.
 	minProposalsPerWindow = 2
 )
 
@@ -27,13 +27,12 @@ func countBytes(outcomes []*Outcome) (byteCount int) {
 	return byteCount
 }
 
-// splitAtBytes returns the longest prefix of at most maxBytes, but at least one bid.
-func splitAtBytes(outcomes []*Outcome, maxBytes int) (prefix, rest []*Outcome) {
+// splitAtBytes returns the shortest prefix of at least minBytes, or all outcomes. Rounding down
+// would let large bids use only a quarter of a small window, which is too little for it to grow.
+func splitAtBytes(outcomes []*Outcome, minBytes int) (prefix, rest []*Outcome) {
 	count := 0
-	for ; count < len(outcomes); count++ {
-		if maxBytes -= len(outcomes[count].Sealed.Bytes()); maxBytes < 0 && count > 0 {
-			break
-		}
+	for ; count < len(outcomes) && minBytes > 0; count++ {
+		minBytes -= len(outcomes[count].Sealed.Bytes())
 	}
 	return outcomes[:count:count], outcomes[count:]
 }

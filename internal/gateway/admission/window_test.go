@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -290,4 +291,18 @@ func TestFailedReservationIsNotReportedAsAProbe(t *testing.T) {
 	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...))
 	require.ErrorContains(t, err, "reserve the bids' rounds")
 	require.NotContains(t, err.Error(), "probe")
+}
+
+func TestWindowGrowsForOneRequestOfLargeBids(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bidCount, commitLatency = 51, 100 * time.Millisecond
+		admitter, cluster, _ := newRegionalAdmitter(t, nil, 0)
+		admitter.GetTiming = func() Timing { return Timing{UntilCutoff: time.Second} }
+		cluster.Transmit = func(int) { time.Sleep(commitLatency) }
+		encapsulation, bids := cluster.NewSealer(50).Encapsulate(cluster.DeriveKey("trader")), make([]*bidlog.Submission, bidCount)
+		for index := range bids {
+			bids[index] = cluster.Seal(encapsulation, bid.NewID(), make([]byte, bid.MaxPayloadSize))
+		}
+		requireVerdicts(t, admitter, getBytes(bids...), slices.Repeat([]bidlog.Verdict{stored}, bidCount)...)
+	})
 }
