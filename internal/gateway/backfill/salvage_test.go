@@ -318,6 +318,36 @@ func TestSalvageSuspectsAnAnchorThatWasStoredLateOrAlone(t *testing.T) {
 	}
 }
 
+func TestSalvageSuspectsAnchorsThatWereAllLostWithOtherRecords(t *testing.T) {
+	for name, firstLostRound := range map[string]int{"attestation": settledRoundCount + 1, "settlements": 2} {
+		t.Run(name, func(t *testing.T) {
+			g := newTestGroup(t, 0)
+			g.anchorRound(2)
+			g.attestRound(1)
+			g.anchorRound(settledRoundCount)
+			lostOffset, lostEnd := (firstLostRound-1)*settlementRecordSize, int(g.Leader.History.GetExtent(archiveID).Size)
+			g.attestRound(2)
+			g.addMembers(1)
+			g.members[0].eraseRange(archiveID, lostOffset, lostEnd-lostOffset)
+			require.NoError(t, g.members[0].repairArchive())
+			suspected, err := g.members[0].FindSubstitutedAnchors(t.Context())
+			require.NoError(t, err)
+			require.True(t, suspected.Contains(2) && suspected.Contains(settledRoundCount), "suspected rounds: %v", suspected)
+		})
+	}
+}
+
+func TestSalvageSuspectsNoAnchorInAGapThatIsTooSmall(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.attestRound(1)
+	g.addMembers(1)
+	g.members[0].eraseRange(archiveID, settledRoundCount*settlementRecordSize, 20)
+	require.NoError(t, g.members[0].repairArchive())
+	suspected, err := g.members[0].FindSubstitutedAnchors(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, suspected)
+}
+
 func TestSalvagedRoundKeepsItsBidSetAfterItsExpiry(t *testing.T) {
 	g := newTestGroup(t, 0)
 	g.anchorRound(2)

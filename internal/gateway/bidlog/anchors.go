@@ -60,6 +60,9 @@ func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error)
 
 // FindSubstitutedAnchors returns the rounds that may have lost their anchor in a salvage.
 func (l *Log) FindSubstitutedAnchors(ctx context.Context) (roundset.Set, error) {
+	if l.GetProgress().Cutoff == (CutoffSetting{}) {
+		return nil, nil // The margin has always been 0, so no round was anchored.
+	}
 	return l.machine.store.FindSubstitutedAnchors(ctx)
 }
 

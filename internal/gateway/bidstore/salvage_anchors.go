@@ -48,8 +48,9 @@ func (t *table) findSubstitutedAnchors() (rounds roundset.Set) {
 			previous, run = max(previous, found.round), substitutedRun{}
 		}
 	}
-	if previous == 0 && isAnchorSize(run.size) {
-		return roundset.New(1, run.highestRound)
+	if previous == 0 && run.size >= computeAnchorSize(1) {
+		// The run may also have held every record of later rounds, which is at least a settlement or an anchor each.
+		return roundset.New(1, run.highestRound+network.Round(run.size/settlementRecordSize))
 	} else if previous > 0 {
 		rounds = rounds.Union(run.findLostAnchors(previous, roundset.MaxRound, anchorSize))
 	}
@@ -79,13 +80,4 @@ func (r substitutedRun) findLostAnchors(previous, next network.Round, anchorSize
 
 func computeAnchorSize(signatureCount int) uint64 {
 	return uint64(recordHeaderSize + labelSize + len(proof.EncodeAnchor(&proof.Anchor{Signatures: make([]network.Vote, signatureCount)})))
-}
-
-func isAnchorSize(size uint64) bool {
-	for signatureCount := 1; signatureCount <= network.MaxRegistries; signatureCount++ {
-		if size == computeAnchorSize(signatureCount) {
-			return true
-		}
-	}
-	return false
 }
