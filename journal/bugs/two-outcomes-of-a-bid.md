@@ -24,7 +24,10 @@ A key commitment was not built. A trader could commit to an unrelated key, and t
 
 All pairings are on the client's cores. By the kernels' measured costs, 100 µs per bid needs 2 cores with AVX-512, 3 with AVX2 and 10 without a kernel. The latency at `peak` was not measured
 again. Its rounds of 14,000 bids take about 260 ms on 8 cores with AVX-512 (computed), where the p99 with five gateways was 77 ms. The points are now decoded after the trigger, which is about an eighth of that.
-The scenarios run with the new default and unchanged expectations.
+
+The scenarios use the new default, and their expectations are unchanged. `smoke` met them. With the whole network and its load on three cores of a busy machine, `opener-faults` kept every promise, but missed its
+limit on the slowest round in 4 of 4 runs: 1.0 to 2.2 s, where 0.7 to 1.1 s were allowed. It met it in 2 of 2 runs with `--trust-gateway-keys`, and in one at a third of the load. The likely cause is that the
+client's three threads of low priority get less of saturated cores than twelve did. It was not run on free cores, and neither was any scenario with 64 keypers.
 
 ## Tests
 
