@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +21,9 @@ import (
 const (
 	maxErrorSize = 64 << 10
 	// An HTTP/2 connection that has been silent for pingInterval is closed unless it answers a ping
-	// within pingTimeout. Their sum leaves time to reconnect within the 3 s in which a round opens.
-	pingInterval = time.Second
-	pingTimeout  = 1500 * time.Millisecond
+	// within maxPingTimeout. On an uncongested link, watchedConn closes it sooner.
+	pingInterval   = time.Second
+	maxPingTimeout = 10 * time.Second
 	// discardInterval bounds the handshakes that a merely slow node causes over HTTP/1.1.
 	discardInterval = time.Second
 )
@@ -47,12 +48,14 @@ func newHTTPClient(options Options) *http.Client {
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment
 	}
+	backlog := new(uplinkBacklog)
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialedAt := time.Now()
 		conn, err := options.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		return congestion.NewBidConn(conn), nil
+		return &watchedConn{Conn: congestion.NewBidConn(conn), backlog: backlog, dialedAt: dialedAt}, nil
 	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{
@@ -64,7 +67,7 @@ func newHTTPClient(options Options) *http.Client {
 			MaxIdleConnsPerHost: maxActiveBatches,
 			DisableCompression:  true,
 			// Failover waits for a ping only if the connections to all nodes have died together.
-			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: maxPingTimeout},
 		}
 	}
 	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete}
@@ -87,6 +90,7 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request = request.Clone(request.Context())
 		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
 	}
+	request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: watchConnection}))
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)

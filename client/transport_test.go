@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -65,6 +67,54 @@ func TestCallLeavesSilentlyDroppedConnections(t *testing.T) {
 			defer cancel()
 			_, err := callNodes(ctx, &Client{lifetime: ctx}, callPlan{listNodes: func() []*endpoint { return nodes }}, fetchStatus)
 			require.NoError(t, err)
+		})
+	}
+}
+
+// delayedConn delays its next write by delay, as the queue of a slow uplink does.
+type delayedConn struct {
+	net.Conn
+	delay *atomic.Int64
+}
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(c.delay.Swap(0))) // The link's latency.
+	return c.Conn.Write(data)
+}
+
+func TestPingTimeoutAllowsForASlowLink(t *testing.T) {
+	t.Parallel()
+	for name, link := range map[string]struct {
+		handshakeDelay time.Duration
+		uploadSize     int
+	}{"queued upload": {0, 128 << 10}, "long round trip": {2 * time.Second, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+			}))
+			server.EnableHTTP2 = true
+			server.StartTLS()
+			defer server.Close()
+			var delay, dialCount atomic.Int64
+			httpClient := newHTTPClient(Options{
+				TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+				Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+					dialCount.Add(1)
+					conn, err := new(net.Dialer).DialContext(ctx, network, address)
+					return delayedConn{conn, &delay}, err
+				},
+			})
+			defer httpClient.CloseIdleConnections()
+			for _, writeDelay := range []time.Duration{link.handshakeDelay, 3500 * time.Millisecond} {
+				delay.Store(int64(writeDelay))
+				request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, bytes.NewReader(make([]byte, link.uploadSize)))
+				require.NoError(t, err)
+				response, err := httpClient.Do(request)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+			}
+			require.EqualValues(t, 1, dialCount.Load())
 		})
 	}
 }

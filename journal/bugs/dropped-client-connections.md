@@ -10,9 +10,13 @@ Behind nginx, `round stream` stalled for 150 s over HTTP/1.1, which has no ping.
 
 ## Fix
 
-- The ping follows 1 s of silence, and may take 1.5 s.
+- The ping follows 1 s of silence, and may take 1.5 s, or three times the connection's handshake if that is longer.
+  The time in which the client's own recent bytes would cross a link of 128 kbit/s is added, up to 10 s in total.
 - Over HTTP/1.1, a hedge first closes the idle connections, so it goes out on a new one.
 - From 1 s after its trigger time, the oldest round duplicates each unanswered watch and fetch. Cancelling the original instead would never let a slow request finish.
+
+The first attempt had a fixed 1.5 s. A model that tested it on a shaped link found that the ping queued behind the client's own bids. The connection was closed and
+the request started again, so 1 of 6 large bids was stored in 20 s at 256 kbit/s. With a round trip of 2.6 s none was.
 
 ## Cost
 
@@ -22,7 +26,8 @@ On a slow downlink, the oldest round's sealed bids may be fetched twice.
 ## Not covered
 
 The TypeScript SDK cannot choose or ping the connections of `fetch`. If all of them die together, it waits for the 10 s of an attempt. A submission that a proxy has lost at every gateway waits as long in Go.
+A Go client that sends more than 16 kB/s cannot tell a dead connection from a queue, and closes it only after 11 s.
 
 ## Tests
 
-`client.TestCallLeavesSilentlyDroppedConnections` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`.
+`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`.

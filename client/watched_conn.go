@@ -1,0 +1,106 @@
+package client
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minPingTimeout, plus pingInterval, leaves time to reconnect within the 3 s in which a round opens.
+	minPingTimeout = 1500 * time.Millisecond
+	// minUplinkRate is the lowest rate, in bytes per second, that the ping timeout allows for.
+	minUplinkRate = 16_000
+	// maxIgnoredBacklog fits into minPingTimeout. Small writes must not postpone the timeout of a dead connection.
+	maxIgnoredBacklog = time.Second
+)
+
+// uplinkBacklog estimates how long written bytes can delay a ping. Connections share the uplink's queue.
+type uplinkBacklog struct {
+	mutex     sync.Mutex
+	drainedAt time.Time
+	// congestedUntil is the latest drainedAt of a backlog above maxIgnoredBacklog.
+	congestedUntil time.Time
+}
+
+func (b *uplinkBacklog) addBytes(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delay := max(time.Until(b.drainedAt), 0) + time.Duration(byteCount)*time.Second/minUplinkRate
+	b.drainedAt = time.Now().Add(min(delay, maxPingTimeout))
+	if delay > maxIgnoredBacklog {
+		b.congestedUntil = b.drainedAt
+	}
+}
+
+// getDelay returns how long a ping that was written at pingedAt may have to wait in the queue.
+func (b *uplinkBacklog) getDelay(pingedAt time.Time) time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return max(b.congestedUntil.Sub(pingedAt), 0)
+}
+
+// watchedConn closes a silent HTTP/2 connection before maxPingTimeout, unless the round trip or the backlog explains the silence.
+type watchedConn struct {
+	net.Conn
+	backlog  *uplinkBacklog
+	dialedAt time.Time
+	// firstReadOffset and lastReadOffset are durations since dialedAt, or 0 before the first read.
+	firstReadOffset, lastReadOffset atomic.Int64
+	isClosed                        atomic.Bool
+	watching                        sync.Once
+}
+
+func (c *watchedConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if count > 0 {
+		offset := int64(time.Since(c.dialedAt))
+		c.lastReadOffset.Store(offset)
+		c.firstReadOffset.CompareAndSwap(0, offset)
+	}
+	return count, err
+}
+
+func (c *watchedConn) Write(buffer []byte) (int, error) {
+	c.backlog.addBytes(len(buffer))
+	return c.Conn.Write(buffer)
+}
+
+func (c *watchedConn) Close() error {
+	c.isClosed.Store(true)
+	return c.Conn.Close()
+}
+
+// checkSilence closes the connection if the answer to its ping is overdue, and otherwise schedules the next check.
+func (c *watchedConn) checkSilence() {
+	if c.isClosed.Load() {
+		return
+	}
+	delay := pingInterval
+	if handshake := time.Duration(c.firstReadOffset.Load()); handshake > 0 {
+		pingedAt := c.dialedAt.Add(time.Duration(c.lastReadOffset.Load()) + pingInterval)
+		delay = time.Until(pingedAt) + max(minPingTimeout, 3*handshake) + c.backlog.getDelay(pingedAt)
+	}
+	if delay <= 0 {
+		_ = c.Close() // The pending read reports the failure.
+		return
+	}
+	time.AfterFunc(min(delay, minPingTimeout), c.checkSilence)
+}
+
+// watchConnection starts the checks of a connection that uses HTTP/2. With HTTP/1.1 a long poll is silent.
+func watchConnection(info httptrace.GotConnInfo) {
+	conn := info.Conn
+	if secure, isSecure := conn.(*tls.Conn); isSecure && secure.ConnectionState().NegotiatedProtocol != "h2" {
+		return
+	}
+	for secure, isSecure := conn.(*tls.Conn); isSecure; secure, isSecure = conn.(*tls.Conn) {
+		conn = secure.NetConn()
+	}
+	if watched, isWatched := conn.(*watchedConn); isWatched {
+		watched.watching.Do(watched.checkSilence)
+	}
+}
