@@ -100,7 +100,7 @@ type Sealed struct {
 
 	data      []byte
 	isExposed bool
-	// delivery is nil unless the encapsulation has a due check.
+	// delivery is nil unless the bid has a due check.
 	delivery *deliveryState
 }
 
@@ -113,8 +113,15 @@ type deliveryState struct {
 // or it is unsent and its round is due. The bytes do not record that.
 func (s *Sealed) IsExposed() bool { return s.isExposed || (s.IsUnsent() && s.delivery.isDue()) }
 
-// IsUnsent reports whether the bid comes from an encapsulation with a due check, and no gateway has a copy of it.
+// IsUnsent reports whether the bid has a due check, and no gateway has a copy of it.
 func (s *Sealed) IsUnsent() bool { return s.delivery != nil && s.delivery.sentCopyCount.Load() == 0 }
+
+// WithDueCheck returns a copy that counts as unsent, and reports IsExposed while isDue returns true.
+func (s *Sealed) WithDueCheck(isDue func() bool) *Sealed {
+	unsent := *s
+	unsent.delivery = &deliveryState{isDue: isDue}
+	return &unsent
+}
 
 // AddSentCopies adds count, which may be negative, to the number of copies that a gateway may have acted on.
 func (s *Sealed) AddSentCopies(count int) {

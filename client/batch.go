@@ -218,6 +218,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			item.sealed.AddSentCopies(int(count))
 		}
 	}
+	hasExposedBid := func() bool {
+		return slices.ContainsFunc(items, func(item *submission) bool { return item.sealed.IsExposed() })
+	}
 	type answer struct {
 		gateway    *endpoint
 		verdicts   []*tuvalov1.Verdict
@@ -234,13 +237,25 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		allowHedge: func() bool { return s.allowHedge(len(items), time.Since(start)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
-		if slices.ContainsFunc(items, func(item *submission) bool { return item.sealed.IsExposed() }) {
+		if hasExposedBid() {
 			return answer{hasExposedBid: true}, nil
 		}
-		addCopies(1)
-		verdicts, err := s.sendRequest(ctx, gateway, request)
-		if hasStoredNothing(err) {
+		gate := &uploadGate{allowUpload: func() bool {
+			if hasExposedBid() {
+				return false
+			}
+			addCopies(1)
+			return true
+		}}
+		verdicts, err := s.sendRequest(gate.attachTo(ctx), gateway, request)
+		gate.finishRequest()
+		switch {
+		case gate.isWithheld:
+			return answer{hasExposedBid: true}, nil
+		case gate.isAllowed && hasStoredNothing(err):
 			addCopies(-1)
+		case !gate.isAllowed && err == nil:
+			return answer{}, markInvalid(errors.New("verdicts for bids that were not sent"))
 		}
 		if errors.Is(err, errRequestTooLarge) && len(items) > 1 {
 			return answer{isTooLarge: true}, nil

@@ -188,9 +188,15 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	return c.triggers.isDueNow(c.genesis, round), nil
 }
 
+// MarkUnsent returns a copy of a parsed bid that Submit and CheckSecrecy treat as never sent.
+// If they refuse the copy with ErrTooLate, an earlier submission may still have stored the bid.
+func (c *Client) MarkUnsent(sealed *bid.Sealed) *bid.Sealed {
+	return sealed.WithDueCheck(func() bool { return c.triggers.isDueNow(c.genesis, sealed.Round) })
+}
+
 // CheckSecrecy returns a *RefusalError with ErrTooLate if the round of sealed is due and the bid has not been sent before.
 // Whoever sees such a bid can read it. Submit makes this check; make it too just before passing on the bytes.
-// A bid from bid.Parse counts as sent before.
+// A bid from bid.Parse counts as sent before, unless it comes from MarkUnsent.
 func CheckSecrecy(sealed *bid.Sealed) error {
 	if !sealed.IsExposed() {
 		return nil

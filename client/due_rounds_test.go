@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -169,4 +171,25 @@ func TestParsedBidIsNotSentAfterItsKey(t *testing.T) {
 	knownbug.ExpectFailure(t, "Submit takes a parsed bid for a resubmission, and sends it after its round's key", func(t require.TestingT) {
 		require.Empty(t, m.getRequests())
 	})
+}
+
+func TestBidIsNotSentOverAConnectionThatOpensAfterItsKey(t *testing.T) {
+	t.Parallel()
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	linkContext, restoreLink := context.WithCancel(ctx)
+	defer restoreLink()
+	sender := check(client.New(m.Genesis, client.Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		if slices.ContainsFunc(m.Genesis.Roster.Gateways, func(gateway network.Member) bool { return strings.HasSuffix(gateway.URL, address) }) {
+			<-linkContext.Done()
+		}
+		return new(net.Dialer).DialContext(ctx, protocol, address)
+	}}))
+	defer sender.Close()
+	sealed, result := check(sender.Seal(ctx, m.trader, 9, []byte("1250"))), make(chan error, 1)
+	check(sender.GetProgress(ctx))
+	go func() { _, err := sender.Submit(ctx, sealed); result <- err }()
+	check(sender.GetRelease(ctx, 9)) // A keyper answers after the hedge delay, in which Submit starts its dial.
+	restoreLink()
+	require.ErrorIs(t, <-result, client.ErrTooLate)
+	require.Empty(t, m.getRequests())
 }

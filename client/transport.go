@@ -91,6 +91,7 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 		request.Header.Set(tuvalov1.AcceptIncompleteHeader, "true")
 	}
 	request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: watchConnection}))
+	applyUploadGate(request)
 	response, err := transport.RoundTrip(request)
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)

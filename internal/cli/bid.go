@@ -145,39 +145,58 @@ func newBidSendCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w: %w", arguments[0], client.ErrMalformed, err)
 		}
-		if err := s.checkSavedBid(sealed); err != nil {
-			return err
-		}
-		return submitBid(s, sealed, *keepsSealed)
+		return s.sendSavedBid(sealed, *keepsSealed)
 	})
 }
 
-// checkSavedBid refuses a bid whose round has closed without it, because anyone who sees it can then read it.
-// The file does not say whether the bid was sent before, but its hash finds it in the round.
-func (s *session) checkSavedBid(sealed *bid.Sealed) error {
-	progress, err := s.client.GetProgress(s.ctx)
-	if err == nil && sealed.Round > progress.CutoffRound {
-		return nil
+// sendSavedBid submits a bid that may have been sent before. Once its round is due, anyone who sees the
+// bid can read it, so it is then sent only if the round has it.
+func (s *session) sendSavedBid(sealed *bid.Sealed, keepsSealed bool) error {
+	if _, err := s.client.GetProgress(s.ctx); err != nil {
+		return s.newUncheckedBidError(sealed, err)
 	}
-	var reader *client.Client
-	if err == nil {
-		reader, err = client.Connect(s.ctx, s.genesis, client.Options{Market: s.client.GetChain().MarketID.String(), AcceptIncomplete: true})
-	}
-	var isIncluded bool
-	if err == nil {
-		defer reader.Close()
-		isIncluded, _, err = reader.CheckInclusion(s.ctx, sealed.Round, sealed.ComputeHash())
-	}
-	switch {
-	case errors.As(err, new(*client.RefusalError)):
+	unsent := s.client.MarkUnsent(sealed)
+	if err := submitBid(s, unsent, keepsSealed); !errors.Is(err, client.ErrTooLate) || !unsent.IsUnsent() {
 		return err
-	case err != nil:
-		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
-			sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
-	case !isIncluded:
+	}
+	if err := s.checkSavedBid(sealed); err != nil {
+		return err
+	}
+	return submitBid(s, sealed, keepsSealed)
+}
+
+// checkSavedBid refuses a bid whose round has closed without it.
+func (s *session) checkSavedBid(sealed *bid.Sealed) error {
+	chain := s.client.GetChain()
+	// The absence of another market's bid from this market's round says nothing.
+	if sealed.VerifySignature(chain.MarketID) != nil {
+		return &client.RefusalError{
+			Reason:  client.ErrBadSignature,
+			Message: fmt.Sprintf("the bid is not signed for market %q (see --market); it was not sent", chain.GetMarketName()),
+		}
+	}
+	options := s.options
+	options.Market, options.AcceptIncomplete = chain.MarketID.String(), true
+	reader, err := client.Connect(s.ctx, s.genesis, options)
+	if err != nil {
+		return s.newUncheckedBidError(sealed, err)
+	}
+	defer reader.Close()
+	isIncluded, _, err := reader.CheckInclusion(s.ctx, sealed.Round, sealed.ComputeHash())
+	if err != nil {
+		return s.newUncheckedBidError(sealed, err)
+	} else if !isIncluded {
 		return &client.RefusalError{Reason: client.ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent", sealed.Round)}
 	}
 	return nil
+}
+
+func (s *session) newUncheckedBidError(sealed *bid.Sealed, err error) error {
+	if errors.As(err, new(*client.RefusalError)) {
+		return err
+	}
+	return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
+		sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
 }
 
 func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {

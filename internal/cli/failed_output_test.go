@@ -134,3 +134,64 @@ func TestSavedBidIsNotSentAfterItsKey(t *testing.T) {
 	_, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid send - --timeout 1m"), string(sealed))
 	require.ErrorContains(t, err, "it was not sent")
 }
+
+func TestSavedBidOfAnotherMarketIsNotCalledAbsent(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Markets: []string{"power"},
+	})
+	connection, _ := devnettest.Connect(t, cluster)
+	var sealed []byte
+	wait.Until(t, func() (err error) {
+		sealed, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal --round +5 --market power --key trader.key --json"), "1250")
+		return err
+	})
+	_, err := connection.GetRelease(devnettest.NewContext(t), network.Round(readNumber(t, sealed, "round")))
+	require.NoError(t, err)
+	_, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid send - --timeout 1m"), string(sealed))
+	require.ErrorContains(t, err, "invalid trader signature")
+}
+
+func TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{
+		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: time.Second, CutoffMargin: new(time.Minute),
+	})
+	connection, _ := devnettest.Connect(t, cluster)
+	var sealed []byte
+	sendBid := func() error {
+		_, err := devnettest.RunCommand(newClusterCommand(t, cluster, "bid send - --timeout 30s"), string(sealed))
+		return err
+	}
+	wait.Until(t, func() (err error) {
+		if sealed, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal --round +3 --key trader.key --json"), "1250"); err != nil {
+			return err
+		}
+		return sendBid()
+	})
+	ctx, round := devnettest.NewContext(t), network.Round(readNumber(t, sealed, "round"))
+	wait.Until(t, wait.NewCheck("the round is closed", func() bool {
+		progress, err := connection.GetProgress(ctx)
+		return err == nil && progress.CutoffRound >= round
+	}))
+	require.NoError(t, sendBid())
+}
+
+func TestSavedBidIsNotRetriedAfterItsKey(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: time.Second})
+	connection, _ := devnettest.Connect(t, cluster)
+	var sealed []byte
+	wait.Until(t, func() (err error) {
+		sealed, err = devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal --round +5 --key trader.key --json"), "1250")
+		return err
+	})
+	gateway := cluster.GetNodes(network.RoleGateway)[0]
+	gateway.Kill()
+	command, result := newClusterCommand(t, cluster, "bid send - --timeout 1m"), make(chan error, 1)
+	go func() { _, err := devnettest.RunCommand(command, string(sealed)); result <- err }()
+	_, err := connection.GetRelease(devnettest.NewContext(t), network.Round(readNumber(t, sealed, "round")+1))
+	require.NoError(t, err)
+	require.NoError(t, gateway.Start())
+	require.ErrorContains(t, <-result, "it was not sent")
+}

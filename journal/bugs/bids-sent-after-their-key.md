@@ -21,20 +21,34 @@ first for the second, and ignored the releases that they had verified.
 - A node whose trigger is older than one period never shows that the local clock is fast. Nor does a node of the previous version, which has
   no such field, while it reports a problem. A gateway that is behind the local clock is compared with a registry node.
 - A first send needs a node's report that is under ten minutes old, and no step of the local clock since.
-- `bid send` sends a bid for a closed round only if an inclusion proof shows that the round has it. That adds a status query to each call.
+- `bid send` sends a bid for a due round only if an inclusion proof shows that the round has it. That adds a status query to each call.
 - A verified key makes its round, and all earlier ones, due for good.
 - A local clock that is ahead by less than one period and 3 s is not remembered as fast, because a late trigger looks the same.
 
 The first attempt trusted that estimate from any node. In the partition it was two rounds behind the keypers, so `+2` still selected a released round.
 
+A model that tested this fix found more:
+
+- A copy was counted before its dial. While packets were dropped, the bid passed for sent, and left unchecked when the link returned.
+  The check and the count now happen when the transport first reads the request's body. In Node, that body is now a stream.
+- A gateway that restarted in mid-period counted the trigger's age from its arrival. A correct clock then looked fast, and `checkSecrecy` passed a bid for 5 s after
+  its key, with a period of 10 s. A trigger that does not follow its predecessor in time now adds its delay, by the node's wall clock.
+- `bid send` checked once, and then retried past the release. Its bid now counts as unsent (`MarkUnsent`) until the closed round shows otherwise.
+- `bid send` called another market's stored bid absent, waited for the trigger of a closed round instead of returning the receipt, and lost `--rosters`.
+
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
 for overdue rounds are refused, because their keys can follow at any moment. In the SDKs, a bid that was parsed from bytes still counts as a resubmission.
-The check of `bid send` would close that gap, but was not built there. `TestParsedBidIsNotSentAfterItsKey` is expected to fail.
+Go callers can use `MarkUnsent`. The inclusion check of `bid send` would close that gap, but was not built there. `TestParsedBidIsNotSentAfterItsKey` is expected to fail.
+
+A browser, or a `fetch` that the caller supplies, cannot check between the dial and the upload. `late-connection.test.js` expects that failure.
+A node whose wall clock is wrong can misreport the age by up to one period, until its next trigger.
+Bytes that were written to an established connection before the trigger count as sent, although TCP may deliver them later.
 
 ## Tests
 
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
-`TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`,
+`TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`, `TestBidIsNotSentOverAConnectionThatOpensAfterItsKey`,
+`TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger`, `TestSavedBidIsNotRetriedAfterItsKey`, `TestSavedBidOfAnotherMarketIsNotCalledAbsent`, `TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger`,
 and their counterparts in the TypeScript SDK's `failures.test.js`.

@@ -120,7 +120,8 @@ type NodeStatus struct {
 	Problems []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The highest round that a registry majority has ticked.
 	TriggeredRound uint64 `protobuf:"varint,7,opt,name=triggered_round,json=triggeredRound,proto3" json:"triggered_round,omitempty"`
-	// The time since `triggered_round` last rose, by the node's monotonic clock. Above one period, later rounds are due.
+	// The time since `triggered_round` last rose, by the node's monotonic clock, plus the delay of a trigger
+	// that followed a start or a partition. Above one period, later rounds are due.
 	TriggerAgeMs *uint64 `protobuf:"varint,90,opt,name=trigger_age_ms,json=triggerAgeMs,proto3,oneof" json:"trigger_age_ms,omitempty"`
 	// The highest round up to which the node has released without a hole.
 	ReleasedRound uint64 `protobuf:"varint,8,opt,name=released_round,json=releasedRound,proto3" json:"released_round,omitempty"`

@@ -22,7 +22,7 @@ type Config struct {
 	SetRosters func(rosters ...*network.Roster)
 	// Dial connects to another node's public listener.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// Now reads the wall clock, which only feeds a metric.
+	// Now reads the wall clock, which only feeds a metric and the reported age of a late trigger.
 	Now func() time.Time
 }
 

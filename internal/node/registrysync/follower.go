@@ -165,7 +165,8 @@ func (f *Follower) SetDKGStatus(status *tuvalov1.DkgStatus) {
 func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 	current := f.view.Load()
 	first, last := current.getRange()
-	latest, receivedAt := f.GetTrigger()
+	received := f.triggers.latest.Load()
+	latest, receivedAt := received.trigger, received.receivedAt
 	status.TriggeredRound, status.FirstScheduledRound, status.LastScheduledRound = uint64(
 		latest.GetRound(),
 	), uint64(
@@ -174,7 +175,7 @@ func (f *Follower) fillStatus(status *tuvalov1.NodeStatus) {
 		last,
 	)
 	if latest.GetRound() > 0 {
-		status.TriggerAgeMs = new(uint64(time.Since(receivedAt).Milliseconds()))
+		status.TriggerAgeMs = new(uint64(received.getAge().Milliseconds()))
 	}
 	status.OldestRosterVersion = new(current.oldestRosterVersion)
 	status.RosterVersion, status.Dkg = current.chain.GetLatestRoster().Version, f.GetDKGStatus()

@@ -19,6 +19,25 @@ const relayAfter = 250 * time.Millisecond
 type receivedTrigger struct {
 	trigger    trigger.Trigger
 	receivedAt time.Time
+	// delay is the estimated time from the trigger time to receivedAt.
+	delay time.Duration
+}
+
+func (r *receivedTrigger) getAge() time.Duration { return r.delay + time.Since(r.receivedAt) }
+
+// estimateDelay returns how late the trigger of round is, which arrives now. After a start or a partition that can be
+// a whole period, which only the wall clock can tell. A trigger that follows its predecessor in time does not depend on that clock.
+func (t *triggers) estimateDelay(round network.Round) time.Duration {
+	config, previous := &t.follower.config, t.latest.Load()
+	period := config.Chain.Genesis.GetPeriod()
+	if round == previous.trigger.GetRound()+1 && time.Since(previous.receivedAt) < period+relayAfter {
+		return 0
+	}
+	// A current trigger is less than one period late, so any other value comes from a wrong clock or a paused registry.
+	if delay := config.Now().Sub(config.Chain.Genesis.GetTriggerTime(round)); delay > 0 && delay < period {
+		return delay
+	}
+	return 0
 }
 
 // triggers receives ticks and relays triggers. It never touches the disk.
@@ -102,7 +121,7 @@ func (t *triggers) update(change func() (advanced bool)) {
 	advanced := change()
 	latest := t.tracker.GetTrigger()
 	if advanced {
-		t.latest.Store(&receivedTrigger{latest, time.Now()})
+		t.latest.Store(&receivedTrigger{latest, time.Now(), t.estimateDelay(latest.GetRound())})
 	}
 	t.mutex.Unlock()
 	if !advanced {

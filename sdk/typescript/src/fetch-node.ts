@@ -14,3 +14,15 @@ export const defaultFetch: typeof fetch = async (input, init) => {
   if (!(process.env.HTTPS_PROXY || process.env.https_proxy) || !String(input).startsWith("https:")) return fetch(input, init);
   return (await (proxiedFetch ??= createProxiedFetch()))(input, init);
 };
+
+/** Returns `init` for a request whose body is sent only if `beforeUpload` does not throw. Node reads a stream only once it has connected. */
+export function gateUpload(init: RequestInit, beforeUpload: () => void): RequestInit {
+  const [bytes, headers] = [init.body as Uint8Array, new Headers(init.headers)];
+  headers.set("Content-Length", String(bytes.length));
+  const pull = (controller: ReadableStreamDefaultController<Uint8Array>) => {
+    beforeUpload();
+    controller.enqueue(bytes);
+    controller.close();
+  };
+  return { ...init, headers, body: new ReadableStream({ pull }, { highWaterMark: 0 }), duplex: "half" } as RequestInit;
+}

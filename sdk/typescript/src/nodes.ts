@@ -1,7 +1,7 @@
 // The nodes of the latest roster, and calls that retry, hedge and fail over among them.
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { defaultFetch } from "#fetch";
+import { defaultFetch, gateUpload } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
@@ -41,6 +41,7 @@ export const RELEASE_ROLES: Role[] = ["gateways", "keypers"];
 
 export interface Endpoint {
   name: string;
+  url: string;
   node: Client<typeof NodeService>;
   schedule: Client<typeof ScheduleService>;
   rounds: Client<typeof RoundService>;
@@ -108,7 +109,7 @@ export class NodePool {
 
   constructor(
     readonly chain: Chain,
-    send: typeof fetch = defaultFetch,
+    private readonly send: typeof fetch = defaultFetch,
   ) {
     this.#fetch = async (input, init) => {
       // A node must not be able to send a request elsewhere.
@@ -127,10 +128,20 @@ export class NodePool {
       const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#fetch });
       const [node, schedule] = [createClient(NodeService, transport), createClient(ScheduleService, transport)];
       const [rounds, bids] = [createClient(RoundService, transport), createClient(BidService, transport)];
-      endpoint = { name, node, schedule, rounds, bids, anchors: createClient(AnchorService, transport), rank: Math.random(), lastFailure: 0 };
+      endpoint = { name, url, node, schedule, rounds, bids, anchors: createClient(AnchorService, transport), rank: Math.random(), lastFailure: 0 };
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;
+  }
+
+  /** Returns a client for one request, which calls `beforeUpload` as late as possible, and sends no body if that throws. */
+  createUploadClient({ url }: Endpoint, beforeUpload: () => void): Client<typeof BidService> {
+    const gatedFetch: typeof fetch = async (input, init = {}) => {
+      if (this.send === defaultFetch) return this.#fetch(input, gateUpload(init, beforeUpload));
+      beforeUpload(); // A caller's function may not accept a stream.
+      return this.#fetch(input, init);
+    };
+    return createClient(BidService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: gatedFetch }));
   }
 
   /** Lists healthy nodes by role and rank, then failed ones, the oldest failure first. `committee` precedes the other keypers. */

@@ -3,7 +3,7 @@ import { ConnectError } from "@connectrpc/connect";
 import { Scope } from "./deadline.js";
 import { createExposureError, deliveries, isExposed } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
-import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
+import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type SubmitBidsResponse, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
@@ -160,11 +160,9 @@ export class Submitter {
     const sent = [...waiting];
     if (sent.length === 0) return [];
     const startMs = performance.now();
-    addCopies(sent, 1);
-    const { verdicts, incompleteRounds } = await gateway.bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal }).catch((error: unknown) => {
-      if (hasCause(error, hasStoredNothing)) addCopies(sent, -1);
-      throw error;
-    });
+    const response = await this.#uploadBids(gateway, signal, sent, waiting);
+    if (!response) return this.#sendRequest(gateway, signal, waiting);
+    const { verdicts, incompleteRounds } = response;
     this.#meanLatencyMs += (performance.now() - startMs - this.#meanLatencyMs) / 16;
     if (verdicts.length !== sent.length) throw new VerificationError(`${verdicts.length} verdicts for ${sent.length} bids`);
     this.#warnOfIncompleteRound(incompleteRounds[0]);
@@ -175,6 +173,28 @@ export class Submitter {
     await this.nodes.verifyAnswer(gateway, signal, () => Promise.all(deliverReceipts()));
     if (waiting.size > 0) throw new Error("the gateway is overloaded");
     return verdicts;
+  }
+
+  /** Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established. */
+  async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {
+    const upload = { isStarted: false, isWithheld: false, isFinished: false };
+    const bids = this.nodes.createUploadClient(gateway, () => {
+      upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || isExposed(submission.bid));
+      if (upload.isWithheld) throw new Error("the request's body was withheld");
+      upload.isStarted = true;
+      addCopies(sent, 1);
+    });
+    try {
+      const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal });
+      if (!upload.isStarted) throw new VerificationError("verdicts for bids that were not sent");
+      return response;
+    } catch (error) {
+      if (upload.isWithheld) return undefined;
+      if (upload.isStarted && hasCause(error, hasStoredNothing)) addCopies(sent, -1);
+      throw error;
+    } finally {
+      upload.isFinished = true;
+    }
   }
 
   #warnOfIncompleteRound(round: bigint | undefined): void {

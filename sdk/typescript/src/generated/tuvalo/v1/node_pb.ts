@@ -113,7 +113,8 @@ export type NodeStatus = Message<"tuvalo.v1.NodeStatus"> & {
   triggeredRound: bigint;
 
   /**
-   * The time since `triggered_round` last rose, by the node's monotonic clock. Above one period, later rounds are due.
+   * The time since `triggered_round` last rose, by the node's monotonic clock, plus the delay of a trigger
+   * that followed a start or a partition. Above one period, later rounds are due.
    *
    * @generated from field: optional uint64 trigger_age_ms = 90;
    */

@@ -1,0 +1,44 @@
+// A bid whose round becomes due while its request waits for a connection.
+import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { Scope } from "../dist/deadline.js";
+import { deliveries } from "../dist/due-rounds.js";
+import { NodePool } from "../dist/nodes.js";
+import { Submitter } from "../dist/submit.js";
+
+/** Submits a bid whose round becomes due during the dial. Returns the error, and the size of the bodies that the gateway has received. */
+async function submitDuringDial(context, send) {
+  const result = { receivedSize: 0 };
+  const scope = new Scope().setTimeout(60_000);
+  const server = createServer((request) => {
+    if (request.url.endsWith("/SubmitBids")) request.on("data", (chunk) => scope.end(new Error(`${(result.receivedSize += chunk.length)} bytes arrived`)));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const gateways = [{ name: "gateway", url: `http://127.0.0.1:${server.address().port}` }];
+  const chain = { getGateways: () => gateways, getLatestRoster: () => ({ version: 0n, gateways, registries: [], keypers: [], markets: [] }), getRoster: () => ({ keypers: [] }) };
+  let isDue = false;
+  const markDue = () => (isDue = true);
+  subscribe("undici:client:beforeConnect", markDue);
+  context.after(() => {
+    unsubscribe("undici:client:beforeConnect", markDue);
+    server.close().closeAllConnections();
+  });
+  const bid = { round: 7, bytes: new Uint8Array(200) };
+  deliveries.set(bid, { isDue: () => isDue, sentCopyCount: 0 });
+  result.error = await scope.run(() => new Submitter(new NodePool(chain, send)).submit(scope, bid)).catch((error) => error);
+  return result;
+}
+
+test("a bid is not sent over a connection that opens after its round is due", async (context) => {
+  const { error, receivedSize } = await submitDuringDial(context);
+  assert.equal(receivedSize, 0);
+  assert.equal(error.reason, "too_late");
+});
+
+test("known bug: a browser's or a caller's fetch sends a bid over a connection that opens after its round is due", async (context) => {
+  const { receivedSize } = await submitDuringDial(context, (input, init) => fetch(input, init));
+  assert.throws(() => assert.equal(receivedSize, 0), assert.AssertionError, "the bug is fixed; remove this expectation");
+});
