@@ -22,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -271,4 +272,20 @@ func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
 			require.NoError(t, verifyStore())
 		}
 	}
+}
+
+func TestStoreVerifyFindsACutLogAfterACrash(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	requireValue(n.client.GetProof(n.ctx, n.storeBid(nil).Round))(t)
+	devnettest.StopNodes(n.GetNodes()...)
+	directory := n.GetNodes(network.RoleKeyper)[0].Config.DataDirectory
+	require.NoError(t, os.Remove(filepath.Join(directory, "stop-record")), "a crash leaves no record")
+	paths := requireValue(filepath.Glob(filepath.Join(directory, "key-shares/*.log")))(t)
+	require.NotEmpty(t, paths)
+	require.NoError(t, os.Truncate(paths[0], requireValue(os.Stat(paths[0]))(t).Size()/2))
+	err := devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory)
+	knownbug.ExpectFailure(t, "after a crash, store verify takes a cut log for a torn write", func(t require.TestingT) {
+		require.ErrorContains(t, err, "is damaged")
+	})
 }

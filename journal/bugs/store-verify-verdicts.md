@@ -10,4 +10,11 @@ Found by models that tested disks, the record of clients' requests and the opera
 | Two listeners on one address, or port 99999, passed | The simulated start replaces the addresses | The configuration's validation checks both | `TestValidateRefusesListenersThatCannotBeBound` |
 
 A stop now reads up to 64 MiB of each store's directory. The record is removed at the next start, and is ignored if the lock file's time has changed, as after a run of the previous version
-or a copy that keeps no times. After a crash there is none, so a cut log then still passes: its end cannot be told from a torn write.
+or a copy that keeps no times.
+
+## Open: a cut log after a crash
+
+A crash leaves no record, so a cut share log then still passes. Such a log is only appended to, and a power loss during an append can leave any prefix that includes the earlier appends.
+A file that was cut to some length therefore has the same bytes as one whose node lost power while it wrote that far, and no check of that file can refuse the one and pass the other.
+The round log finds the same cut, because its header holds the synced ranges. The appended logs would need such a record too, which changes their format or adds a write after each fsync. That was not built.
+`TestStoreVerifyFindsACutLogAfterACrash` shows it as an expected failure.
