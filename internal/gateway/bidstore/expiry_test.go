@@ -140,3 +140,42 @@ func TestAbsentSegmentOnAFullDiskIsNotReportedAsDamage(t *testing.T) {
 		require.Zero(t, s.GetDamageCount())
 	})
 }
+
+func TestSegmentThatAFullDiskHasDeletedIsNotDamageAfterAStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.NewQuotaFS(vfs.NewMem())
+		s := openStore(t, disk)
+		s.directory.RetryWhileFull(t.Context())
+		require.NoError(t, appendBids(s, 0, 3))
+		require.NoError(t, s.Settle(proof.BidSet{Round: testRound, BidCount: 3}))
+		require.NoError(t, s.Sync())
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		storedView := s.view
+		storedView.Extents = maps.Clone(storedView.Extents)
+
+		disk.SetFree(0, 0)
+		var write errgroup.Group
+		write.Go(func() error { return s.directory.WriteFile("log", nil) })
+		synctest.Wait()
+		s.Expire(testRound)
+		require.NoError(t, s.RemoveExpired(t.Context()))
+		disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+		require.NoError(t, write.Wait())
+		requireRoundFiles(t, s)
+
+		damage, err := Verify(s.directory, storedView)
+		require.NoError(t, err)
+		require.Empty(t, damage)
+		s, err = Open(s.directory, s.log)
+		require.NoError(t, err)
+		require.NoError(t, s.Load(storedView))
+		require.Equal(t, network.Round(testRound), s.GetExpiredThrough())
+
+		// A later generation retains the round again.
+		s.StartFork(1, testRound)
+		require.NoError(t, s.Sync())
+		s, err = Open(s.directory, s.log)
+		require.NoError(t, err)
+		require.Zero(t, s.GetExpiredThrough())
+	})
+}

@@ -182,5 +182,11 @@ func readInventoryFile(directory *datadir.Directory) (file inventoryFile, err er
 	}
 	file.removedThrough = network.Round(binary.BigEndian.Uint64(data))
 	file.expiredThrough = network.Round(binary.BigEndian.Uint64(data[8:]))
-	return file, nil
+	markers, err := listExpiryMarkers(directory)
+	for _, marker := range markers {
+		if marker.forkID == file.inventory.ForkID {
+			file.expiredThrough = max(file.expiredThrough, marker.through)
+		}
+	}
+	return file, err
 }

@@ -50,16 +50,20 @@ func (s *Store) MeasureUsage() datadir.Usage { return s.directory.MeasureUsage(b
 // RemoveExpired deletes the files of expired rounds. One goroutine calls it, usually that of Run.
 //
 // It waits until the inventory's file has the expiry, so that no absent file is reported as damage after
-// a crash. On a full disk it cannot wait, because the Sync needs the space.
+// a crash. On a full disk it cannot wait, because the Sync needs the space, so it updates the expiryMarker instead.
 func (s *Store) RemoveExpired(ctx context.Context) error {
 	s.mutex.Lock()
-	after, through := s.removedThrough, s.removableThrough
-	if s.directory.IsFull() {
+	after, through, forkID, isFull := s.removedThrough, s.removableThrough, s.held.ForkID, s.directory.IsFull()
+	if isFull {
 		through = max(s.view.ExpiredThrough, s.knownExpiredThrough)
 	}
 	// This comes first, so that a write during the pass lowers it again.
 	s.removedThrough = max(after, through)
 	s.mutex.Unlock()
+	if isFull || !s.hasExpiryMarker {
+		// A failure must not prevent the removals that free the disk.
+		s.hasExpiryMarker = writeExpiryMarker(s.directory, expiryMarker{forkID, through}, isFull) == nil
+	}
 	if through > 0 && time.Since(s.listedAt) >= listingInterval {
 		s.removeQuarantinedRounds(through)
 	}

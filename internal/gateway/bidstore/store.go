@@ -24,6 +24,7 @@
 //	history/archive/ROUND   an archive segment; fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
+//	history/expired-*       the last round that a full disk has deleted; created again
 //	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
 package bidstore
 
@@ -85,6 +86,8 @@ type Store struct {
 	hasNewWrites atomic.Bool
 	// listedAt is when RemoveExpired last listed the segments.
 	listedAt time.Time
+	// hasExpiryMarker is true once RemoveExpired has found or written the marker.
+	hasExpiryMarker bool
 
 	syncMutex       sync.Mutex
 	storedInventory []byte

@@ -49,6 +49,9 @@ func (d *Directory) IsFull() bool {
 // IsBlocked reports whether the reserve is used up, so that even the log's writes wait for space.
 func (d *Directory) IsBlocked() bool { return d.space.blockedCount.Load() > 0 }
 
+// GetNonBlockingFS returns the file system whose operations fail on a full disk, without waiting or using the reserve.
+func (d *Directory) GetNonBlockingFS() vfs.FS { return d.space.FS }
+
 // retryingFS repeats the operations that can run out of space.
 type retryingFS struct {
 	vfs.FS
