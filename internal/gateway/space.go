@@ -27,6 +27,7 @@ const (
 // reserveSpace precedes the first store's opening, so that a gateway also starts on a full disk.
 func reserveSpace(runtime *node.Runtime) {
 	runtime.Data.EnableReserve("replication", "rounds", "schedule", "history", "history/bids", "history/archive", "history/ids")
+	runtime.OnStart(runtime.Data.RetryWhileFull)
 	runtime.Go("disk reserve", runtime.Data.KeepReserve)
 }
 

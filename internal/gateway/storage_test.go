@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,6 +23,8 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
@@ -131,6 +136,39 @@ func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t).Bids, 1)
 		})
 	}
+}
+
+// fullOnceFS has no space for the first creation of a file named "probe".
+type fullOnceFS struct {
+	vfs.FS
+	hasFailed atomic.Bool
+}
+
+func (f *fullOnceFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if filepath.Base(name) == "probe" && !f.hasFailed.Swap(true) {
+		return nil, syscall.ENOSPC
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestWritesWaitForSpaceBeforeTheFirstTaskStarts(t *testing.T) {
+	t.Parallel()
+	member := startNetwork(t, time.Hour).gateways[0]
+	member.Stop()
+	setup, results := member.Setup, make(chan error, 1)
+	member.Environment.FS = &fullOnceFS{FS: vfs.Default}
+	member.Setup = func(runtime *node.Runtime) error {
+		defer runtime.OnStart(func(context.Context) {
+			file, err := runtime.Data.FS.Create(runtime.Data.Join("probe"), datadir.CategoryBulk)
+			if err == nil {
+				err = file.Close()
+			}
+			results <- err
+		})
+		return setup(runtime)
+	}
+	member.Start()
+	require.NoError(t, <-results)
 }
 
 func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {

@@ -47,8 +47,9 @@ type Runtime struct {
 	// Public serves anyone. Admin serves only clients on loopback.
 	Public, Admin *http.ServeMux
 
-	tasks   []task
-	closers []func() error
+	starters []func(context.Context)
+	tasks    []task
+	closers  []func() error
 	// hasFailed tells each closer whether the run or an earlier closer has returned an error.
 	hasFailed bool
 	status    statusService
@@ -65,6 +66,9 @@ type task struct {
 func (r *Runtime) Go(name string, run func(ctx context.Context) error) {
 	r.tasks = append(r.tasks, task{name, run})
 }
+
+// OnStart adds a function that runs after setup and before any task. It gets the tasks' context.
+func (r *Runtime) OnStart(start func(ctx context.Context)) { r.starters = append(r.starters, start) }
 
 // OnClose adds a function that runs after all tasks and listeners have stopped,
 // in reverse order of registration.
@@ -144,6 +148,9 @@ func runOnce(ctx context.Context, runtime *Runtime, setup func(*Runtime) error) 
 	defer runtime.Log.Info("node stopped")
 
 	group, groupContext := errgroup.WithContext(ctx)
+	for _, start := range runtime.starters {
+		start(groupContext)
+	}
 	for _, owned := range runtime.tasks {
 		group.Go(func() error {
 			err := owned.run(groupContext)

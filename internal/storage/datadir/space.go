@@ -31,9 +31,8 @@ func (d *Directory) RetryWhileFull(ctx context.Context) {
 	context.AfterFunc(ctx, func() { d.space.isRetrying.Store(false) })
 }
 
-// KeepReserve is RetryWhileFull for a directory with a reserve, which it fills until ctx ends.
+// KeepReserve fills the reserve until ctx ends.
 func (d *Directory) KeepReserve(ctx context.Context) error {
-	d.RetryWhileFull(ctx)
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, spaceRetryInterval) {
 		d.space.reserve.refillFiles()
 	}
