@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -102,5 +103,42 @@ func TestSoleSurvivorGivesUpADamagedEntry(t *testing.T) {
 		c.WaitUntil("a new Raft ID", func() bool { return c.countRejoins(0) == 1 })
 		<-time.After(maxRepairDelay)
 		require.Equal(c.t, getTestIdentity(0), c.surveyReplicas(1).Newest)
+	})
+}
+
+// The errors outlast lossTimeout, and only the newest segment of each log has the last commands.
+func TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 10)
+		<-time.After(2 * flushInterval)
+		c.propose(c.waitHealthy(), 100)
+		c.kill(0, 1, 2)
+		endsAt := time.Now().Add(3 * lossTimeout)
+		for index := range 3 {
+			segments := c.listFilesWithSuffix(index, ".segment")
+			require.Greater(c.t, len(segments), 1)
+			c.failReads(func(path string, _ int64) bool { return path == slices.Max(segments) && time.Now().Before(endsAt) })
+			c.start(index)
+		}
+		<-time.After(time.Until(endsAt))
+		c.checkConverged()
+		require.Zero(c.t, c.countRejoins(0, 1, 2))
+	})
+}
+
+func TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 10)
+		<-time.After(2 * flushInterval)
+		c.propose(c.waitHealthy(), 300)
+		c.kill(0, 1, 2)
+		for index := range 3 {
+			segments := slices.Sorted(slices.Values(c.listFilesWithSuffix(index, ".segment")))
+			c.failReads(func(path string, _ int64) bool { return path == segments[len(segments)-2-index] })
+			c.start(index)
+		}
+		<-time.After(2 * lossTimeout)
+		c.checkConverged()
+		require.Zero(c.t, c.countRejoins(0, 1, 2))
 	})
 }

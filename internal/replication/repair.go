@@ -31,7 +31,7 @@ const (
 	// minRepairAttempts outlasts a peer's restart of its own replica.
 	minRepairAttempts = 3
 	// A log entry has no copy left if none is found for this long with all voters up.
-	// A read error is taken for permanent after the same time.
+	// A read error is taken for permanent after the same time, unless it may hide the end of the log.
 	lossTimeout = 30 * time.Second
 )
 
@@ -149,7 +149,7 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanen
 	if s.log == nil {
 		err := fmt.Errorf("%w: reads of the files fail", errNotRepaired)
 		// A rewrite drops the end of the log if that was unreadable.
-		if len(s.logRuns) > 0 && (!s.hasReadError || isReadErrorPermanent || isDispensable) {
+		if len(s.logRuns) > 0 && (!s.hasReadError || isReadErrorPermanent && !s.isLogEndUnreadable() || isDispensable) {
 			err = r.repairLog(ctx, s.logRuns[len(s.logRuns)-1])
 		}
 		// Only a running replica can take part in the rebuild that the group then needs.

@@ -200,9 +200,13 @@ func (s *store) findStateGeneration(logRuns []*raftlog.Log) (lowest uint64, err 
 	return lowest, err
 }
 
+func (s *storeFiles) isLogEndUnreadable() bool {
+	return len(s.logRuns) > 0 && s.logRuns[len(s.logRuns)-1].IsEndUnreadable()
+}
+
 // openAndLoad opens the files and loads the state machine. After damage, it leaves open what it can.
 func (s *store) openAndLoad(maxRepairedFileSize int64) (err error) {
-	defer func() { s.hasReadError = errors.Is(err, syscall.EIO) }()
+	defer func() { s.hasReadError = errors.Is(err, syscall.EIO) || s.isLogEndUnreadable() }()
 	directory := s.directory
 	if err := directory.MakeDirectory(rootName); err != nil {
 		return err

@@ -7,14 +7,18 @@
 **Cause.** A log of which nothing could be read was given up at the first attempt, without a look at the peers. No later attempt read the files again.
 
 **Fix.** After a read error, each attempt opens the files anew. The replica gives them up only under the conditions of other damage: a majority runs without it, or
-all voters have been up for 30 s. It rewrites a partly readable log, which drops an unreadable end, only with that majority or after 30 s of errors.
+all voters have been up for 30 s. It rewrites a partly readable log only with that majority, or after 30 s of errors that cannot hide the log's end.
 
 **A second cause, which the new test found.** With errors that began in the middle of a start, the state database stayed unreadable after they had ended. Parity was
 computed with zeros in place of unreadable pages, so the next repair overwrote the intact manifest or table with those zeros. Parity is now written only from bytes that were read.
 A first version of the fix also reopened the files only if the log or the state had failed to open, and missed errors while the state machine loaded.
 
-**Cost.** Bad sectors in the logs of a majority are repaired after 30 s, not at once. A majority whose logs stay wholly unreadable waits for an operator.
+**The first fix left a loss.** It rewrote any partly readable log after 30 s. A later test made the newest segment of all three logs unreadable for 90 s, and 14 acknowledged
+commands were gone. The salvage now reports whether an unreadable sector may hold a record after the last intact one.
 
-**What remains.** If some reads of a majority keep failing for more than 30 s, the end of their logs can be dropped. The registry's record then shows a rollback.
+**Cost.** Bad sectors in the logs of a majority are repaired after 30 s, not at once. A majority whose logs stay unreadable, wholly or at their ends, waits for an operator.
 
-**Tests.** `TestTransientReadErrorsAtAStartDiscardNothing`, `TestUnreadableLogIsGivenUpWhileAMajorityRuns`, `TestTransientReadErrorChangesNoByte`.
+**What remains.** By reading, a sole survivor whose peers all run with empty disks still gives up an unreadable end after 30 s, so that a recovery can use the rest.
+
+**Tests.** `TestTransientReadErrorsAtAStartDiscardNothing`, `TestUnreadableLogIsGivenUpWhileAMajorityRuns`, `TestTransientReadErrorChangesNoByte`,
+`TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing`, `TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired`, `TestSalvageReportsOnlyUnreadableSectorsThatHideTheEnd`.

@@ -42,6 +42,8 @@ type Log struct {
 	fileSystem  vfs.FS
 	path        string
 	segmentSize int64
+	// isEndUnreadable is set only in the last run of Salvage.
+	isEndUnreadable bool
 
 	// Owned by the writer. active is nil until the first write, so a torn tail
 	// is never overwritten.

@@ -42,8 +42,12 @@ func Salvage(fileSystem vfs.FS, path string) (runs []*Log, err error) {
 		}
 	}
 	s.runs[0].segments = s.owner.segments // Closing the runs closes each file once.
+	s.runs[len(s.runs)-1].isEndUnreadable = s.isEndUnreadable
 	return s.runs, nil
 }
+
+// IsEndUnreadable reports whether sectors that Salvage could not read may hold records after its last run, l.
+func (l *Log) IsEndUnreadable() bool { return l.isEndUnreadable }
 
 type salvager struct {
 	// owner holds the open segments.
@@ -51,6 +55,8 @@ type salvager struct {
 	runs  []*Log
 	// hasGap is true if a record may be missing before the next one.
 	hasGap bool
+	// isEndUnreadable is true if an unreadable sector may hold a record after the last intact one.
+	isEndUnreadable bool
 }
 
 func (s *salvager) salvageSegment(number uint64) error {
@@ -63,7 +69,7 @@ func (s *salvager) salvageSegment(number uint64) error {
 		previous = s.owner.segments[count-1]
 	}
 	s.owner.segments = append(s.owner.segments, current)
-	data, err := readReadableSectors(file)
+	data, unreadableOffsets, err := readReadableSectors(file)
 	if err != nil {
 		return err
 	}
@@ -90,9 +96,20 @@ func (s *salvager) salvageSegment(number uint64) error {
 			s.runs, s.hasGap = append(s.runs, &Log{}), false
 		}
 		s.runs[len(s.runs)-1].indexRecord(&r, current)
-		offset, current.size = end, int64(end)
+		offset, current.size, s.isEndUnreadable = end, int64(end), false
 	}
+	s.isEndUnreadable = s.isEndUnreadable || mayHideRecord(data, unreadableOffsets, current)
 	return nil
+}
+
+// mayHideRecord reports whether one of the sectors at unreadableOffsets may belong to a record after the intact ones of current.
+// If the bytes at current.size are readable and begin no record, later sectors are unused.
+func mayHideRecord(data []byte, unreadableOffsets []int, current *segment) bool {
+	end := int(current.size)
+	beginsRecord := bytes.HasPrefix(data[min(end, len(data)):], current.salt[:])
+	return slices.ContainsFunc(unreadableOffsets, func(offset int) bool {
+		return offset+sectorSize > end && (beginsRecord || offset < end+len(current.salt))
+	})
 }
 
 // findSalt returns the salt of a segment whose header is damaged. Only the first record can
@@ -107,20 +124,24 @@ func findSalt(data []byte) salt {
 	return newSalt() // It matches no record.
 }
 
-// readReadableSectors returns zeros for the sectors that the disk cannot read.
-func readReadableSectors(file vfs.File) ([]byte, error) {
+// readReadableSectors returns zeros for the sectors that the disk cannot read, and their offsets.
+func readReadableSectors(file vfs.File) (data []byte, unreadableOffsets []int, err error) {
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	data := make([]byte, info.Size())
+	data = make([]byte, info.Size())
 	for offset := 0; offset < len(data); offset += sectorSize {
 		_, err := file.ReadAt(data[offset:min(offset+sectorSize, len(data))], int64(offset))
-		if err != nil && !errors.Is(datadir.ClassifyReadError(err), datadir.ErrCorrupt) {
-			return nil, err
+		if err == nil {
+			continue
 		}
+		if !errors.Is(datadir.ClassifyReadError(err), datadir.ErrCorrupt) {
+			return nil, nil, err
+		}
+		unreadableOffsets = append(unreadableOffsets, offset)
 	}
-	return data, nil
+	return data, unreadableOffsets, nil
 }
 
 // Replace replaces the closed log at path, if any, with one that holds entries after base.
