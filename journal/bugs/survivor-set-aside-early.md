@@ -13,6 +13,8 @@ newer generation, and at each start. A rebuild from nothing moves all of a disk'
 
 **Cost.** A gateway that returns to its files verifies its whole history again. One that has missed several recoveries fetches the marked rounds again.
 
-**What remains.** After a rebuild from nothing, and until its log is first compacted, a second recovery also needs no snapshot. A gateway that was ahead of that second source does not move its extra bids aside. Their rounds are marked.
+**The first fix left a case.** After a rebuild from nothing, and until its log is first compacted, a second recovery also needs no snapshot. A gateway that was ahead of that second source set nothing aside, as a test with real processes showed.
+It now copies each unsettled round whose file is longer than the group's. If that copy fails, it logs an error and goes on, because it could otherwise never apply the log.
 
-**Tests.** `TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot`, and three in `bidstore/fork_test.go`.
+**Tests.** `TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot`, `TestGatewayThatWasAheadKeepsItsExtraBidsAfterARebuildFromNothing`, and three in `bidstore/fork_test.go`.
+Those three were written after the fix. Each fails if its part of the fix is taken out.

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -110,14 +112,49 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 
 // QuarantineUnnamedRounds precedes StartFork. A group that is rebuilt from an empty replica
 // needs no snapshot, and would overwrite the rounds that this disk has from an earlier generation.
+// Its next rebuild needs none either, unless the log was compacted.
 func (s *Store) QuarantineUnnamedRounds(generation uint64) error {
 	s.mutex.Lock()
 	view := s.view
 	s.mutex.Unlock()
-	if view.Sequence > 0 || generation == 0 {
+	if generation == 0 {
+		return nil
+	}
+	if view.Sequence > 0 {
+		// An error here would stop every attempt to apply the log, for bids that the group has given up.
+		if err := s.copyLongerRounds(generationForkBit | generation); err != nil {
+			s.log.Error("cannot copy the bids that the rebuilt group lacks", "error", err)
+		}
 		return nil
 	}
 	return s.QuarantineDivergedRounds(View{ExpiredThrough: view.ExpiredThrough, Fork: Fork{ID: generationForkBit | generation, PreviousID: view.Fork.ID}})
+}
+
+// copyLongerRounds copies the unsettled rounds whose files continue past the applied state, unless this disk already follows forkID.
+// The files stay, because that state names their beginning. So the directory has no fork suffix, and is never restored.
+func (s *Store) copyLongerRounds(forkID uint64) error {
+	s.mutex.Lock()
+	heldForkID, settledThrough := s.held.ForkID, s.view.SettledThrough
+	s.mutex.Unlock()
+	if heldForkID >= forkID {
+		return nil
+	}
+	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
+	rounds, err := s.listRounds(bidsDirectory)
+	for _, round := range rounds {
+		if round <= settledThrough {
+			continue
+		}
+		id := GetBidsID(round)
+		source, target := directory.Join(id.String()), directory.Join(name, path.Base(id.String()))
+		if info, statErr := directory.FS.Stat(source); statErr != nil || uint64(info.Size()) <= s.GetExtent(id).Size {
+			err = errors.Join(err, statErr)
+			continue
+		}
+		s.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
+		err = errors.Join(err, directory.MakeDirectory(name), vfs.Copy(directory.FS, source, target), directory.SyncDirectory(name))
+	}
+	return err
 }
 
 // formatForkSuffix ends the name of a directory with the quarantined rounds of a fork.

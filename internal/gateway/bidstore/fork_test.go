@@ -34,6 +34,8 @@ func TestQuarantinedRoundsReturnWithTheirReplica(t *testing.T) {
 		require.NoError(t, s.Load(View{}))
 		require.True(t, isQuarantined(t, s))
 		require.NoError(t, s.Load(view))
+		_, err := s.directory.FS.Stat(s.directory.Join(testID.String()))
+		require.NoError(t, err)
 		require.NoError(t, s.Repair(t.Context(), testID, nil))
 		requireBidCount(t, s, 3)
 	}
