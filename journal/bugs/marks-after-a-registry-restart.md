@@ -15,6 +15,7 @@ A restarted node uses the file only if the keypers' copy of its records is not a
 - Making a reservation wait for the disk. A hung disk would then also hold up the reports that a starting gateway needs.
 
 **What remains.** If no gateway survives, all scheduled rounds are still marked: nothing could then tell a restart from a restore of the registry and the keypers together.
+`TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives` shows it as an expected failure: 36,000 rounds are marked. No fix was tried, because trusting such a file could lose a bid without a mark.
 
 **Cost.** A registry majority that is restored from copies younger than 4 s, or together with the keypers, now passes for current here too. A recovery from a survivor
 that is no newer than those copies then misses the rounds that were reserved after them. Before, it marked every round.

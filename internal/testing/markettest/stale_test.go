@@ -10,6 +10,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -45,4 +46,31 @@ func TestFounderOfAnotherMarketIsEnoughToFindTheRoster(t *testing.T) {
 		}
 	}
 	requireSuccess(t, cluster, "market list")
+}
+
+// The mesh does not connect two markets, so the node has to ask that founder's public listener.
+func TestFounderOfAnotherMarketIsEnoughForANodeToFindTheRoster(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Markets: []string{"power"}})
+	ctx, founders := devnettest.NewContext(t), cluster.GetNodes()
+	connection, _ := devnettest.Connect(t, cluster)
+	added, err := cluster.AddNode(network.RoleGateway, "added", true)
+	require.NoError(t, err)
+	roster, err := descriptor.DeriveRoster(connection.GetChain(), nil, []descriptor.Descriptor{added.Descriptor}, 0)
+	require.NoError(t, err)
+	_, err = connection.ApproveRoster(ctx, cluster.ExchangeKey, roster)
+	require.NoError(t, err)
+	waitForRoster := func(node *devnet.Node) {
+		wait.Until(t, func() error {
+			return devnettest.CheckMetricAtLeast(ctx, node, "tuvalo_roster_version", float64(roster.Version))
+		})
+	}
+	waitForRoster(cluster.GetGateways("power")[0])
+	for _, node := range founders {
+		if node.Market != "power" {
+			node.Kill()
+		}
+	}
+	require.NoError(t, added.Start())
+	waitForRoster(added)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -43,4 +44,25 @@ func TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore(t *testing.T) {
 			require.Equal(t, isRestored, marked.Contains(lost.Round-3000), "the marks are %v", marked)
 		})
 	}
+}
+
+// Without a surviving gateway, nothing tells this restart from a restore of the registry and the keypers together.
+func TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	lost, err := r.submitBid(r.ctx, r.TraderKey, 9000)
+	require.NoError(t, err)
+	r.waitForReport()
+	r.gateways[0].Kill()
+	r.wipeDisk(r.gateways[0])
+	for _, registry := range r.GetNodes(network.RoleRegistry) {
+		registry.Stop()
+	}
+	r.restartNodes(r.GetNodes(network.RoleGateway, network.RoleRegistry), keepDisk)
+	r.recoverGroup(r.gateways, false)
+	marked := r.checkInvariants().IncompleteRounds
+	require.True(t, marked.Contains(lost.Round), "the marks are %v", marked)
+	knownbug.ExpectFailure(t, "the recovery marks every scheduled round", func(t require.TestingT) {
+		require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
+	})
 }
