@@ -13,4 +13,5 @@ now stops it too. The first check alone covers a winner that dies meanwhile. A c
 **Cost.** Both calls can fail. The claim then makes the group look rolled back, and it recovers by itself from the newest replica once all gateways run.
 
 **Tests.** `TestSurveyShowsThatAConcurrentRebuildHasReplacedTheReplica` and `TestCommandsOfARecoveryAreRefusedForAnotherReplica` cover the two halves.
+Both were written after the fix, and each fails if its half is taken out. The second at first tested only the comparison, and passed when the check after the claim omitted it. It now runs that check.
 No test in the repository forces the whole race between real processes; the seeded recovery tests request recoveries at all gateways at random times.

@@ -80,6 +80,13 @@ func checkSameReplica(prepared, current replication.Survey) error {
 	return nil
 }
 
+// newClaimedCheck returns the check of the surveys that follow a claim, for commands that were prepared at the survey prepared.
+func (s *recoveryService) newClaimedCheck(prepared replication.Survey, ignoreUnreachable bool) func(replication.Survey) error {
+	return func(latest replication.Survey) error {
+		return cmp.Or(checkSameReplica(prepared, latest), s.checkSource(latest, ignoreUnreachable, latest.IsNewest))
+	}
+}
+
 // waitForSurvey waits for the statuses of the connected members, so that no running one is called unreachable.
 func (s *recoveryService) waitForSurvey(ctx context.Context) (replication.Survey, error) {
 	for deadline := time.Now().Add(resurveyTimeout); ; {
@@ -132,9 +139,7 @@ func (s *recoveryService) rebuildGroup(
 		err = s.group.Rebuild(ctx, generation, commands, check)
 	default:
 		generation = claim.Generation
-		err = s.rebuildClaimed(ctx, *claim, commands, func(latest replication.Survey) error {
-			return cmp.Or(checkSameReplica(survey, latest), s.checkSource(latest, request.GetIgnoreUnreachable(), latest.IsNewest))
-		})
+		err = s.rebuildClaimed(ctx, *claim, commands, s.newClaimedCheck(survey, request.GetIgnoreUnreachable()))
 	}
 	if err != nil && claim != nil && !errors.Is(err, witness.ErrSuperseded) {
 		err = fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)

@@ -12,10 +12,11 @@ import (
 func TestCommandsOfARecoveryAreRefusedForAnotherReplica(t *testing.T) {
 	generation := replication.Generation{GroupID: 1}
 	prepared := replication.Survey{Replica: replication.ReplicaID{Generation: generation, RaftID: 1}}
-	require.NoError(t, checkSameReplica(prepared, prepared))
+	check := (&recoveryService{}).newClaimedCheck(prepared, false)
+	require.NoError(t, check(replication.Survey{Replica: prepared.Replica, IsNewest: true, HasDesiredMajority: true}))
 	for _, replica := range []replication.ReplicaID{
 		{RaftID: 2}, {Generation: generation, RaftID: 2}, {Generation: replication.Generation{Number: 1, GroupID: 2}, RaftID: 1},
 	} {
-		require.ErrorIs(t, checkSameReplica(prepared, replication.Survey{Replica: replica, IsNewest: true}), errReplicaReplaced)
+		require.ErrorIs(t, check(replication.Survey{Replica: replica, IsNewest: true, HasDesiredMajority: true}), errReplicaReplaced)
 	}
 }
