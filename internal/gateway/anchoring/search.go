@@ -45,7 +45,9 @@ func (s *Service) findMissingAnchors(
 			if searches[round].IsUndecided() {
 				undecided = append(undecided, round)
 			} else if found := searches[round].GetAnchor(); found != nil {
-				if set, err := trees.WaitBidSet(ctx, round); err != nil {
+				if found.BidCount == 0 && log.MayBeEmpty(ctx, round) {
+					findings.Anchors = append(findings.Anchors, *found)
+				} else if set, err := trees.WaitBidSet(ctx, round); err != nil {
 					undecided = append(undecided, round)
 				} else if set == found.BidSet {
 					findings.Anchors = append(findings.Anchors, *found)

@@ -348,6 +348,28 @@ func TestSalvageSuspectsNoAnchorInAGapThatIsTooSmall(t *testing.T) {
 	require.Empty(t, suspected)
 }
 
+func TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty(t *testing.T) {
+	const earlierRound, laterRound, unanchoredRound = settledRoundCount + 1, settledRoundCount + 2, settledRoundCount + 3
+	g := newTestGroup(t, 0)
+	g.CloseRounds(unanchoredRound, unanchoredRound)
+	for round := network.Round(earlierRound); round <= unanchoredRound; round++ {
+		g.sets[round] = proof.ComputeBidSet(round, nil)
+	}
+	require.NoError(t, g.Leader.SettleRounds(t.Context(), []proof.BidSet{g.sets[unanchoredRound]}))
+	g.anchorRound(earlierRound)
+	lostOffset := int(g.Leader.History.GetExtent(archiveID).Size)
+	g.attestRound(1)
+	g.attestRound(2)
+	lostEnd := int(g.Leader.History.GetExtent(archiveID).Size)
+	g.anchorRound(laterRound)
+	g.addMembers(1)
+	member := g.members[0]
+	member.eraseRange(archiveID, lostOffset, lostEnd-lostOffset)
+	require.NoError(t, member.repairArchive())
+	member.requireBidSets(unanchoredRound)
+	require.Equal(t, roundset.New(unanchoredRound, unanchoredRound), member.History.GetMissing().Bids)
+}
+
 func TestSalvagedRoundKeepsItsBidSetAfterItsExpiry(t *testing.T) {
 	g := newTestGroup(t, 0)
 	g.anchorRound(2)

@@ -66,6 +66,12 @@ func (l *Log) FindSubstitutedAnchors(ctx context.Context) (roundset.Set, error) 
 	return l.machine.store.FindSubstitutedAnchors(ctx)
 }
 
+// MayBeEmpty reports whether a salvage has left it open whether round has bids, so that its anchor decides.
+// After a recovery, a marked round can differ from its anchor.
+func (l *Log) MayBeEmpty(ctx context.Context, round network.Round) bool {
+	return !l.GetIncompleteRounds().Contains(round) && l.machine.store.HasUnknownExtent(ctx, round)
+}
+
 // ReadAnchors returns the anchors of count rounds from first on, with nil for a round that has none.
 func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors := make([]*proof.Anchor, count)

@@ -227,16 +227,19 @@ func (s *Store) findEmptyRounds(ctx context.Context, round network.Round) (empty
 // readSettledExtents verifies an archive segment, past any cache, and returns the extents of its settled rounds.
 func (s *Store) readSettledExtents(id SegmentID, extent Extent) (map[SegmentID]Extent, error) {
 	extents := map[SegmentID]Extent{}
+	var emptyRounds []network.Round
 	err := s.verifySegment(id, extent, func(payload []byte, _ network.Hash) {
 		if found := parseLabel(payload); found.recordType == recordSettlement {
 			// Settle writes no malformed record, so one fails the running hash.
 			settled, _ := parseSettlement(payload[labelSize:])
 			extents[GetBidsID(found.round)] = settled.Extent
 		}
+		emptyRounds = appendEmptyRound(emptyRounds, payload)
 		addSubstitutedExtents(extents, payload)
 	})
 	if err != nil {
 		return nil, err
 	}
+	removeUnknownExtents(extents, emptyRounds)
 	return extents, nil
 }

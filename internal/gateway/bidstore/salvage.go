@@ -315,6 +315,34 @@ func addSubstitutedExtents(extents map[SegmentID]Extent, payload []byte) {
 	}
 }
 
+// appendEmptyRound appends the round of an archive record if that is an anchor without bids.
+func appendEmptyRound(rounds []network.Round, payload []byte) []network.Round {
+	found := parseLabel(payload)
+	if found.recordType != RecordAnchor {
+		return rounds
+	}
+	var prefix [2]uint64 // An anchor starts with its round and its bid count.
+	if _, err := binary.Decode(payload[labelSize:], binary.BigEndian, prefix[:]); err != nil || prefix[1] > 0 {
+		return rounds
+	}
+	return append(rounds, found.round)
+}
+
+// removeUnknownExtents takes rounds whose anchors show that they had no settlement to lose.
+func removeUnknownExtents(extents map[SegmentID]Extent, emptyRounds []network.Round) {
+	for i := 0; i < len(emptyRounds) && len(extents) > 0; i++ {
+		if id := GetBidsID(emptyRounds[i]); extents[id] == unknownExtent {
+			delete(extents, id)
+		}
+	}
+}
+
+// HasUnknownExtent reports whether a salvage has found neither a settlement nor bids of round, which may therefore be empty.
+func (s *Store) HasUnknownExtent(ctx context.Context, round network.Round) bool {
+	extent, err := s.findExtent(ctx, GetBidsID(round))
+	return err == nil && extent == unknownExtent
+}
+
 // GetSalvagedRounds returns the rounds of the archive segments in which this process has read a substitute.
 func (s *Store) GetSalvagedRounds() (rounds roundset.Set) {
 	s.salvaged.Range(func(id, _ any) bool {

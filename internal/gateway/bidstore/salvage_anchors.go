@@ -49,7 +49,7 @@ func (t *table) findSubstitutedAnchors() (rounds roundset.Set) {
 		}
 	}
 	if previous == 0 && run.size >= computeAnchorSize(1) {
-		// The run may also have held every record of later rounds, which is at least a settlement or an anchor each.
+		// The run may also have held every record of later rounds. No anchor is smaller than a settlement.
 		return roundset.New(1, run.highestRound+network.Round(run.size/settlementRecordSize))
 	} else if previous > 0 {
 		rounds = rounds.Union(run.findLostAnchors(previous, roundset.MaxRound, anchorSize))

@@ -34,6 +34,8 @@ type table struct {
 	labels []label
 	// substituted holds the extents of the rounds whose settlement may be lost. It is replaced, never modified.
 	substituted map[SegmentID]Extent
+	// emptyRounds holds the rounds that have an anchor without bids.
+	emptyRounds []network.Round
 }
 
 func (t *table) getOffset(index uint64) uint64 {
@@ -88,12 +90,14 @@ func (r *segmentReader) extendTable(cached *cachedTable, extent Extent) (table, 
 			loaded.hashes = append(loaded.hashes, hash)
 		} else {
 			loaded.labels = append(loaded.labels, parseLabel(payload))
+			loaded.emptyRounds = appendEmptyRound(loaded.emptyRounds, payload)
 			addSubstitutedExtents(substituted, payload)
 		}
 	})
 	if err != nil {
 		return table{}, err
 	}
+	removeUnknownExtents(substituted, loaded.emptyRounds)
 	cached.table = loaded
 	return loaded, nil
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
@@ -130,6 +131,47 @@ func TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound(t *testi
 	})
 }
 
+func (r *run) findConsecutiveAnchors(gateway *devnet.Node) (first, second *proof.Anchor) {
+	wait.Until(r, wait.NewCheck("an anchor that follows another", func() bool {
+		round, err := r.client.FindRoundAfter(r.ctx, 1)
+		require.NoError(r, err)
+		first, _ = r.openAnchor(gateway, round)
+		second, _ = r.openAnchor(gateway, round+1)
+		return first != nil && second != nil
+	}))
+	r.openAnchor(gateway, second.Round+20)
+	return first, second
+}
+
+// stopAndEraseAnchors zeroes the archive from the first signature of first through that of last.
+func (r *run) stopAndEraseAnchors(gateway *devnet.Node, first, last *proof.Anchor) {
+	gateway.Stop()
+	path := filepath.Join(gateway.Config.DataDirectory, bidstore.GetArchiveID(first.Round).String())
+	data, err := os.ReadFile(path)
+	require.NoError(r, err)
+	start, lastStart := bytes.Index(data, first.Signatures[0].Signature[:]), bytes.Index(data, last.Signatures[0].Signature[:])
+	require.GreaterOrEqual(r, min(start, lastStart), 0)
+	clear(data[min(start, lastStart) : max(start, lastStart)+len(network.Signature{})])
+	require.NoError(r, os.WriteFile(path, data, 0o600))
+}
+
+// A gap of two anchors has room for a settlement, so only the registry can show that their rounds are empty.
+func TestSalvageRestoresTheAnchorsOfEmptyRounds(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	gateway := r.gateways[0]
+	first, second := r.findConsecutiveAnchors(gateway)
+	r.stopAndEraseAnchors(gateway, first, second)
+	require.NoError(t, gateway.Start())
+	for _, expected := range []*proof.Anchor{first, second} {
+		wait.Until(t, wait.NewCheck("the anchor", func() bool {
+			actual, isMarked := r.openAnchor(gateway, expected.Round)
+			require.False(t, isMarked)
+			return actual != nil && assert.Equal(t, expected, actual)
+		}))
+	}
+}
+
 func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 	t.Parallel()
 	for name, isForgotten := range map[string]bool{"remembered": false, "forgotten": true} {
@@ -137,22 +179,8 @@ func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 			t.Parallel()
 			r := newRun(t, startCluster(t, 1), "", 1)
 			gateway := r.gateways[0]
-			var expected *proof.Anchor
-			wait.Until(t, wait.NewCheck("an anchor that follows another", func() bool {
-				round, err := r.client.FindRoundAfter(r.ctx, 1)
-				require.NoError(t, err)
-				previous, _ := r.openAnchor(gateway, round)
-				expected, _ = r.openAnchor(gateway, round+1)
-				return previous != nil && expected != nil
-			}))
-			r.openAnchor(gateway, expected.Round+20)
-			gateway.Stop()
-			path := filepath.Join(gateway.Config.DataDirectory, bidstore.GetArchiveID(expected.Round).String())
-			data, err := os.ReadFile(path)
-			require.NoError(t, err)
-			signature := expected.Signatures[0].Signature[:]
-			require.True(t, bytes.Contains(data, signature))
-			require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(data, signature, make([]byte, len(signature))), 0o600))
+			_, expected := r.findConsecutiveAnchors(gateway)
+			r.stopAndEraseAnchors(gateway, expected, expected)
 			if isForgotten {
 				r.restartNodes(r.GetNodes(network.RoleRegistry), r.deleteCountersignatures)
 			}
