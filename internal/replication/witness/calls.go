@@ -63,7 +63,9 @@ func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.G
 	if generation.Compare(s.announced[from.identity]) > 0 {
 		s.announced[from.identity] = generation
 	}
-	reserved := s.addReservations(from.market, rounds, request.GetHasAllReservations())
+	reserved := s.reservations[from.market]
+	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
+	s.reservations[from.market] = reserved
 	result := &response{
 		Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete, IsCatchingUp: !s.isCaughtUp(),
 	}
@@ -96,10 +98,9 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 	changeCount, reserved := s.changeCount, s.reservations[from.market]
 	s.mutex.Unlock()
 	revocations, err := s.revocations.addRevocations(from.market, nil)
-	firstRound, _ := s.follower.GetScheduledRange()
 	return &response{
 		Record: merged, Revocations: revocations,
-		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.hasAllFor(claimed, firstRound),
+		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.isComplete,
 	}, errors.Join(err, s.waitForSync(ctx, changeCount))
 }
 

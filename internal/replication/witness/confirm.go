@@ -105,7 +105,6 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	own := newRecord(sent.committed)
 	own.ClosedRound = uint64(closedRound)
 	c.learnRecord(own)
-	reserved := encodeRounds(c.reserver.requestThrough(closedRound))
-	request := &peerpb.GenerationRequest{Record: c.getRecord(), ReservedRounds: reserved, AwaitsSync: true}
+	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
 }

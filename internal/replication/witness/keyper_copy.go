@@ -96,7 +96,6 @@ func (s *Server) mergeCommitteeCopy(committee *network.Roster, copies map[networ
 	defer s.mutex.Unlock()
 	for market, other := range supported {
 		s.mergeRecord(market, other)
-		s.checkStoredReservations(market, other)
 	}
 	return true
 }

@@ -7,20 +7,16 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A lost log may hold a bid for any scheduled round, which is hours of rounds. So that a recovery has to mark fewer, a
 // gateway proposes a bid only after a registry majority has heard that its round is reserved.
 //
-// A node that has started knows all reservations once a leader has told it the rounds of the bids that are already
-// stored. If the group is lost before that, the node's file has them, because each confirmation repeats them. That
-// file may be an old copy, so it counts only if neither the keypers' copy nor the surviving gateway is ahead of it.
+// The registry nodes keep reservations in memory, so no bid waits for their disks. A node that has started
+// knows all of them only once a leader has told it the rounds of the bids that are already stored.
 
 const (
 	// reservationUnit is the granularity of reservations, and the least by which they are ahead of a bid.
@@ -58,67 +54,6 @@ func decodeRounds(bounds []uint64) (set roundset.Set) {
 type marketReservations struct {
 	rounds     roundset.Set
 	isComplete bool
-	// storedRounds and storedRecord are what the node's file had at the start.
-	storedRounds roundset.Set
-	storedRecord *record
-	// isFileCurrent is true once the keypers' copy has shown that this file was the node's last.
-	isFileCurrent bool
-}
-
-// hasAllFor reports whether rounds covers every bid that the replica behind claimed may lack.
-// An empty replica, which has closed no round from firstRound on, is no evidence for the age of a file.
-func (m marketReservations) hasAllFor(claimed *record, firstRound network.Round) bool {
-	starts := claimed.GetStarts()
-	if m.isComplete || len(starts) == 0 {
-		return m.isComplete
-	}
-	firstOpen := network.Round(starts[len(starts)-1].GetFirstRound())
-	return m.isFileCurrent && firstRound > 0 && firstOpen > firstRound && m.storedRounds.Contains(firstOpen)
-}
-
-// addReservations requires the mutex.
-func (s *Server) addReservations(market string, rounds roundset.Set, isComplete bool) marketReservations {
-	previous := s.reservations[market]
-	next := previous
-	next.rounds, next.isComplete = uniteRounds(previous.rounds, rounds), previous.isComplete || isComplete
-	if s.reservations[market] = next; next.isComplete != previous.isComplete || !slices.Equal(next.rounds, previous.rounds) {
-		s.recordChange()
-	}
-	return next
-}
-
-// loadReservations takes the table of the node's file.
-func (s *Server) loadReservations(stored *peerpb.GenerationTable) {
-	for market, reserved := range stored.GetReservations() {
-		rounds := decodeRounds(reserved.GetBounds())
-		s.reservations[market] = marketReservations{rounds: rounds, storedRounds: rounds, storedRecord: stored.GetRecords()[market]}
-	}
-}
-
-// checkStoredReservations compares the file with the keypers' copy of the market's record. It requires the mutex.
-func (s *Server) checkStoredReservations(market string, copied *record) {
-	reserved := s.reservations[market]
-	stored := getCheckpoint(reserved.storedRecord)
-	if reserved.storedRecord != nil && !getCheckpoint(copied).IsAheadOf(stored.Generation, stored.Committed) {
-		reserved.isFileCurrent = true
-		s.reservations[market] = reserved
-		s.recordChange()
-	}
-}
-
-// encodeFile is encodeTable with the reservations.
-func (s *Server) encodeFile() (data []byte, changeCount uint64, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table.Reservations = map[string]*peerpb.ReservedRounds{}
-	defer func() { s.table.Reservations = nil }()
-	for market, reserved := range s.reservations {
-		if reserved.isComplete || reserved.isFileCurrent {
-			s.table.Reservations[market] = &peerpb.ReservedRounds{Bounds: encodeRounds(reserved.rounds)}
-		}
-	}
-	data, err = proto.Marshal(&s.table)
-	return data, s.changeCount, err
 }
 
 // reserver is a gateway's side.

@@ -65,7 +65,6 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		return nil, fmt.Errorf("load %s: %w", fileName, err)
 	}
 	s.table.HasMergedPeers = stored.GetHasMergedPeers()
-	s.loadReservations(stored)
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		if !s.hasMergedPeers() && !status.GetNeedsRecovery() {
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
@@ -187,7 +186,7 @@ func (s *Server) runWriter(ctx context.Context) error {
 		case <-ctx.Done():
 			isRunning = false
 		}
-		data, changeCount, err := s.encodeFile()
+		data, changeCount, err := s.encodeTable()
 		if err == nil && changeCount > s.getSyncedCount() {
 			err = s.runtime.Data.WriteFile(fileName, data)
 		}

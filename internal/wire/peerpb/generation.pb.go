@@ -535,10 +535,8 @@ type GenerationTable struct {
 	HasMergedPeers bool `protobuf:"varint,2,opt,name=has_merged_peers,json=hasMergedPeers,proto3" json:"has_merged_peers,omitempty"`
 	// The node has merged the keypers' copy since it started, or the records of a peer that has. Ignored in a file.
 	HasMergedKeyperCopy bool `protobuf:"varint,3,opt,name=has_merged_keyper_copy,json=hasMergedKeyperCopy,proto3" json:"has_merged_keyper_copy,omitempty"`
-	// The markets of which the node knows all reservations, with the keys of `records`. Only a file has this.
-	Reservations  map[string]*ReservedRounds `protobuf:"bytes,4,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GenerationTable) Reset() {
@@ -592,58 +590,6 @@ func (x *GenerationTable) GetHasMergedKeyperCopy() bool {
 	return false
 }
 
-func (x *GenerationTable) GetReservations() map[string]*ReservedRounds {
-	if x != nil {
-		return x.Reservations
-	}
-	return nil
-}
-
-type ReservedRounds struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first and last round of each range.
-	Bounds        []uint64 `protobuf:"varint,1,rep,packed,name=bounds,proto3" json:"bounds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReservedRounds) Reset() {
-	*x = ReservedRounds{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReservedRounds) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReservedRounds) ProtoMessage() {}
-
-func (x *ReservedRounds) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReservedRounds.ProtoReflect.Descriptor instead.
-func (*ReservedRounds) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ReservedRounds) GetBounds() []uint64 {
-	if x != nil {
-		return x.Bounds
-	}
-	return nil
-}
-
 // A keyper's file.
 type GenerationCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +601,7 @@ type GenerationCopies struct {
 
 func (x *GenerationCopies) Reset() {
 	*x = GenerationCopies{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +613,7 @@ func (x *GenerationCopies) String() string {
 func (*GenerationCopies) ProtoMessage() {}
 
 func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +626,7 @@ func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
 func (*GenerationCopies) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationCopies) GetTables() map[string][]byte {
@@ -739,20 +685,14 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
 	"\vRevocations\x12<\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\xce\x03\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x96\x02\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
 	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x123\n" +
-	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x12U\n" +
-	"\freservations\x18\x04 \x03(\v21.tuvalo.peer.v1.GenerationTable.ReservationsEntryR\freservations\x1a\\\n" +
+	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\x1a_\n" +
-	"\x11ReservationsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.tuvalo.peer.v1.ReservedRoundsR\x05value:\x028\x01\"(\n" +
-	"\x0eReservedRounds\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\x04R\x06bounds\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\"\x93\x01\n" +
 	"\x10GenerationCopies\x12D\n" +
 	"\x06tables\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationCopies.TablesEntryR\x06tables\x1a9\n" +
 	"\vTablesEntry\x12\x10\n" +
@@ -771,7 +711,7 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*LogPosition)(nil),        // 1: tuvalo.peer.v1.LogPosition
@@ -781,31 +721,27 @@ var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*Revocation)(nil),         // 5: tuvalo.peer.v1.Revocation
 	(*Revocations)(nil),        // 6: tuvalo.peer.v1.Revocations
 	(*GenerationTable)(nil),    // 7: tuvalo.peer.v1.GenerationTable
-	(*ReservedRounds)(nil),     // 8: tuvalo.peer.v1.ReservedRounds
-	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
-	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	nil,                        // 13: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	(*GenerationCopies)(nil),   // 8: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 11: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	10, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	9,  // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	0,  // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	0,  // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	5,  // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
 	5,  // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	11, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	12, // 7: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	13, // 8: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	1,  // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	8,  // 11: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.ReservedRounds
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	11, // 7: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	1,  // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -819,7 +755,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
