@@ -23,4 +23,4 @@ After the fix, the same run opened the sampled rounds with their anchors. Rounds
 
 ## Tests
 
-`TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty` and `TestSalvageRestoresTheAnchorsOfEmptyRounds`.
+`TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty`, which has the unanchored round as an expected failure, and `TestSalvageRestoresTheAnchorsOfEmptyRounds`.
