@@ -217,3 +217,114 @@ Each page describes the commits that it names. [performance.md](../docs/performa
 | [final-figures](final-figures.md) | Every scenario, the runs without a result, and a stall | |
 | [final-runs-with-markets](final-runs-with-markets.md) | Regions with packet loss, capacity and sixteen markets | In part, by [final-figures](final-figures.md) |
 | [final-runs-of-the-bid-path](final-runs-of-the-bid-path.md) | The second version's final runs | In part: the remaining halt, by [repairing-damage](repairing-damage.md) |
+
+## Bugs
+
+One page for each: who found it, its cause, the fix, the failed attempts and the test. [The README](../README.md#known-issues) lists those that are open.
+
+- [An anchored, unsorted tree proved a present bid absent](bugs/absence-from-an-unsorted-tree.md)
+- [One failed accept ended a node](bugs/accept-errors.md)
+- [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
+- [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
+- [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
+- [The bench kept too little evidence to explain a stall](bugs/bench-kept-no-evidence-of-a-stall.md)
+- [A round held one bid twice after a recovery, and never opened](bugs/bid-stored-twice-across-a-recovery.md)
+- [Bids were sent after their key was public](bugs/bids-sent-after-their-key.md)
+- [`bid stream` did not answer a blank line](bugs/blank-lines-without-an-answer.md)
+- [Commands reported a change as failed that had taken effect, and the reverse](bugs/changes-reported-as-failed.md)
+- [A client could not connect once the founders' URLs were gone](bugs/clients-without-founders.md)
+- [`committee status` announced a takeover too early, and failed before the first release](bugs/committee-status.md)
+- [Two concurrent recoveries erased a market's history](bugs/concurrent-recoveries.md)
+- [`verify` accepted files that contradict each other](bugs/contradicting-evidence.md)
+- [The cursor passed rounds that were still in a pipe](bugs/cursor-into-a-pipe.md)
+- [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
+- [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
+- [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
+- [The Go SDK kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
+- [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
+- [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
+- [Refusals named a false cause](bugs/false-refusal-causes.md)
+- [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
+- [Round 1 was never anchored](bugs/first-round-unanchored.md)
+- [A replaced root key changed traders through a gateway that was behind](bugs/former-root-key.md)
+- [Commands could stay throttled behind a slow leader](bugs/gate-stuck-behind-a-slow-leader.md)
+- [A gateway's wall clock decided which credentials work](bugs/gateway-clock-decides-access.md)
+- [A gateway could exit just after its start on a full disk](bugs/gateway-exits-at-a-start-on-a-full-disk.md)
+- [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
+- [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
+- [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
+- [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)
+- [A lagging gateway does not catch up while the load exceeds one connection](bugs/lagging-gateway-under-load.md)
+- [A late enrolment undid a revocation](bugs/late-enrolment.md)
+- [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
+- [A leader whose links lost packets kept leading](bugs/leader-with-lossy-links.md)
+- [A leader with a full, hung or slow disk kept leading](bugs/leader-with-slow-storage.md)
+- [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
+- [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
+- [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
+- [One lost block of format 1 costs all earlier rounds (open)](bugs/lost-block-of-format-1.md)
+- [One lost release of an erased epoch froze the key](bugs/lost-release-stops-erasure.md)
+- [A round without a whole copy can stop all bids (open)](bugs/lost-round-stops-bids.md)
+- [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
+- [A recovery after a restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
+- [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
+- [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
+- [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
+- [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
+- [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
+- [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
+- [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
+- [A cut-off gateway served revoked credentials and unmarked rounds](bugs/reads-at-a-cut-off-gateway.md)
+- [Nodes that could not work counted as ready or spare](bugs/ready-but-unable-to-work.md)
+- [A cut-off gateway signed receipts for resent bids after a recovery](bugs/receipt-from-a-cut-off-gateway.md)
+- [A recovery ignored a running, replaced gateway that held every bid](bugs/recovery-ignores-a-replaced-gateway.md)
+- [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
+- [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
+- [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
+- [A registry node with a full disk could not start](bugs/registry-start-on-a-full-disk.md)
+- [A restarted node served releases beyond a gap](bugs/releases-beyond-a-gap.md)
+- [A reload installed a certificate that no client accepts](bugs/reload-installs-unusable-certificate.md)
+- [A replaced gateway was retired while it still voted](bugs/removed-gateway-retired-early.md)
+- [Repair and salvage gave up data that had an intact copy](bugs/repair-gives-up-intact-data.md)
+- [An enrolment reordered the bids of one request](bugs/request-reordered-by-enrolment.md)
+- [A group stops if one member restarts while two are down (open)](bugs/restart-while-two-are-down.md)
+- [A restarting node was reported as running but not diallable](bugs/restarting-peer-called-undiallable.md)
+- [A restore from recent copies lost acknowledged bids without a mark](bugs/restore-from-recent-copies.md)
+- [A restore of both groups went undetected if the keypers were silent or had restarted](bugs/restore-of-both-groups.md)
+- [Retention ran while a round could not be opened](bugs/retention-during-outages.md)
+- [A gateway's longer retention was dropped](bugs/retention-of-lost-and-non-voting-gateways.md)
+- [A retiring market scanned rounds that never existed](bugs/retiring-market-scans-unscheduled-rounds.md)
+- [`credential revoke` went to the wrong market](bugs/revocation-in-the-wrong-market.md)
+- [One damaged registry disk let a recovery enrol a revoked trader again](bugs/revocation-lost-at-one-registry-node.md)
+- [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
+- [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
+- [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
+- [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
+- [`slow-links-saturated` had limits that were fitted to a run](bugs/saturated-links-scenario.md)
+- [A restored or recovered registry forked the schedule or the rosters](bugs/schedule-forks.md)
+- [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
+- [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
+- [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
+- [`store verify` gave wrong verdicts](bugs/store-verify-verdicts.md)
+- [Clients called a stored bid refused](bugs/stored-bids-called-refused.md)
+- [A stream ended on SIGHUP under nohup](bugs/stream-ended-under-nohup.md)
+- [A stream that was behind hung once its credential had ended](bugs/stream-hung-after-its-credential.md)
+- [Bulk submissions livelocked on a slow uplink, and a large bid blocked small ones](bugs/submissions-on-a-slow-uplink.md)
+- [The runbook's replacement put a named market's new gateway into the default market](bugs/successor-in-the-wrong-market.md)
+- [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
+- [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)
+- [Read errors at a start made replicas give up intact logs](bugs/transient-read-errors.md)
+- [Verifiers refused true evidence](bugs/true-evidence-refused.md)
+- [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
+- [A gateway and a trader could choose a bid's price after the key was out](bugs/two-outcomes-of-a-bid.md)
+- [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
+- [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
+- [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)
+- [An unknown drand chain hash reads the whole schedule](bugs/unknown-drand-chain.md)
+- [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
+- [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
+- [Waiting calls outlived their token and their credential](bugs/waiting-calls-outlive-their-token.md)
+- [An idle gateway shed most of one request of large bids](bugs/window-never-grows-for-large-bids.md)
+- [A wiped successor of a dead registry node did not tick](bugs/wiped-registry-successor.md)
+- [Exports were created world-readable](bugs/world-readable-exports.md)
+- [`status` omitted a necessary recovery, and advised a needless one](bugs/wrong-advice-about-a-recovery.md)
