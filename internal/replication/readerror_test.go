@@ -142,3 +142,16 @@ func TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired(t *testing.T) {
 		require.Zero(c.t, c.countRejoins(0, 1, 2))
 	})
 }
+
+// The errors end while the replica observes the voters, which run throughout.
+func TestFilesAreReadAgainBeforeTheyAreGivenUp(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.propose(c.waitHealthy(), 10)
+		c.kill(0)
+		endsAt := time.Now().Add(time.Second)
+		c.failReads(func(string, int64) bool { return time.Now().Before(endsAt) })
+		c.start(0)
+		c.checkConverged()
+		require.Zero(c.t, c.countRejoins(0))
+	})
+}

@@ -132,7 +132,7 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 	return damage
 }
 
-// tryRepair changes the files and returns nil, or changes nothing.
+// tryRepair returns nil if it has changed the files or they open again. Otherwise it changes nothing.
 func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanent bool) error {
 	s := r.store
 	if s.log == nil && len(s.logRuns) == 0 && !s.hasReadError {
@@ -142,6 +142,12 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanen
 	var isDispensable, areAllUp bool
 	if mayGiveUp {
 		isDispensable, areAllUp = r.group.observeVoters(ctx)
+	}
+	// A read error may have ended during the observation.
+	if isDispensable && s.hasReadError {
+		if damage := s.reopenFiles(maxCheckedFileSize); !isDamage(damage) {
+			return damage
+		}
 	}
 	if !areAllUp {
 		r.lastAbsenceAt = time.Now()

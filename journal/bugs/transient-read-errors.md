@@ -16,9 +16,13 @@ A first version of the fix also reopened the files only if the log or the state 
 **The first fix left a loss.** It rewrote any partly readable log after 30 s. A later test made the newest segment of all three logs unreadable for 90 s, and 14 acknowledged
 commands were gone. The salvage now reports whether an unreadable sector may hold a record after the last intact one.
 
+**A third cause, which showed as a flaky test.** The replica read its files, observed the voters for a second, and then gave the files up for errors that had
+ended in that second. I first suspected that Pebble had left a bad manifest, because it calls a failed read of one corruption. The log's times showed otherwise.
+The files are now read again after the observation.
+
 **Cost.** Bad sectors in the logs of a majority are repaired after 30 s, not at once. A majority whose logs stay unreadable, wholly or at their ends, waits for an operator.
 
 **What remains.** By reading, a sole survivor whose peers all run with empty disks still gives up an unreadable end after 30 s, so that a recovery can use the rest.
 
-**Tests.** `TestTransientReadErrorsAtAStartDiscardNothing`, `TestUnreadableLogIsGivenUpWhileAMajorityRuns`, `TestTransientReadErrorChangesNoByte`,
+**Tests.** `TestTransientReadErrorsAtAStartDiscardNothing`, `TestUnreadableLogIsGivenUpWhileAMajorityRuns`, `TestTransientReadErrorChangesNoByte`, `TestFilesAreReadAgainBeforeTheyAreGivenUp`,
 `TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing`, `TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired`, `TestSalvageReportsOnlyUnreadableSectorsThatHideTheEnd`.
