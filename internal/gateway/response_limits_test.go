@@ -32,7 +32,14 @@ func (n *fixture) storeLargeBids(count int) network.Round {
 		var submissions errgroup.Group
 		for range count {
 			sealed := requireValue(n.client.Seal(n.ctx, n.TraderKey, round, make([]byte, bid.MaxPayloadSize)))(n.t)
-			submissions.Go(func() error { _, err := n.client.Submit(n.ctx, sealed); return err })
+			submissions.Go(func() error {
+				// A gateway on a busy machine sheds some of these bids. The round's cutoff ends the retries.
+				for {
+					if _, err := n.client.Submit(n.ctx, sealed); !errors.Is(err, client.ErrOverloaded) {
+						return err
+					}
+				}
+			})
 		}
 		if err := submissions.Wait(); !errors.Is(err, client.ErrTooLate) {
 			require.NoError(n.t, err)
