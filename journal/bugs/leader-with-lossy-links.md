@@ -8,7 +8,8 @@ doubled their timeouts, and an election needs a majority to time out together.
 
 **Fix.** Every voter averages how late each other voter's statuses are. It reports a peer whose statuses have had several gaps, are
 15 ms late on average, and 64 times later than those of a majority. Once a majority reports the leader, they forget it and ignore its
-campaigns. A link that is only slow delays all statuses alike, and loss on all links fails the comparison.
+campaigns. A link that is only slow delays all statuses alike. Loss on all links usually fails the comparison, but
+[not always](equal-loss-replaces-a-healthy-leader.md).
 
 **A failed attempt.** At first the leader stepped down when its commits stalled and its own links were far lossier than its followers'.
 It learned of their links late and announced its decision over the lossy ones. It was once elected again.
