@@ -242,6 +242,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
 - [The Go SDK kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
 - [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
+- [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
@@ -274,6 +275,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
+- [The tests did not run under the race detector](bugs/race-detector.md)
 - [A cut-off gateway served revoked credentials and unmarked rounds](bugs/reads-at-a-cut-off-gateway.md)
 - [Nodes that could not work counted as ready or spare](bugs/ready-but-unable-to-work.md)
 - [A cut-off gateway signed receipts for resent bids after a recovery](bugs/receipt-from-a-cut-off-gateway.md)

@@ -10,4 +10,8 @@ the other two were down, and a recovery from a gateway that lacked the revocatio
 
 **Cost.** With two of five registry nodes down, a rolled-back market waits for an operator or a fourth node.
 
-**Test.** `recoverytest.TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations`.
+**What remains.** If two of the three holders lose their disks and the third is down, four nodes answer and none has the revocation. By reading, the two
+empty nodes count each other's pulls as having caught up. Counting only peers that have themselves merged would cover wipes, with an exception for the
+founding, but not restored disks. That was not tried.
+
+**Tests.** `recoverytest.TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations`, and the expected failure `TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes`.

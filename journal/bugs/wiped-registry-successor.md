@@ -18,6 +18,12 @@ A later change of the registry nodes stands for that majority's knowledge. The n
 
 Two changes in quick succession now rely on the documented rule that every live node shows a roster before the next is proposed.
 
-## Test
+## What remains
 
-`TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain`
+A later tester replaced one of five nodes, removed two more and wiped the successor. It did not tick, because only an added node counts as a later change.
+Counting a removal makes the test below tick. It was left out for now: an addition followed by a removal is an ordinary replacement, so the rule
+under "Cost" would then guard against early ticks much more often. That needs a test of disjoint majorities first.
+
+## Tests
+
+`TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain`, and the expected failure `TestWipedSuccessorTicksOnceTheRegistryHasShrunk`.

@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -185,4 +187,23 @@ func TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain(t *testing.T) {
 	if early, late := advance(0), advance(trigger.SampleLifetime+1); early != 0 || late == 0 {
 		t.Fatalf("ticked round %d at the start and round %d after the removed node's samples expired", early, late)
 	}
+}
+
+// The node has lost the record of its join, and one of the five nodes of the roster before it runs.
+func TestWipedSuccessorTicksOnceTheRegistryHasShrunk(t *testing.T) {
+	n := networktest.New(t, networktest.Options{Registries: 5})
+	old, successor := n.Registries, n.NewNode(network.RoleRegistry, 8)
+	for count := 5; count >= 3; count-- {
+		n.ChangeRoster(3, n.Keypers, append([]networktest.Node{successor}, old[1:count]...), n.Gateways)
+	}
+	ticker := trigger.NewTicker(n.Chain, successor.Member.Identity)
+	var ticked network.Round
+	for _, uptime := range []time.Duration{0, trigger.SampleLifetime + 1} {
+		now := trigger.Reading{Wall: n.Genesis.Time.Add(time.Minute + uptime), Uptime: uptime}
+		ticker.AddSample(old[1].Member.Identity, trigger.Sample{Wall: now.Wall, Sent: uptime, Received: uptime, RosterVersion: 3})
+		ticked, _ = ticker.Advance(now)
+	}
+	knownbug.ExpectFailure(t, "a wiped successor waits for removed registry nodes", func(t require.TestingT) {
+		require.NotZero(t, ticked)
+	})
 }

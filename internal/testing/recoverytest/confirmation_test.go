@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -96,6 +98,12 @@ func TestCutOffGatewaySignsNoReceiptForAResentBid(t *testing.T) {
 	wait.Until(t, wait.NewCheck("a receipt after the partition", hasReceipt))
 }
 
+func killNodes(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+}
+
 // Of the majority that stored the revocation, one node has lost its copy and the others are down.
 func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	t.Parallel()
@@ -103,11 +111,6 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
 	revoke := r.grantAccess()
 	r.waitUntilCurrent(r.gateways)
-	killNodes := func(nodes ...*devnet.Node) {
-		for _, node := range nodes {
-			node.Kill()
-		}
-	}
 	killNodes(survivor, registries[3], registries[4])
 	revoke()
 	killNodes(r.gateways[1], r.gateways[2], registries[1], registries[2])
@@ -125,6 +128,30 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	require.NoError(t, registries[1].Start())
 	r.recoverGroup(r.gateways, false)
 	r.checkInvariants()
+}
+
+// Of the majority that stored the revocation, two nodes have lost their disks and the third is down.
+func TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, EpochDuration: time.Hour}), "", 1)
+	registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
+	revoke := r.grantAccess()
+	r.waitUntilCurrent(r.gateways)
+	absent, wiped := []*devnet.Node{survivor, registries[3], registries[4]}, slices.Concat(r.gateways[1:], registries[:2])
+	killNodes(absent...)
+	revoke()
+	killNodes(append(wiped, registries[2])...)
+	r.restartNodes(wiped, r.wipeDisk)
+	r.restartNodes(absent, keepDisk)
+	r.recoverGroup(r.gateways, false)
+	require.NoError(t, registries[2].Start())
+	_, err := r.submitBid(r.ctx, r.revokedTraders[0], 100)
+	if !errors.Is(err, client.ErrNotEnrolled) {
+		require.NoError(t, err)
+	}
+	knownbug.ExpectFailure(t, "two wiped registry nodes count toward the copies of a revocation", func(t require.TestingT) {
+		require.ErrorIs(t, err, client.ErrNotEnrolled)
+	})
 }
 
 func TestRecoveryReopensNoRoundThatHasRefusedABid(t *testing.T) {
