@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -8,6 +9,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -79,35 +81,43 @@ func (t adminTransport) RoundTrip(request *http.Request) (*http.Response, error)
 	if !network.IsLoopbackHost(request.URL.Hostname()) {
 		return http.DefaultTransport.RoundTrip(request)
 	}
-	response, err := t.loopback.RoundTrip(request)
+	// Connect's GetBody rewinds one shared reader, which net/http may still be reading for the refused attempt.
+	var body []byte
+	if request.Body != nil {
+		var err error
+		body, err = io.ReadAll(request.Body)
+		if err = errors.Join(err, request.Body.Close()); err != nil {
+			return nil, err
+		}
+	}
+	request = request.Clone(request.Context())
+	response, err := t.sendCopy(request, body)
 	// net/http answers plain HTTP at a TLS listener with this status, and is the only one to do so in HTTP/1.0.
 	if err == nil && request.URL.Scheme == "http" && response.StatusCode == http.StatusBadRequest && response.Proto == "HTTP/1.0" {
-		request = request.Clone(request.Context())
+		response.Body.Close()
 		request.URL.Scheme = "https"
-		response, err = t.repeatRequest(request, response)
+		response, err = t.sendCopy(request, body)
 	}
 	if err != nil || response.Header.Get(nonceHeader) == "" {
 		return response, err
 	}
+	response.Body.Close()
 	keyFile, _ := url.PathUnescape(response.Header.Get(keyFileHeader)) // An empty path fails below.
 	key, err := keyfile.Load(keyFile)
 	if err != nil {
-		response.Body.Close()
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this call needs read access to the node's keys: %w", err))
 	}
 	message := computeAdminDigest(response.Header.Get(nonceHeader), request.URL.Port(), request.URL.Path)
-	request = request.Clone(request.Context())
 	request.Header.Set(signatureHeader, hex.EncodeToString(ed25519.Sign(key, message[:])))
-	return t.repeatRequest(request, response)
+	return t.sendCopy(request, body)
 }
 
-// repeatRequest sends a copy of the request that got refusal.
-func (t adminTransport) repeatRequest(request *http.Request, refusal *http.Response) (_ *http.Response, err error) {
-	refusal.Body.Close()
-	if request.GetBody != nil {
-		if request.Body, err = request.GetBody(); err != nil {
-			return nil, err
-		}
+// sendCopy sends request with a new reader of body.
+func (t adminTransport) sendCopy(request *http.Request, body []byte) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Body, request.ContentLength = http.NoBody, int64(len(body))
+	if len(body) > 0 {
+		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	return t.loopback.RoundTrip(request)
 }

@@ -24,3 +24,31 @@ func TestAdminClientReachesAListenerWithThePublicCertificate(t *testing.T) {
 		require.Equal(t, "body", string(body))
 	}
 }
+
+// lateReader refuses the first request, and reads its body only once the second has begun, as net/http may.
+type lateReader struct{ firstBody io.Reader }
+
+func (r *lateReader) RoundTrip(request *http.Request) (*http.Response, error) {
+	if r.firstBody == nil {
+		r.firstBody = request.Body
+		return &http.Response{StatusCode: http.StatusBadRequest, Proto: "HTTP/1.0", Body: http.NoBody}, nil
+	}
+	_, err := io.Copy(io.Discard, r.firstBody)
+	return &http.Response{StatusCode: http.StatusOK, Body: request.Body}, err
+}
+
+func TestRepeatedAdminRequestHasItsOwnBody(t *testing.T) {
+	body := strings.NewReader("body")
+	request := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:1/call", body)
+	// Connect's GetBody rewinds and returns the reader of the first attempt.
+	request.GetBody = func() (io.ReadCloser, error) {
+		body.Reset("body")
+		return io.NopCloser(body), nil
+	}
+	response, err := adminTransport{&lateReader{}}.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	received, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "body", string(received))
+}

@@ -13,3 +13,7 @@ A token file in the data directory was considered. A full or wiped disk is just 
 **Cost.** One more local request. The released version's commands, and scripts that post to the two services, are refused. So is a call through a forwarded port.
 
 **Test.** `operationstest.TestOnlyAReaderOfTheNodesKeysCanDiscardData` failed before the fix.
+
+**A bug of this fix, which CI found.** The signed repetition of a call once went out with an empty body, and the command reported an unknown outcome.
+Connect's `GetBody` rewinds the reader of the first attempt, which net/http may still be draining. Each attempt now has its own reader.
+`TestRepeatedAdminRequestHasItsOwnBody` forces that order.
