@@ -314,6 +314,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Bulk submissions livelocked on a slow uplink, and a large bid blocked small ones](bugs/submissions-on-a-slow-uplink.md)
 - [The runbook's replacement put a named market's new gateway into the default market](bugs/successor-in-the-wrong-market.md)
 - [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
+- [Tests failed because 32 packages ran at once](bugs/tests-starved-by-parallel-packages.md)
 - [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)
 - [Read errors at a start made replicas give up intact logs](bugs/transient-read-errors.md)
 - [Verifiers refused true evidence](bugs/true-evidence-refused.md)
