@@ -12,7 +12,7 @@ The strict form was never committed, so another model derived one from the promi
 The earlier limits are speed targets, and are unchanged.
 
 **The scenario passed one of three runs** on an idle machine with 32 cores, at commit 7058a5a. The other two each missed one limit, which the runs' output did not keep.
-None had a violation. The first runs had only four cores:
+In a fourth run, at 11cfd47, the slowest acknowledgement took 4.5 s, against the limit of 3.4 s. None had a violation. The first runs had only four cores:
 
 - At full size the generator ran 8.6 s behind its schedule, so the run says nothing about the limits. It had no violation.
 - With a quarter of the load and of each link's rate, the generator kept up and recorded no pause of its own. The first phase's slowest answer took 1.4 s, and its refusal p99 was 1,088 ms.
