@@ -113,6 +113,9 @@ type deliveryState struct {
 // or it is unsent and its round is due. The bytes do not record that.
 func (s *Sealed) IsExposed() bool { return s.isExposed || (s.IsUnsent() && s.delivery.isDue()) }
 
+// HasDueCheck reports whether IsExposed considers the bid's round. It does not for a result of Parse.
+func (s *Sealed) HasDueCheck() bool { return s.isExposed || s.delivery != nil }
+
 // IsUnsent reports whether the bid has a due check, and no gateway has a copy of it.
 func (s *Sealed) IsUnsent() bool { return s.delivery != nil && s.delivery.sentCopyCount.Load() == 0 }
 

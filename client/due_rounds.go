@@ -196,7 +196,7 @@ func (c *Client) MarkUnsent(sealed *bid.Sealed) *bid.Sealed {
 
 // CheckSecrecy returns a *RefusalError with ErrTooLate if the round of sealed is due and the bid has not been sent before.
 // Whoever sees such a bid can read it. Submit makes this check; make it too just before passing on the bytes.
-// A bid from bid.Parse counts as sent before, unless it comes from MarkUnsent.
+// It knows no due round for a result of bid.Parse, so pass that through MarkUnsent.
 func CheckSecrecy(sealed *bid.Sealed) error {
 	if !sealed.IsExposed() {
 		return nil

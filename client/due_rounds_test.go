@@ -19,7 +19,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -166,11 +165,44 @@ func TestSilenceDoesNotConfirmASlowClock(t *testing.T) {
 func TestParsedBidIsNotSentAfterItsKey(t *testing.T) {
 	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
 	parsed := check(bid.Parse(m.sealBid(t).Bytes()))
-	check(m.client.GetRelease(ctx, parsed.Round))
-	_, _ = m.client.Submit(ctx, parsed) // Only the requests matter.
-	knownbug.ExpectFailure(t, "Submit takes a parsed bid for a resubmission, and sends it after its round's key", func(t require.TestingT) {
-		require.Empty(t, m.getRequests())
-	})
+	_, err := m.client.Submit(ctx, parsed)
+	require.NoError(t, err, "before the round is due")
+	sentCount := len(m.getRequests())
+
+	late := check(bid.Parse(check(m.client.Seal(ctx, m.trader, 7, []byte("1250"))).Bytes()))
+	released := check(bid.Parse(m.sealBid(t).Bytes()))
+	check(m.client.GetRelease(ctx, released.Round))
+	for _, sealed := range []*bid.Sealed{late, released} {
+		_, err = m.client.Submit(ctx, sealed)
+		require.ErrorIs(t, err, client.ErrTooLate)
+	}
+	for _, request := range m.getRequests()[sentCount:] {
+		require.Equal(t, [][]byte{parsed.Bytes()}, request, "only a late hedge of the first bid may arrive")
+	}
+}
+
+func TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		failure := connect.NewError(connect.CodeFailedPrecondition, errors.New("past retention"))
+		return strings.HasSuffix(request.URL.Path, "/GetInclusion") && connect.NewErrorWriter().Write(writer, request, failure) == nil
+	}))
+	_, err := m.client.Submit(ctx, m.bids[0].sealed)
+	require.IsType(t, &client.UnknownOutcomeError{}, err)
+	require.ErrorIs(t, err, client.ErrExpired)
+	require.Empty(t, m.getRequests())
+}
+
+func TestParsedBidOfAMarkedRoundHasItsReceipt(t *testing.T) {
+	ctx := devnettest.NewContext(t)
+	m := startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetInclusionResponse) {
+		root := buildTree(m.getMockBids()).ComputeRoot(2)
+		root.MayBeIncomplete = true
+		root.Sign(m.Gateways[0].Key, m.Chain.ID, 0)
+		answer.Root = convert.EncodeBidRoot(root)
+	}), math.MaxInt32)
+	require.Equal(t, m.bids[0].sealed.ID, check(m.client.Submit(ctx, m.bids[0].sealed)).BidID)
+	require.Positive(t, m.appliedCount.Load())
 }
 
 func TestBidIsNotSentOverAConnectionThatOpensAfterItsKey(t *testing.T) {

@@ -19,6 +19,10 @@ import (
 //
 // The proof has the round's anchor, if there is one, and proof.VerifyEvidence checks its JSON offline.
 func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
+	return c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete)
+}
+
+func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHash network.Hash, acceptsIncomplete bool) (bool, *proof.Inclusion, error) {
 	entry, err := c.waitScheduleEntry(ctx, round)
 	if err != nil {
 		return false, nil, err
@@ -29,14 +33,18 @@ func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHas
 	}
 	plan := callPlan{listNodes: c.nodes.listGateways, dueAt: c.genesis.GetTriggerTime(round)}
 	result, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
-		response, err := gateway.bids.GetInclusion(ctx, connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]}))
+		request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]})
+		if acceptsIncomplete {
+			request.Header().Set(tuvalov1.AcceptIncompleteHeader, "true")
+		}
+		response, err := gateway.bids.GetInclusion(ctx, request)
 		if err != nil {
 			return result, err
 		}
 		if result.inclusion, err = decodeAnswer((*convert.Reader).ReadInclusion, response.Msg); err != nil {
 			return result, err
 		}
-		if result.inclusion.Root.MayBeIncomplete && !c.options.AcceptIncomplete {
+		if result.inclusion.Root.MayBeIncomplete && !acceptsIncomplete {
 			return result, markInvalid(ErrIncomplete) // A correct gateway refuses the request instead.
 		}
 		served := result.inclusion.Anchor

@@ -89,6 +89,9 @@ func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 	genesis := networktest.New(t, networktest.Options{}).Genesis
 	sealed, err := bid.Parse(append([]byte{1}, make([]byte, bid.MaxSealedSize-1)...))
 	require.NoError(t, err)
+	// A bid that has been sent before needs no status, which the scripted nodes do not serve.
+	sealed = sealed.WithDueCheck(func() bool { return false })
+	sealed.AddSentCopies(1)
 	for _, test := range table.Cases {
 		t.Run(test.Name, func(t *testing.T) {
 			// The clock is virtual, so a busy machine causes no further hedge.

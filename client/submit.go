@@ -19,11 +19,51 @@ import (
 // the gateways has stored it durably. Retries send the same bytes, and the same
 // bid may be submitted again at any time. Concurrent calls share requests.
 //
-// A bid from Seal or Prepare is not sent for the first time once its round is due.
+// A bid is not sent for the first time once its round is due. A result of bid.Parse
+// is then sent only if an inclusion proof shows that the round holds it already.
 //
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
 // the last one may the bid have been stored.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	if sealed.HasDueCheck() {
+		return c.submitUnlessExposed(ctx, sealed)
+	}
+	unsent := c.MarkUnsent(sealed)
+	receipt, err := c.submitUnlessExposed(ctx, unsent)
+	if errors.Is(err, ErrTooLate) && unsent.IsUnsent() {
+		return c.resubmitIfIncluded(ctx, sealed)
+	}
+	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		unknown.Bid = sealed
+	}
+	return receipt, err
+}
+
+// resubmitIfIncluded settles a bid of a due round that an earlier call may have stored. The query has only its hash.
+func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
+	isIncluded, _, err := c.fetchInclusion(ctx, sealed.Round, sealed.ComputeHash(), true)
+	// The absence of another market's bid from this market's round says nothing.
+	if chain := c.GetChain(); !isIncluded && sealed.VerifySignature(chain.MarketID) != nil {
+		return nil, &RefusalError{Reason: ErrBadSignature, Message: fmt.Sprintf("the bid is not signed for market %q; it was not sent", chain.GetMarketName())}
+	}
+	err = hideOtherOutcome(ctx, err)
+	switch _, isRefused := errors.AsType[*RefusalError](err); {
+	case isRefused:
+		return nil, err
+	case err != nil:
+		return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("it was not sent, but an earlier call may have stored it: %w", err)}
+	case !isIncluded:
+		return nil, &RefusalError{Reason: ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent", sealed.Round)}
+	}
+	receipt, err := c.submitUnlessExposed(ctx, sealed)
+	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); err != nil && !isUnknown {
+		// The cause is flattened to text, because a refusal and ErrNotSent would deny that the bid is stored.
+		err = &UnknownOutcomeError{Bid: sealed, Cause: errors.New("its round holds it, but no gateway gave the receipt: " + err.Error())}
+	}
+	return receipt, err
+}
+
+func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	if sealed.IsUnsent() {
 		isDue, err := false, c.refreshObservation(ctx)
 		if err == nil {

@@ -149,54 +149,17 @@ func newBidSendCommand() *cobra.Command {
 	})
 }
 
-// sendSavedBid submits a bid that may have been sent before. Once its round is due, anyone who sees the
-// bid can read it, so it is then sent only if the round has it.
+// sendSavedBid submits a bid that may have been sent before.
 func (s *session) sendSavedBid(sealed *bid.Sealed, keepsSealed bool) error {
 	if _, err := s.client.GetProgress(s.ctx); err != nil {
-		return s.newUncheckedBidError(sealed, err)
+		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
+			sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
 	}
-	unsent := s.client.MarkUnsent(sealed)
-	if err := submitBid(s, unsent, keepsSealed); !errors.Is(err, client.ErrTooLate) || !unsent.IsUnsent() {
-		return err
+	err := submitBid(s, sealed, keepsSealed)
+	if errors.Is(err, client.ErrBadSignature) {
+		return fmt.Errorf("%w (see --market)", err)
 	}
-	if err := s.checkSavedBid(sealed); err != nil {
-		return err
-	}
-	return submitBid(s, sealed, keepsSealed)
-}
-
-// checkSavedBid refuses a bid whose round has closed without it.
-func (s *session) checkSavedBid(sealed *bid.Sealed) error {
-	chain := s.client.GetChain()
-	// The absence of another market's bid from this market's round says nothing.
-	if sealed.VerifySignature(chain.MarketID) != nil {
-		return &client.RefusalError{
-			Reason:  client.ErrBadSignature,
-			Message: fmt.Sprintf("the bid is not signed for market %q (see --market); it was not sent", chain.GetMarketName()),
-		}
-	}
-	options := s.options
-	options.Market, options.AcceptIncomplete = chain.MarketID.String(), true
-	reader, err := client.Connect(s.ctx, s.genesis, options)
-	if err != nil {
-		return s.newUncheckedBidError(sealed, err)
-	}
-	defer reader.Close()
-	isIncluded, _, err := reader.CheckInclusion(s.ctx, sealed.Round, sealed.ComputeHash())
-	if err != nil {
-		return s.newUncheckedBidError(sealed, err)
-	} else if !isIncluded {
-		return &client.RefusalError{Reason: client.ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent", sealed.Round)}
-	}
-	return nil
-}
-
-func (s *session) newUncheckedBidError(sealed *bid.Sealed, err error) error {
-	if errors.As(err, new(*client.RefusalError)) {
-		return err
-	}
-	return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
-		sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
+	return err
 }
 
 func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {

@@ -39,7 +39,6 @@ type session struct {
 	// ctx ends on a signal or after --timeout.
 	ctx     context.Context
 	client  *client.Client
-	options client.Options
 	genesis *network.Genesis
 	key     ed25519.PrivateKey
 	// credential replaces key in the exchange's commands.
@@ -169,7 +168,6 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			return err
 		}
 		defer s.client.Close()
-		s.options = options
 		if timeout > 0 {
 			var cancel context.CancelFunc
 			s.ctx, cancel = withTimeout(s.ctx, timeout)
