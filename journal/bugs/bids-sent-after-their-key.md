@@ -36,13 +36,21 @@ A model that tested this fix found more:
 - `bid send` checked once, and then retried past the release. Its bid now counts as unsent (`MarkUnsent`) until the closed round shows otherwise.
 - `bid send` called another market's stored bid absent, waited for the trigger of a closed round instead of returning the receipt, and lost `--rosters`.
 
+Two cases stayed open at first, and are fixed now:
+
+- The SDKs took a bid from `bid.Parse` or `parseBid` for one that had been sent, and sent it after its key. It now counts as unsent. Once its round is due, `Submit`
+  asks for the inclusion of its hash, also in a marked round. An absence is `too_late`, and an unreadable round an unknown outcome. Only a bid that the round holds is sent again,
+  because a receipt needs either the bytes or the trader's key. `bid send` had this logic and now uses the SDK's. `bid stream` submits only bids that it has sealed.
+- A browser, or a caller's `fetch`, cannot run a check between the dial and the upload, and a caller's function may not accept a stream. Such a copy now counts as sent
+  only once a gateway has answered. Until then the request is aborted when a round of its bids becomes due, and the inclusion proof gives the outcome.
+
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
-for overdue rounds are refused, because their keys can follow at any moment. In the SDKs, a bid that was parsed from bytes still counts as a resubmission.
-Go callers can use `MarkUnsent`. The inclusion check of `bid send` would close that gap, but was not built there. `TestParsedBidIsNotSentAfterItsKey` is expected to fail.
+for overdue rounds are refused, because their keys can follow at any moment.
+A parsed bid needs a current status, and after its trigger time an inclusion proof. In an unanchored round, a gateway that signs a false root can make the client send it.
 
-A browser, or a `fetch` that the caller supplies, cannot check between the dial and the upload. `late-connection.test.js` expects that failure.
+The abort runs on a timer of 4 ms, so a blocked thread or a hidden tab delays it. The other bids of an aborted request are sent again.
 A node whose wall clock is wrong can misreport the age by up to one period, until its next trigger.
 Bytes that were written to an established connection before the trigger count as sent, although TCP may deliver them later.
 
@@ -51,4 +59,5 @@ Bytes that were written to an established connection before the trigger count as
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
 `TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`, `TestBidIsNotSentOverAConnectionThatOpensAfterItsKey`,
 `TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger`, `TestSavedBidIsNotRetriedAfterItsKey`, `TestSavedBidOfAnotherMarketIsNotCalledAbsent`, `TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger`,
-and their counterparts in the TypeScript SDK's `failures.test.js`.
+`TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
+and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.

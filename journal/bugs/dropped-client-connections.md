@@ -1,4 +1,4 @@
-# The Go SDK kept waiting on silently dropped connections
+# The SDKs kept waiting on silently dropped connections
 
 Found by a model that tested faults from the field, and behind a proxy by one that tested the clients.
 
@@ -18,16 +18,24 @@ Behind nginx, `round stream` stalled for 150 s over HTTP/1.1, which has no ping.
 The first attempt had a fixed 1.5 s. A model that tested it on a shaped link found that the ping queued behind the client's own bids. The connection was closed and
 the request started again, so 1 of 6 large bids was stored in 20 s at 256 kbit/s. With a round trip of 2.6 s none was.
 
+The TypeScript SDK cannot choose or ping the connections of `fetch`. With four dropped idle connections to each gateway, a query, a long poll and a submission all got no answer in 9 s.
+Once every node has been asked, it now repeats a request that has been silent for 0.5 s beside the first one, so that `fetch` takes another connection.
+Each repetition replaces the last, and has 250 ms longer. The same calls take 1.2 to 1.6 s in Node. A submission first waits as long as its bytes would need at 128 kbit/s.
+A dispatcher of the SDK's own could close its connections, but would bypass the one that a program has set globally, and would not help a browser.
+
 ## Cost
 
 An idle connection sends a ping every second. A node that is paused for 2.5 s loses its connections, which makes the bids in them unanswered copies. During an outage, the oldest round asks each gateway again every 2 s.
 On a slow downlink, the oldest round's sealed bids may be fetched twice.
+While all nodes are silent, a TypeScript call holds a second connection to each. Long polls share one such connection per node.
 
 ## Not covered
 
-The TypeScript SDK cannot choose or ping the connections of `fetch`. If all of them die together, it waits for the 10 s of an attempt. A submission that a proxy has lost at every gateway waits as long in Go.
+Over HTTP/2, Chromium sends the repetitions on the dropped connection too, and a page has no means to close it. `browser/connections.test.js` expects that failure.
+In Go, a submission that a proxy has lost at every gateway waits for the 10 s of an attempt.
 A Go client that sends more than 16 kB/s cannot tell a dead connection from a queue, and closes it only after 11 s.
 
 ## Tests
 
-`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`.
+`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`,
+and the TypeScript SDK's `dropped-connections.test.js` and `browser/connections.test.js`.

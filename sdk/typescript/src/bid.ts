@@ -102,11 +102,15 @@ async function computeSignedDigest(chain: Chain, unsigned: Bytes): Promise<Bytes
   return chain.startMarketDigest("tuvalo/bid/v1").addFixed(await computeHash(unsigned)).sum();
 }
 
+export async function isSignedForMarket(chain: Chain, bid: SealedBid): Promise<boolean> {
+  const digest = await computeSignedDigest(chain, new Uint8Array(bid.bytes.subarray(0, -SIGNATURE_SIZE)));
+  return verifySignature(hexToBytes(bid.trader), digest, bid.bytes.slice(-SIGNATURE_SIZE));
+}
+
 /** Opens `bid` as the exchange does, with the verified key of its round. `entry` covers that round. */
 export async function openBid(chain: Chain, entry: ScheduleEntry, bid: SealedBid, roundKey: string): Promise<OpenedBid> {
   const [unsigned, trader] = [new Uint8Array(bid.bytes.subarray(0, -SIGNATURE_SIZE)), hexToBytes(bid.trader)];
-  const isSigned = await verifySignature(trader, await computeSignedDigest(chain, unsigned), bid.bytes.slice(-SIGNATURE_SIZE));
-  if (!isSigned || bid.epoch !== entry.epoch) {
+  if (!(await isSignedForMarket(chain, bid)) || bid.epoch !== entry.epoch) {
     throw new VerificationError(`bid ${bid.id} is not signed by its trader for this market and for epoch ${entry.epoch}`);
   }
   const invalid: OpenedBid = { status: "invalid", payload: "" };

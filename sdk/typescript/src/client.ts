@@ -1,14 +1,14 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
-import { BID_ID_SIZE, createSealFunction, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
+import { BID_ID_SIZE, createSealFunction, isSignedForMarket, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
 import { Scope } from "./deadline.js";
 import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
-import { checkSecrecy, createExposureError, deliveries, isUnsent, TriggerTracker } from "./due-rounds.js";
+import { checkSecrecy, createExposureError, deliveries, ExposureError, isUnsent, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
-import { RefusalError, UnknownRosterError, VerificationError } from "./errors.js";
+import { RefusalError, UnknownOutcomeError, UnknownRosterError, VerificationError } from "./errors.js";
 import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
@@ -39,7 +39,7 @@ export interface ClientOptions {
   market?: string;
   /** The file of `tuvalo committee export`, as text or parsed JSON. It is verified, and needed once no URL of the network file reaches a node. */
   rosters?: string | object;
-  /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. */
+  /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. It must honour the request's `signal`. */
   fetch?: typeof fetch;
 }
 
@@ -132,20 +132,47 @@ export class Client {
 
   /**
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
-   * again at any time, but it is not sent for the first time once its round is due. After any error except
-   * `UnknownOutcomeError`, this call has stored nothing.
+   * again at any time, but it is not sent for the first time once its round is due. A result of `parseBid` is then sent only if
+   * an inclusion proof shows that the round holds it already. After any error except `UnknownOutcomeError`, this call has stored nothing.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
+    const delivery = deliveries.get(bid) ?? { isDue: () => this.#triggers.isDueNow(bid.round), sentCopyCount: 0, unconfirmedCopyCount: 1 };
+    deliveries.set(bid, delivery);
     return this.#run(options, async (scope) => {
-      if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round)) && isUnsent(bid)) {
-        throw createExposureError(bid);
+      try {
+        return await this.#submitUnlessExposed(scope, bid);
+      } catch (error) {
+        if (!(error instanceof ExposureError) || delivery.unconfirmedCopyCount === 0) throw error;
       }
-      checkSecrecy(bid);
-      scope.signal.throwIfAborted();
-      return this.#submitter.submit(scope, bid);
+      await this.#requireInclusion(scope, bid);
+      delivery.sentCopyCount++;
+      return this.#submitUnlessExposed(scope, bid).catch((error: unknown) => {
+        // Any other error would deny that the bid is stored.
+        throw error instanceof UnknownOutcomeError ? error : new UnknownOutcomeError(bid, error);
+      });
     });
+  }
+
+  async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
+    if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round)) && isUnsent(bid)) {
+      throw createExposureError(bid);
+    }
+    checkSecrecy(bid);
+    scope.signal.throwIfAborted();
+    return this.#submitter.submit(scope, bid);
+  }
+
+  /** Throws the outcome of a due round's bid, unless the round holds it. The query has only its hash. */
+  async #requireInclusion(scope: Scope, bid: SealedBid): Promise<void> {
+    // The absence of another market's bid from this market's round says nothing.
+    if (!(await isSignedForMarket(this.#nodes.chain, bid))) throw new RefusalError("bad_signature", "the bid is not signed for this client's market; it was not sent");
+    const options = { signal: scope.signal, timeoutMs: Infinity, acceptIncomplete: true };
+    const { included } = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, options).catch((error: unknown) => {
+      throw error instanceof RefusalError && error.reason === "unscheduled" ? error : new UnknownOutcomeError(bid, error);
+    });
+    if (!included) throw new RefusalError("too_late", `round ${bid.round} has closed without this bid; it was not sent after its trigger time`);
   }
 
   /** Asks for the outcome of a submission, typically after an `UnknownOutcomeError`. */
@@ -286,7 +313,7 @@ export class Client {
     const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
-      deliveries.set(bid, { isDue: () => isDue || this.#triggers.isDueNow(round), sentCopyCount: 0 });
+      deliveries.set(bid, { isDue: () => isDue || this.#triggers.isDueNow(round), sentCopyCount: 0, unconfirmedCopyCount: 0 });
       return bid;
     };
   }

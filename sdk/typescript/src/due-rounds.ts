@@ -20,16 +20,27 @@ const CLOCK_TOLERANCE_MS = 200;
 /** Keeps the drift of an unsynchronized clock far below CLOCK_TOLERANCE_MS. */
 const OBSERVATION_LIFETIME_MS = 600_000;
 
-/** The state of each bid that a client has sealed. `sentCopyCount` counts the copies that a gateway may have acted on. */
-export const deliveries = new WeakMap<SealedBid, { isDue: () => boolean; sentCopyCount: number }>();
+interface Delivery {
+  isDue: () => boolean;
+  /** The copies that have left the client, and that a gateway may have acted on. */
+  sentCopyCount: number;
+  /** The copies that a gateway may have acted on, but that may never have left: an earlier process's, or those of a `fetch` without an upload gate. */
+  unconfirmedCopyCount: number;
+}
 
-/** Reports whether a client has sealed `bid`, and no gateway has a copy of it. */
+/** The state of each bid that a client has sealed or submitted. */
+export const deliveries = new WeakMap<SealedBid, Delivery>();
+
+/** Reports whether `bid` has a delivery state, and no copy of it is known to have left. */
 export function isUnsent(bid: SealedBid): boolean {
   return deliveries.get(bid)?.sentCopyCount === 0;
 }
 
+/** The client's own refusal of a bid whose round is due. */
+export class ExposureError extends RefusalError {}
+
 export function createExposureError(bid: SealedBid): RefusalError {
-  return new RefusalError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+  return new ExposureError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
 }
 
 /** Reports whether sending `bid` would disclose its payload. */
@@ -39,7 +50,7 @@ export function isExposed(bid: SealedBid): boolean {
 
 /**
  * Throws a `RefusalError` if the round of `bid` is due and the bid has not been sent before. `submit` makes this check.
- * Make it too just before passing on `bid.bytes`, because the result of `parseBid` counts as sent before.
+ * Make it too just before passing on `bid.bytes` to a program that may not check. It knows no due round for a result of `parseBid`.
  */
 export function checkSecrecy(bid: SealedBid): void {
   if (isExposed(bid)) throw createExposureError(bid);

@@ -15,6 +15,8 @@ export const defaultFetch: typeof fetch = async (input, init) => {
   return (await (proxiedFetch ??= createProxiedFetch()))(input, init);
 };
 
+export const CAN_GATE_UPLOADS: boolean = true;
+
 /** Returns `init` for a request whose body is sent only if `beforeUpload` does not throw. Node reads a stream only once it has connected. */
 export function gateUpload(init: RequestInit, beforeUpload: () => void): RequestInit {
   const [bytes, headers] = [init.body as Uint8Array, new Headers(init.headers)];

@@ -1,7 +1,7 @@
 // The nodes of the latest roster, and calls that retry, hedge and fail over among them.
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { defaultFetch, gateUpload } from "#fetch";
+import { CAN_GATE_UPLOADS, defaultFetch, gateUpload } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
@@ -23,6 +23,10 @@ export const MAX_OVERDUE_ATTEMPTS = 32;
 /** Above the longest back-off, so a node that goes on refusing renews its refusal in time. */
 export const REFUSAL_LIFETIME_MS = 1000;
 export const ATTEMPT_TIMEOUT_MS = 10_000;
+/** How long a node may be silent, once all have been asked, before its request is repeated beside the first one. */
+const REPEAT_DELAY_MS = 500;
+/** Each repetition replaces the one before it and gets this much more time, because it may need a handshake. */
+const REPEAT_TIMEOUT_STEP_MS = 250;
 const MAX_LONG_POLL_MS = 60_000;
 const ROSTER_REFRESH_INTERVAL_MS = 1000;
 const RECENT_ROSTER_COUNT = 4;
@@ -62,8 +66,11 @@ export interface CallPlan {
   extraHedgeDelayMs?: number;
   /** Makes further nodes join a silent one singly, for a call whose copies add to an overload. */
   hedgesSingly?: boolean;
-  /** Doubles a node's timeout each time that it expires, because a repeated request starts from its first byte. */
-  isUpload?: boolean;
+  /**
+   * Marks an upload, and returns how long one copy of the bytes under way may take. A node's
+   * timeout then doubles each time that it expires, because a repeated request starts from its first byte.
+   */
+  getUploadTimeMs?: () => number;
   excluded?: Endpoint[];
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
@@ -72,6 +79,13 @@ export interface CallPlan {
 interface Refusal {
   error: ConnectError;
   receivedAtMs: number;
+}
+
+interface ActiveAttempt {
+  scope: Scope;
+  startedAtMs: number;
+  repeatCount: number;
+  isRepeating: boolean;
 }
 
 /** Must be idempotent and verify its own answer. */
@@ -100,6 +114,8 @@ function findDecision(received: Refusal[], nodeCount: number, requiredCount = Ma
 export class NodePool {
   readonly #endpoints = new Map<string, Endpoint>();
   readonly #fetch: typeof fetch;
+  /** A browser opens only 6 HTTP/1.1 connections to a node, so the long polls of an outage take turns with their repetitions. */
+  readonly #repeatedPolls = new Set<Endpoint>();
   #failureCount = 0;
   #nextRefreshMs = 0;
   #nextSignerCheckMs = 0;
@@ -132,6 +148,11 @@ export class NodePool {
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;
+  }
+
+  /** Reports whether `createUploadClient` calls `beforeUpload` only once the connection has been established. */
+  hasUploadGate(): boolean {
+    return CAN_GATE_UPLOADS && this.send === defaultFetch;
   }
 
   /** Returns a client for one request, which calls `beforeUpload` as late as possible, and sends no body if that throws. */
@@ -176,9 +197,9 @@ export class NodePool {
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, isUpload, excluded, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, excluded, refusalCount } = plan;
     const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
-    const active = new Map<Endpoint, { scope: Scope; startedAtMs: number }>();
+    const active = new Map<Endpoint, ActiveAttempt>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     const timeoutsMs = new Map<Endpoint, number>();
     let timer: ReturnType<typeof setTimeout> | undefined;
@@ -218,16 +239,33 @@ export class NodePool {
       };
       const startAttempt = (endpoint: Endpoint) => {
         const timeoutMs = timeoutsMs.get(endpoint) ?? ATTEMPT_TIMEOUT_MS;
-        const current = { scope: new Scope(signal).setTimeout(timeoutMs + clampTimeUntil(dueAtMs, MAX_LONG_POLL_MS)), startedAtMs: Date.now() };
+        const current = { scope: new Scope(signal).setTimeout(timeoutMs + clampTimeUntil(dueAtMs, MAX_LONG_POLL_MS)), startedAtMs: Date.now(), repeatCount: 0, isRepeating: false };
         tried.add(endpoint);
         active.set(endpoint, current);
         void attempt(endpoint, current.scope.signal)
           .finally(() => {
             active.delete(endpoint);
-            if (isUpload && current.scope.signal.aborted) timeoutsMs.set(endpoint, 2 * timeoutMs);
+            if (getUploadTimeMs && current.scope.signal.aborted) timeoutsMs.set(endpoint, 2 * timeoutMs);
           })
           .then((result) => handleResult(endpoint, current.startedAtMs, result), (error: unknown) => handleError(endpoint, error))
           .finally(() => current.scope.end());
+      };
+      // `fetch` cannot ping or close a pooled connection that was dropped silently, but a concurrent request gets another one.
+      // The first request stays, so that a slow node still finishes.
+      const repeatIfSilent = (endpoint: Endpoint, first: ActiveAttempt) => {
+        const delayMs = REPEAT_DELAY_MS + extraHedgeDelayMs + active.size * (getUploadTimeMs?.() ?? 0);
+        const isPoll = dueAtMs > 0;
+        if (first.isRepeating || Date.now() < Math.max(first.startedAtMs, dueAtMs) + delayMs || (isPoll && this.#repeatedPolls.has(endpoint))) return;
+        first.isRepeating = true;
+        if (isPoll) this.#repeatedPolls.add(endpoint);
+        const [repetition, startedAtMs] = [new Scope(first.scope.signal).setTimeout(delayMs + REPEAT_TIMEOUT_STEP_MS * first.repeatCount++), Date.now()];
+        void attempt(endpoint, repetition.signal)
+          .then((result) => handleResult(endpoint, startedAtMs, result), (error: unknown) => repetition.signal.aborted || handleError(endpoint, error))
+          .finally(() => {
+            repetition.end();
+            first.isRepeating = false;
+            if (isPoll) this.#repeatedPolls.delete(endpoint);
+          });
       };
       const hedge = () => {
         // One further node per hedge delay would take 4 s to pass the nodes that may be silent.
@@ -245,6 +283,7 @@ export class NodePool {
         }
         tried.clear();
         timer = setTimeout(hedge, getBackoffMs(passCount++));
+        for (const [endpoint, first] of active) repeatIfSilent(endpoint, first);
         if (Date.now() > dueAtMs) this.refreshRoster(signal);
       };
       startAttempts(1);

@@ -1,7 +1,7 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
 import { ConnectError } from "@connectrpc/connect";
 import { Scope } from "./deadline.js";
-import { createExposureError, deliveries, isExposed } from "./due-rounds.js";
+import { createExposureError, deliveries, isExposed, isUnsent } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type SubmitBidsResponse, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Endpoint, NodePool } from "./nodes.js";
@@ -22,6 +22,10 @@ const FAST_UPLOAD_WINDOW = 1 << 20;
 const MAX_UPLOAD_GROWTH = 4;
 const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
+/** How often a request without an upload gate checks whether a round of its bids has become due. */
+const EXPOSURE_CHECK_INTERVAL_MS = 4;
+/** 128 kbit/s. A request is not repeated while its bytes may still be crossing such a link. */
+const SLOW_LINK_BYTES_PER_MS = 16;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
 const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
@@ -46,12 +50,18 @@ function hasStoredNothing(error: Error): boolean {
   return isDeclared || isTooLarge(error) || ("code" in error && error.code === "ECONNREFUSED");
 }
 
-function addCopies(submissions: Submission[], count: number): void {
+function addCopies(submissions: Submission[], count: number, hasLeft: boolean): void {
   for (const submission of submissions) {
     submission.unansweredCount += count;
     const delivery = deliveries.get(submission.bid);
-    if (delivery) delivery.sentCopyCount += count;
+    if (delivery) delivery[hasLeft ? "sentCopyCount" : "unconfirmedCopyCount"] += count;
   }
+}
+
+/** Records that a gateway has answered a request whose copies were unconfirmed. */
+function confirmCopies(submissions: Submission[]): void {
+  addCopies(submissions, -1, false);
+  addCopies(submissions, 1, true);
 }
 
 function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal): Error {
@@ -127,7 +137,8 @@ export class Submitter {
       });
     }
     try {
-      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, isUpload: true, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
+      const getUploadTimeMs = () => this.#activeBytes / SLOW_LINK_BYTES_PER_MS;
+      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, getUploadTimeMs, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
           isAnswered ||= verdicts.length > 0;
@@ -175,25 +186,37 @@ export class Submitter {
     return verdicts;
   }
 
-  /** Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established. */
+  /**
+   * Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established.
+   * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted when a bid becomes exposed.
+   */
   async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {
     const upload = { isStarted: false, isWithheld: false, isFinished: false };
+    const [request, isGated] = [new Scope(signal), this.nodes.hasUploadGate()];
+    const abortIfExposed = () => {
+      upload.isWithheld ||= sent.some(({ bid }) => isExposed(bid));
+      if (upload.isWithheld) request.end();
+    };
+    const exposureTimer = isGated || !sent.some(({ bid }) => isUnsent(bid)) ? undefined : setInterval(abortIfExposed, EXPOSURE_CHECK_INTERVAL_MS);
     const bids = this.nodes.createUploadClient(gateway, () => {
       upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || isExposed(submission.bid));
       if (upload.isWithheld) throw new Error("the request's body was withheld");
       upload.isStarted = true;
-      addCopies(sent, 1);
+      addCopies(sent, 1, isGated);
     });
     try {
-      const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal });
+      const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal: request.signal });
       if (!upload.isStarted) throw new VerificationError("verdicts for bids that were not sent");
+      if (!isGated) confirmCopies(sent);
       return response;
     } catch (error) {
       if (upload.isWithheld) return undefined;
-      if (upload.isStarted && hasCause(error, hasStoredNothing)) addCopies(sent, -1);
+      if (upload.isStarted && hasCause(error, hasStoredNothing)) addCopies(sent, -1, isGated);
       throw error;
     } finally {
       upload.isFinished = true;
+      clearInterval(exposureTimer);
+      request.end();
     }
   }
 

@@ -6,6 +6,7 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError, createConnectRouter } from "@connectrpc/connect";
 import { createFetchHandler } from "@connectrpc/connect/protocol";
 import { Chain } from "../dist/chain.js";
+import { deliveries } from "../dist/due-rounds.js";
 import { BidService, Limit, RefusalReason } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { ReleaseSchema, RosterChangeSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
 import { GetAssignmentResponseSchema, GetStatusResponseSchema, NodeService, RoundService, ScheduleService } from "../dist/generated/tuvalo/v1/node_pb.js";
@@ -15,7 +16,14 @@ import { computeRosterHash } from "../dist/roster.js";
 import { convertMessage, decodeHex, readVectors } from "./support/vectors.js";
 
 const [bids, network, genesis] = ["bid", "network", "genesis"].map(readVectors);
-const bid = await parseBid(decodeHex(bids.valid[0].sealed));
+
+/** Makes `sealed` a bid that a gateway has received before, which is sent without a check of its round. */
+function markSent(sealed) {
+  deliveries.set(sealed, { isDue: () => false, sentCopyCount: 1, unconfirmedCopyCount: 0 });
+  return sealed;
+}
+
+const bid = markSent(await parseBid(decodeHex(bids.valid[0].sealed)));
 const releases = network.rounds.map(({ proof }) => convertMessage(ReleaseSchema, proof.release));
 const refuseBids = (reason) => (request) => ({ verdicts: request.bids.map(() => ({ outcome: { case: "refusal", value: { reason } } })) });
 const encodeResponse = (schema, fields) => new Response(toBinary(schema, create(schema, fields)), { headers: { "Content-Type": "application/proto" } });
@@ -182,7 +190,7 @@ test("concurrent bids share requests, and each gets its own verdict", async () =
   };
   const client = createClient({ submitBids: [refuseByLength] });
   const lengths = [...Array(1500).keys()];
-  const messages = await Promise.all(lengths.map((length) => client.submit({ ...bid, bytes: new Uint8Array(length) }, { timeoutMs: 60_000 }).catch((error) => error.message)));
+  const messages = await Promise.all(lengths.map((length) => client.submit(markSent({ ...bid, bytes: new Uint8Array(length) }), { timeoutMs: 60_000 }).catch((error) => error.message)));
   assert.deepEqual(messages, lengths.map((length) => `too_late: ${length}`));
   assert.equal(Math.max(...batchSizes), 1024);
 });
@@ -326,7 +334,7 @@ test("the latest release is not that of one stale node", async (context) => {
 });
 
 test("a refusal counts once, although its response is verified again after a roster change", async () => {
-  const otherBid = await parseBid(decodeHex(bids.valid[1].sealed));
+  const otherBid = markSent(await parseBid(decodeHex(bids.valid[1].sealed)));
   const [trader, bidId, bidHash] = [otherBid.trader, otherBid.id, otherBid.hash].map((text) => decodeHex(text));
   const receipt = { round: BigInt(otherBid.round), epoch: BigInt(otherBid.epoch), trader, bidId, bidHash, rosterVersion: 1n };
   const refusal = { reason: RefusalReason.RATE_LIMITED, limit: Limit.GATEWAY_LOAD };

@@ -4,6 +4,8 @@ import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Agent, buildConnector, fetch as undiciFetch } from "undici";
 import { Scope } from "../dist/deadline.js";
 import { deliveries } from "../dist/due-rounds.js";
 import { NodePool } from "../dist/nodes.js";
@@ -27,7 +29,7 @@ async function submitDuringDial(context, send) {
     server.close().closeAllConnections();
   });
   const bid = { round: 7, bytes: new Uint8Array(200) };
-  deliveries.set(bid, { isDue: () => isDue, sentCopyCount: 0 });
+  deliveries.set(bid, { isDue: () => isDue, sentCopyCount: 0, unconfirmedCopyCount: 0 });
   result.error = await scope.run(() => new Submitter(new NodePool(chain, send)).submit(scope, bid)).catch((error) => error);
   return result;
 }
@@ -38,7 +40,19 @@ test("a bid is not sent over a connection that opens after its round is due", as
   assert.equal(error.reason, "too_late");
 });
 
-test("known bug: a browser's or a caller's fetch sends a bid over a connection that opens after its round is due", async (context) => {
-  const { receivedSize } = await submitDuringDial(context, (input, init) => fetch(input, init));
-  assert.throws(() => assert.equal(receivedSize, 0), assert.AssertionError, "the bug is fixed; remove this expectation");
+test("a caller's fetch is aborted if the round becomes due while it connects", async (context) => {
+  // The connection opens a second after the round is due, or as soon as the request has been aborted.
+  let requestSignal;
+  const connectAtOnce = buildConnector({});
+  const connect = (options, callback) => {
+    void sleep(1000, undefined, { signal: requestSignal }).catch(() => {}).then(() => connectAtOnce(options, callback));
+  };
+  const dispatcher = new Agent({ connect });
+  context.after(() => dispatcher.destroy());
+  const { error, receivedSize } = await submitDuringDial(context, (input, init) => {
+    requestSignal ??= init.signal;
+    return undiciFetch(input, { ...init, dispatcher });
+  });
+  assert.equal(receivedSize, 0);
+  assert.equal(error.reason, "too_late");
 });

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { getBackoffMs } from "../dist/deadline.js";
+import { deliveries } from "../dist/due-rounds.js";
 import { Limit, RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { Client, parseBid, RefusalError, UnknownOutcomeError } from "../dist/index.js";
 import { ATTEMPT_TIMEOUT_MS, HEDGE_DELAY_MS, MAX_ACTIVE_ATTEMPTS, MAX_OVERDUE_ATTEMPTS, REFUSAL_LIFETIME_MS } from "../dist/nodes.js";
@@ -10,6 +11,8 @@ import { decodeHex, readVectors } from "./support/vectors.js";
 
 const table = readVectors("retry_rules");
 const bid = await parseBid(decodeHex(readVectors("bid").valid[0].sealed));
+// A bid that a gateway has received before is sent without a check of its round.
+deliveries.set(bid, { isDue: () => false, sentCopyCount: 1, unconfirmedCopyCount: 0 });
 
 function createResponse(answer, signal) {
   const [kind, value] = answer.split(" ");
