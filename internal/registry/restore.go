@@ -35,6 +35,31 @@ func (s *server) runConfirmation(ctx context.Context) error {
 	return nil
 }
 
+// waitForAllExtensions returns once every node has supplied its copy, or the log has every extension that was due at the call.
+func (s *server) waitForAllExtensions(ctx context.Context) {
+	startedAt, ok := s.clock.getAgreedTime()
+	for !ok && wakeup.Sleep(ctx, planInterval) {
+		startedAt, ok = s.clock.getAgreedTime()
+	}
+	// A log that has lost its first assignment has no extension due.
+	for s.needsRestore() || readState(s.machine, func(state *schedule.State) bool { return state.IsExtensionDue(startedAt) }) {
+		if silentNames, err := s.surveyCopies(ctx); err == nil && len(silentNames) == 0 || !wakeup.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// reachesThreshold reports whether a threshold of the newest committee is connected.
+func (s *server) reachesThreshold() bool {
+	committee, connectedCount := s.follower.GetNewestCommittee(), 0
+	for _, member := range committee.Keypers {
+		if s.isKeyperConnected(member.Identity) {
+			connectedCount++
+		}
+	}
+	return connectedCount >= committee.Threshold
+}
+
 // waitForConfirmation lets a call outlast the survey of a node that has just started.
 func (s *server) waitForConfirmation(ctx context.Context) error {
 	wakeup.Wait(ctx, s.confirmed, registrysync.SurveyTimeout)

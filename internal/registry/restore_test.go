@@ -10,10 +10,11 @@ import (
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -170,9 +171,16 @@ func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testin
 	restoreBackup := c.backUpNodes(registry)
 	startNodes(registry)
 	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
-	stopNodes(c.keypers...)
-	entryCount := c.gateways[0].follower.GetEntryCount() + 10
-	c.WaitUntil("extensions of the schedule", func() bool { return gateway.follower.GetEntryCount() >= entryCount })
+	waitForExtensions := func(n *testNode) {
+		entryCount := n.follower.GetEntryCount() + 10
+		c.WaitUntil("extensions of the schedule", func() bool { return n.getStoredEntryCount() >= entryCount })
+	}
+	// The last DKG ends while two keypers still store its assignment.
+	stopNodes(c.keypers[2:]...)
+	waitForExtensions(c.keypers[0])
+	waitForExtensions(c.keypers[1])
+	stopNodes(c.keypers[:2]...)
+	waitForExtensions(gateway)
 	published := gateway.getLastEntry().Assignment.Assignment
 	stopNodes(gateway)
 	restoreBackup()
@@ -182,7 +190,19 @@ func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testin
 		actual, _ = c.keypers[0].follower.GetEntry(published.FirstRound)
 		return actual != nil
 	})
-	knownbug.ExpectFailure(t, "the registry replaces assignments that only stopped gateways hold", func(t require.TestingT) {
-		require.Equal(t, published, actual.Assignment.Assignment)
-	})
+	require.Equal(t, published, actual.Assignment.Assignment)
+
+	// The stopped gateway holds up no key change, and follows the schedule once it returns.
+	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > published.Epoch })
+	startNodes(gateway)
+	c.waitForEpochAfter(published.Epoch)
+	c.checkTriggersAndProbes(gateway)
+}
+
+func (n *testNode) getStoredEntryCount() uint64 {
+	var file peerpb.ScheduleFile
+	if data, err := n.runtime.Data.ReadFile("schedule/state"); err == nil {
+		require.NoError(n.fixture.t, proto.Unmarshal(data, &file))
+	}
+	return file.GetStoredCount()
 }

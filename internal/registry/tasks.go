@@ -3,6 +3,8 @@ package registry
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,6 +33,13 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 	planner := schedule.Planner{}
 	roleChanges := s.group.Subscribe()
 	<-s.confirmed
+	var hasAllExtensions atomic.Bool
+	var survey sync.WaitGroup
+	defer survey.Wait()
+	survey.Go(func() {
+		s.waitForAllExtensions(ctx)
+		hasAllExtensions.Store(true)
+	})
 	for wait := planInterval; wakeup.Wait(ctx, s.machine.wakePlanner, wait); {
 		for !s.group.IsLeader() {
 			planner = schedule.Planner{}
@@ -38,6 +47,8 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 				return nil
 			}
 		}
+		// This is read first, so that the restore covers what the survey behind it has found.
+		requiresFixedSteps := !hasAllExtensions.Load() || !s.reachesThreshold()
 		if err := s.restoreSchedule(ctx); err != nil {
 			s.runtime.Log.Warn("the schedule is not restored yet", "error", err)
 			wakeup.Sleep(ctx, idleInterval)
@@ -51,7 +62,7 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 		idle := readState(s.machine, func(state *schedule.State) time.Duration { return planner.GetIdleDuration(state, now) })
 		wait = min(max(idle, planInterval), idleInterval)
 		observation := schedule.Observation{
-			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected,
+			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected, RequiresFixedSteps: requiresFixedSteps,
 		}
 		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
 			if err := s.propose(ctx, command); err != nil {

@@ -27,21 +27,32 @@ roster, and one lying keyper could show it to everybody.
 
 The registry's rebuild drops the entries that the survivor does not know to be committed. Published ones are imported again.
 
+## Extensions that only gateways held
+
+The first fix left this open. Assignments that are signed during an outage of the keypers exist only at gateways. A registry that was then restored, and started while
+all those gateways were down, signed others. Waiting for every market would let one dead market stop all releases after a power loss, which looks the same to the registry.
+
+Those assignments are extensions. An extension used to end at a round that depended on the clock; it now adds a fixed step to its predecessor. A leader first signs every extension that
+was due when it began, and only then a new epoch. Time only advances, so those include all that a lost log can have held, and they are equal in every field.
+
+Always using fixed steps was rejected without being built: a devnet with short epochs would need one commit per step of a night's outage. One long extension is still
+allowed once every node has answered, while a threshold of keypers is connected to store it. It covers the same rounds with the same epoch as the steps would.
+
 ## What remains
 
-Assignments that were signed during an outage of the keypers exist only at gateways. If the whole registry is then restored from backups and starts while
-all those gateways are down, it signs others. The gateways notice, and stop until their copy is deleted. A bid whose round then has another epoch does not open.
-By the planner's rules that is rare: the lost assignments extend the newest epoch, and the restarted registry begins by extending it at least as far.
-Waiting for every market would let one dead market stop all releases after a power loss, which looks the same to the registry.
-`TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds` is an expected failure.
+A roster, a new epoch's first assignment and a long extension cannot be derived again. The last two are signed just after a threshold of keypers has been seen, so
+the keypers must fail within the moment before they store it. A roster can be changed during their outage. Then the restored registry's extensions name an older roster,
+but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
 
 ## Cost
 
 After a majority of the registry has restarted at once, the schedule and the rosters wait for a threshold of keypers. With a node down, a start waits 1 s for it.
+While any node is silent after a start, the schedule catches up by one assignment per tenth of an epoch.
 Nodes of the previous version send no hashes and confirm no peer.
 
 ## Tests
 
 `TestRegistryThatStartsAloneFromABackupSignsNothing`, `TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer` and
-`TestRebuildFromCommitDropsAnUncommittedEntry` failed before. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
+`TestRebuildFromCommitDropsAnUncommittedEntry` failed before, and so did `TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds`.
+`TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.

@@ -45,6 +45,9 @@ type Observation struct {
 	// Uptime is the leader's monotonic time, by which phases time out.
 	Uptime      time.Duration
 	IsConnected func(keyper network.Identity) bool
+	// RequiresFixedSteps forbids the one long extension that ends an outage. It is set while a silent
+	// node may hold extensions that the log has lost, or while too few keypers would store a new one.
+	RequiresFixedSteps bool
 }
 
 // Planner decides what the leader proposes. It holds only what it has seen of
@@ -53,6 +56,9 @@ type Observation struct {
 type Planner struct {
 	// EpochsAhead is the number of epoch durations that the schedule keeps ahead of the due round.
 	EpochsAhead uint64
+
+	// firstPlanAt is the lowest agreed time of any Plan.
+	firstPlanAt time.Time
 
 	epoch     network.Epoch
 	phase     dkg.Phase
@@ -69,7 +75,10 @@ type Planner struct {
 
 // Plan returns the commands to propose now.
 func (p *Planner) Plan(s *State, observation Observation) (commands []*peerpb.RegistryCommand) {
-	if assign := planAssignment(s, observation.Now); assign != nil {
+	if p.firstPlanAt.IsZero() || observation.Now.Before(p.firstPlanAt) {
+		p.firstPlanAt = observation.Now
+	}
+	if assign := p.planAssignment(s, observation); assign != nil {
 		commands = append(commands, &peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_Assign{Assign: assign}})
 	}
 	board, phase := s.getUnscheduled(), dkg.PhaseAborted
@@ -110,10 +119,20 @@ func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
 	return -1
 }
 
-// planAssignment schedules an activated epoch, or else extends the newest one
-// just before the horizon would fall below one epoch duration.
-func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
-	genesis := s.chain.Genesis
+// IsExtensionDue reports whether the horizon at now is about to fall below one epoch duration.
+func (s *State) IsExtensionDue(now time.Time) bool {
+	_, scheduled := s.GetScheduleEnd()
+	return scheduled != 0 && scheduled != s.chain.Genesis.GetMaxRound() &&
+		getSlack(s, now, 1) <= min(getEpochDuration(s.chain.Genesis)/4, extensionLeadTime)
+}
+
+// planAssignment schedules an activated epoch, or else extends the newest one when that is due.
+//
+// In an outage of the keypers, only gateways may hold the extensions, and a registry that then loses its log cannot
+// wait for every market. So an extension depends only on its predecessor, and those that were due before this leader
+// began precede any new epoch. The registry thus signs the lost extensions again, whether or not it knows of them.
+func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.RegistryAssign {
+	genesis, now := s.chain.Genesis, observation.Now
 	epoch, scheduled := s.GetScheduleEnd()
 	due, length := genesis.GetDueRound(now), network.Round(genesis.EpochRounds)
 	first, board := scheduled+1, s.getUnscheduled()
@@ -121,13 +140,16 @@ func planAssignment(s *State, now time.Time) *peerpb.RegistryAssign {
 	switch {
 	case s.header.GetPending() != nil || scheduled == genesis.GetMaxRound():
 		return nil
-	case board != nil && board.GetPhase() == dkg.PhaseActive:
+	case board != nil && board.GetPhase() == dkg.PhaseActive && !s.IsExtensionDue(p.firstPlanAt):
 		if scheduled == 0 {
 			first = genesis.GetDueRound(now.Add(firstRoundDelay)) + 1
 		}
 		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
-	case scheduled != 0 && getSlack(s, now, 1) <= min(getEpochDuration(genesis)/4, extensionLeadTime):
-		last = max(scheduled, due+length) + max(length/10, 1)
+	case s.IsExtensionDue(now):
+		step := max(length/10, 1)
+		if last = scheduled + step; scheduled < due+length/2 && !observation.RequiresFixedSteps {
+			last = due + length + step
+		}
 	default:
 		return nil
 	}

@@ -26,9 +26,11 @@ type driver struct {
 	connectedCount, answeringCount int
 	// hasOldRegistry starts boards of dkg.VersionRepair, as the first version did.
 	hasOldRegistry bool
-	board          *dkg.Board
-	participants   []*dkg.Participant
-	startTimes     []time.Duration
+	// requiresFixedSteps is that of each Observation.
+	requiresFixedSteps bool
+	board              *dkg.Board
+	participants       []*dkg.Participant
+	startTimes         []time.Duration
 }
 
 func newDriver(t *testing.T, epochRounds, epochsAhead uint64) *driver {
@@ -74,7 +76,7 @@ func (d *driver) run(duration time.Duration, check func()) {
 			check()
 		}
 		observation := schedule.Observation{
-			Now: d.getNow(), Uptime: d.uptime,
+			Now: d.getNow(), Uptime: d.uptime, RequiresFixedSteps: d.requiresFixedSteps,
 			IsConnected: func(keyper network.Identity) bool { return findIndex(keyper) < d.connectedCount },
 		}
 		for _, request := range d.planner.Plan(d.state, observation) {
@@ -166,6 +168,25 @@ func TestNoDKGStartsBelowTheThresholdAndNoRoundIsSkipped(t *testing.T) {
 		if entries[index].Assignment.FirstRound != entries[index-1].Assignment.LastRound+1 {
 			t.Fatalf("assignment %d does not follow its predecessor", index)
 		}
+	}
+}
+
+// A DKG takes fewer steps than the lost extensions, so its epoch is ready before they are all signed again.
+func TestPlannerSignsLostExtensionsAgainBeforeANewEpoch(t *testing.T) {
+	lost, restored := newDriver(t, 20, 1), newDriver(t, 20, 1)
+	for _, d := range []*driver{lost, restored} {
+		d.run(4*time.Second, nil)
+		d.requiresFixedSteps = true
+	}
+	lost.connectedCount, lost.answeringCount = 0, 0
+	lost.run(5*time.Minute, nil)
+	restored.planner, restored.uptime = schedule.Planner{EpochsAhead: 1}, lost.uptime
+	restored.run(10*time.Second, nil)
+
+	expected, actual := lost.listEntries(), restored.listEntries()
+	require.Greater(t, actual[len(actual)-1].Assignment.Epoch, expected[len(expected)-1].Assignment.Epoch)
+	for index, entry := range expected {
+		require.Equal(t, entry.Assignment.Assignment, actual[index].Assignment.Assignment)
 	}
 }
 
