@@ -1,17 +1,19 @@
-# One damaged registry disk let a recovery enrol a revoked trader again
+# Lost registry disks let a recovery enrol a revoked trader again
 
-**Found by** a model that checked a record of clients' requests. Three of five registry nodes stored a revocation. One of them got a flipped bit or an old disk,
-the other two were down, and a recovery from a gateway that lacked the revocation exited with 0.
+**Found by** two models that checked records of clients' requests. Three of five registry nodes stored a revocation. One of them got a flipped bit or an old disk,
+the other two were down, and a recovery from a gateway that lacked the revocation exited with 0. After a first fix, it did the same with two wiped or restored holders and the third down.
 
-**Cause.** Two majorities share only one node, and that one may have forgotten.
+**Cause.** Two majorities share only one node, and that one may have forgotten. The first fix read one node more than a majority, which only moved the limit.
+Two wiped nodes also counted each other's pulls as having caught up.
 
-**Fix.** A recovery reads the revocations of one node more than a majority, and copies them to a majority before its claim. With fewer it needs
-`--ignore-unreachable`. Not counting a node with a damaged file would have been cheaper, but a restored disk does not look damaged.
+**Fix.** A restored disk does not look damaged, but a restore needs a restart. So a recovery counts a registry node as intact only if it has run since a leader's
+full report, which repeats all revocations, and has found no damage in that file since. It needs a majority of intact nodes, or all nodes, or `--ignore-unreachable`.
+A wiped node catches up from all of its peers, or from enough that have their records.
 
-**Cost.** With two of five registry nodes down, a rolled-back market waits for an operator or a fourth node.
+**Cost.** If a registry node is down and no majority has run since the gateways were lost, a rolled-back market waits for that node or an operator.
+With two down and three that kept running it no longer waits.
 
-**What remains.** If two of the three holders lose their disks and the third is down, four nodes answer and none has the revocation. By reading, the two
-empty nodes count each other's pulls as having caught up. Counting only peers that have themselves merged would cover wipes, with an exception for the
-founding, but not restored disks. That was not tried.
+**Limit.** A revocation is lost if every gateway and every registry node that held it loses it.
 
-**Tests.** `recoverytest.TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations`, and the expected failure `TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes`.
+**Tests.** `recoverytest.TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations` and `TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes`, and for the cost
+`TestRecoveryNeedsNoFlagWhileARegistryMajorityHasKeptRunning`. The last two failed before the fix. The first used to accept a recovery with four answers, and now expects its refusal.

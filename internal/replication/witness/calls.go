@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"iter"
@@ -17,11 +18,24 @@ import (
 
 const (
 	callTimeout = 5 * time.Second
+	// minBytesPerSecond is the slowest transfer of revocations that does not time out.
+	minBytesPerSecond = 20_000
 	// fullDiskDelay is how long a node with a full disk waits before it confirms a record from memory.
 	fullDiskDelay = 100 * time.Millisecond
 )
 
 type response = peerpb.GenerationResponse
+
+// registryAnswer has a nil response if the node does not know the call.
+type registryAnswer struct {
+	*response
+	registry network.Identity
+}
+
+// getCallTimeout returns the timeout of a call that transfers byteCount bytes.
+func getCallTimeout(byteCount int) time.Duration {
+	return callTimeout + time.Duration(byteCount/minBytesPerSecond)*time.Second
+}
 
 // caller is a gateway with the ID of its market, in hexadecimal.
 type caller struct {
@@ -58,6 +72,9 @@ func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.G
 	}
 	generation := replication.Generation{Number: request.GetReplicaNumber(), GroupID: request.GetReplicaGroupId()}
 	rounds := decodeRounds(request.GetReservedRounds())
+	if request.GetHasAllReservations() {
+		s.revocations.damagedMarkets.Delete(from.market) // The leader has just copied all revocations to a majority.
+	}
 	s.mutex.Lock()
 	// Concurrent calls can overtake each other, and a gateway's generation falls only with a restart.
 	if generation.Compare(s.announced[from.identity]) > 0 {
@@ -97,15 +114,20 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 	merged := s.mergeRecord(from.market, claimed)
 	changeCount, reserved := s.changeCount, s.reservations[from.market]
 	s.mutex.Unlock()
-	revocations, err := s.revocations.addRevocations(from.market, nil)
+	revocations, encoded, err := s.revocations.addRevocations(from.market, nil)
+	if claimed.GetOmitsRevocations() {
+		revocations = nil
+	}
+	hash := sha256.Sum256(encoded)
+	_, isDamaged := s.revocations.damagedMarkets.Load(from.market)
 	return &response{
-		Record: merged, Revocations: revocations,
+		Record: merged, Revocations: revocations, RevocationsHash: hash[:], HasLostRevocations: isDamaged,
 		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.isComplete,
 	}, errors.Join(err, s.waitForSync(ctx, changeCount))
 }
 
 func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
-	_, err := s.revocations.addRevocations(from.market, request.GetRevocations())
+	_, _, err := s.revocations.addRevocations(from.market, request.GetRevocations())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return &response{Record: s.table.GetRecords()[from.market]}, err
@@ -115,9 +137,9 @@ func (s *Server) serveRevocations(_ context.Context, from caller, request *peerp
 // toward a majority. With countsPreviousVersion, a node that does not know kind yields a nil response.
 func (c *Client) callRegistry(
 	ctx context.Context, roster *network.Roster, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
-) iter.Seq[*response] {
-	return func(yield func(*response) bool) {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+) iter.Seq[registryAnswer] {
+	return func(yield func(registryAnswer) bool) {
+		ctx, cancel := context.WithTimeout(ctx, getCallTimeout(proto.Size(request)))
 		defer cancel()
 		registries := listIdentities(roster.Registries)
 		for result := range transport.CallAll(ctx, registries, transport.NewCall[response](c.runtime.Mesh, kind, request)) {
@@ -125,7 +147,7 @@ func (c *Client) callRegistry(
 			// A majority of roster need not intersect one of a later version.
 			counts := result.Err == nil && result.Value.GetRosterVersion() <= roster.Version ||
 				countsPreviousVersion && errors.Is(result.Err, transport.ErrUnsupportedKind)
-			if counts && !yield(result.Value) {
+			if counts && !yield(registryAnswer{result.Value, result.Peer}) {
 				return
 			}
 		}
@@ -135,7 +157,7 @@ func (c *Client) callRegistry(
 // callMajority returns the first responses of a registry majority.
 func (c *Client) callMajority(
 	ctx context.Context, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
-) (responses []*response, err error) {
+) (responses []registryAnswer, err error) {
 	roster := c.follower.GetChain().GetLatestRoster()
 	for next := range c.callRegistry(ctx, roster, kind, request, countsPreviousVersion) {
 		if responses = append(responses, next); len(responses) == roster.GetRegistryMajority() {

@@ -17,7 +17,7 @@ import (
 
 // A registry node counts toward the majority of a starting gateway, or of a claim, only once it has caught up:
 //
-//   - If it has no records, because it is new or wiped, it has merged those of enough peers. It can tell that from
+//   - If it has no records, because it is new or wiped, it has merged those of enough peers that had theirs. It can tell that from
 //     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
 //   - It has the copy that it left with the keypers (keyper_copy.go), because its disk may be restored from a backup.
 
@@ -53,36 +53,33 @@ func (s *Server) servePull(_ context.Context, _ network.Identity, market []byte)
 		data, _, err := s.encodeTable()
 		return data, err
 	}
-	revocations, err := s.revocations.addRevocations(hex.EncodeToString(market), nil)
-	if err != nil {
-		return nil, err
-	}
-	return proto.Marshal(&peerpb.Revocations{Revocations: revocations})
+	_, encoded, err := s.revocations.addRevocations(hex.EncodeToString(market), nil)
+	return encoded, err
 }
 
-// pullFrom merges all that peer has.
-func (s *Server) pullFrom(ctx context.Context, peer network.Identity) error {
-	ctx, cancel := context.WithTimeout(ctx, pullInterval)
+// pullFrom merges all that peer has. isComplete is false for a peer that is itself new or wiped, and has not caught up.
+func (s *Server) pullFrom(ctx context.Context, peer network.Identity) (isComplete bool, err error) {
+	tableContext, cancel := context.WithTimeout(ctx, pullInterval)
 	defer cancel()
-	data, err := s.runtime.Mesh.Call(ctx, peer, transport.KindPullGenerations, nil)
+	data, err := s.runtime.Mesh.Call(tableContext, peer, transport.KindPullGenerations, nil)
 	if errors.Is(err, transport.ErrUnsupportedKind) {
-		return nil // The previous version keeps no records.
+		return true, nil // The previous version keeps no records.
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	table, err := s.mergeTable(data)
 	if err != nil {
-		return err
+		return false, err
 	}
 	for market := range table.GetRecords() {
 		if err := s.pullRevocations(ctx, peer, market); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if table.GetHasMergedKeyperCopy() {
 		s.vouchingPeers.Store(peer, true)
 	}
-	return nil
+	return table.GetHasMergedPeers(), nil
 }
 
 func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, market string) error {
@@ -90,12 +87,14 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, getCallTimeout(maxRevocationsSize))
+	defer cancel()
 	var pulled peerpb.Revocations
 	data, err := s.runtime.Mesh.Call(ctx, peer, transport.KindPullGenerations, id)
 	if err := errors.Join(err, proto.Unmarshal(data, &pulled)); err != nil {
 		return err
 	}
-	_, err = s.revocations.addRevocations(market, pulled.GetRevocations())
+	_, _, err = s.revocations.addRevocations(market, pulled.GetRevocations())
 	return err
 }
 
@@ -113,21 +112,24 @@ func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) erro
 
 func (s *Server) pullFromAll(ctx context.Context) {
 	roster, isReplicaCaughtUp := s.follower.GetChain().GetLatestRoster(), s.group.GetStatus().CaughtUp
-	pull := func(ctx context.Context, peer network.Identity) (_ struct{}, err error) {
-		if peer != s.runtime.Self {
-			err = s.pullFrom(ctx, peer)
+	pull := func(ctx context.Context, peer network.Identity) (isComplete bool, err error) {
+		if peer == s.runtime.Self {
+			return false, nil
 		}
-		return struct{}{}, err
+		return s.pullFrom(ctx, peer)
 	}
-	// The nodes that are not pulled must be too few to have formed a majority with this node's lost disk.
-	remainingCount, hasPulledAllConnected := len(roster.Registries), true
+	// The nodes that are not pulled must be too few to have formed a majority with the lost disks, of which this node's is one.
+	remainingCount, completeCount, hasPulledAllConnected := len(roster.Registries), 0, true
 	for result := range transport.CallAll(ctx, listIdentities(roster.Registries), pull) {
 		if result.Err == nil {
 			remainingCount--
 		} else if !errors.Is(result.Err, transport.ErrNotConnected) {
 			hasPulledAllConnected = false
 		}
-		if remainingCount == 0 || remainingCount+1 < roster.GetRegistryMajority() {
+		if result.Value {
+			completeCount++
+		}
+		if remainingCount == 0 || len(roster.Registries)-completeCount < roster.GetRegistryMajority() {
 			s.recordMergedPeers()
 		}
 	}

@@ -36,10 +36,17 @@ func (c Claim) newRecord() *record {
 	return claimed
 }
 
+// newClaimRequest returns a claim of what this gateway knows and of claimed, which may be nil, that has a small response.
+func (c *Client) newClaimRequest(claimed *record) *record {
+	request := mergeRecords(c.getRecord(), claimed)
+	request.OmitsRevocations = true
+	return request
+}
+
 // PrepareClaim returns a claim above every generation that a registry majority knows, and changes nothing.
 // firstOpen is the first round whose close the replica does not know to be committed.
 func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Claim, error) {
-	if _, err := c.callMajority(ctx, transport.KindGenerationClaim, c.getRecord(), false); err != nil {
+	if _, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(nil), false); err != nil {
 		return Claim{}, err
 	}
 	applied, err := c.group.GetCheckpoint(ctx)
@@ -63,19 +70,21 @@ type Grant struct {
 func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	grant := Grant{Claim: claim, UncertainRounds: roundset.New(claim.firstUncertainRound, roundset.MaxRound)}
 	responses, err := c.sendClaim(ctx, claim)
+	gathered := c.gathered
+	if c.gathered = (gatheredRevocations{}); err == nil {
+		err = c.fetchRevocations(ctx, responses, &gathered)
+	}
 	if err != nil {
 		return grant, err
 	}
-	for _, response := range responses {
-		grant.revocations = mergeRevocations(grant.revocations, response.GetRevocations())
-	}
+	grant.revocations = gathered.revocations
 	roster := c.follower.GetChain().GetLatestRoster()
 	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
 	if !isKnown {
 		// The fastest majority includes a restarted node, but another majority may not.
 		ctx, cancel := context.WithTimeout(ctx, reservationsTimeout)
 		defer cancel()
-		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.getRecord(), false)
+		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil), false)
 		reserved, isKnown = uniteReservations(all, roster.GetRegistryMajority())
 	}
 	if isKnown {
@@ -85,7 +94,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 }
 
 // uniteReservations returns the reserved rounds of the first majorityCount responses that have all reservations.
-func uniteReservations(responses iter.Seq[*response], majorityCount int) (reserved roundset.Set, isKnown bool) {
+func uniteReservations(responses iter.Seq[registryAnswer], majorityCount int) (reserved roundset.Set, isKnown bool) {
 	completeCount := 0
 	for response := range responses {
 		if !response.GetHasAllReservations() {
@@ -105,8 +114,8 @@ func (c *Client) ConfirmClaim(ctx context.Context, claim Claim) error {
 	return err
 }
 
-func (c *Client) sendClaim(ctx context.Context, claim Claim) ([]*response, error) {
-	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, mergeRecords(c.getRecord(), claim.newRecord()), false)
+func (c *Client) sendClaim(ctx context.Context, claim Claim) ([]registryAnswer, error) {
+	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(claim.newRecord()), false)
 	if err == nil && c.isSuperseded(claim.Generation) {
 		return nil, ErrSuperseded
 	}

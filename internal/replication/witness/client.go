@@ -51,6 +51,8 @@ type Client struct {
 	confirmationDue  chan struct{}
 	hasHeardMajority atomic.Bool
 	witnessedRound   prometheus.Gauge
+	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
+	gathered gatheredRevocations
 
 	mutex sync.Mutex
 	known *record
@@ -188,7 +190,7 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 	roster := c.follower.GetChain().GetLatestRoster()
 	answerCount, caughtUpCount, majority := 0, 0, roster.GetRegistryMajority()
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
-		if answer != nil && !answer.GetHasAllReservations() {
+		if answer.response != nil && !answer.GetHasAllReservations() {
 			wakeup.Signal(c.fullReportDue)
 		}
 		if answerCount++; answerCount == majority && !c.isSuperseded(generation) {

@@ -24,8 +24,11 @@ import (
 // a recovery repeats those that its survivor lacks. A trader can be enrolled again, so a copy says in which
 // generation and at which revision of the traders it was made.
 
-// maxRevocationCount bounds one market's copies, so that they fit into one message. The oldest give way.
-const maxRevocationCount = 100_000
+const (
+	// maxRevocationCount bounds one market's copies, so that they fit into one message. The oldest give way.
+	maxRevocationCount = 100_000
+	maxRevocationsSize = 64 * maxRevocationCount
+)
 
 type revocation = peerpb.Revocation
 
@@ -71,26 +74,32 @@ func isMissing(copied *revocation, survivorNumber, traderRevision uint64) bool {
 type revocationFiles struct {
 	directory *datadir.Directory
 	mutex     sync.Mutex
+	// damagedMarkets has each market whose file was found damaged since its last full report as a key.
+	damagedMarkets sync.Map
 }
 
 // addRevocations returns all copies of market. It replaces a damaged file, which the leader's next copy makes up for.
-func (f *revocationFiles) addRevocations(market string, added []*revocation) ([]*revocation, error) {
+func (f *revocationFiles) addRevocations(market string, added []*revocation) (all []*revocation, encoded []byte, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	name, stored := Subdirectory+"/traders-"+market, &peerpb.Revocations{}
 	data, readErr := f.directory.ReadFile(name)
 	if readErr != nil && !datadir.IsLost(readErr) {
-		return nil, readErr
+		return nil, nil, readErr
 	}
 	if err := proto.Unmarshal(data, stored); err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+		return nil, nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	stored.Revocations = mergeRevocations(stored.GetRevocations(), added)
 	merged, err := proto.Marshal(stored)
-	if isDamaged := readErr != nil && !errors.Is(readErr, datadir.ErrNotFound); err == nil && (isDamaged || !bytes.Equal(merged, data)) {
+	isDamaged := readErr != nil && !errors.Is(readErr, datadir.ErrNotFound)
+	if isDamaged {
+		f.damagedMarkets.Store(market, true)
+	}
+	if err == nil && (isDamaged || !bytes.Equal(merged, data)) {
 		err = f.directory.WriteFile(name, merged)
 	}
-	return stored.GetRevocations(), err
+	return stored.GetRevocations(), merged, err
 }
 
 // CopyRevocations stores the result of list at a registry majority. It fails if a recovery may have missed them.
@@ -121,22 +130,51 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	return nil
 }
 
-// GatherRevocations precedes a claim. It copies what one node more than a majority holds to a majority, because
-// one node of the majority that stored a revocation may have a damaged or restored disk.
+// gatheredRevocations is the union of some registry nodes' revocations.
+type gatheredRevocations struct {
+	revocations []*revocation
+	// hashes has the hash of each list that revocations includes.
+	hashes []string
+}
+
+// GatherRevocations precedes a claim. Any node of the majority that stored a revocation may have a restored disk, unless
+// it has run since a full report. So it reads a majority of such nodes, or else all nodes.
 func (c *Client) GatherRevocations(ctx context.Context, ignoreUnreachable bool) error {
 	roster := c.follower.GetChain().GetLatestRoster()
-	expectedCount, answerCount := min(roster.GetRegistryMajority()+1, len(roster.Registries)), 0
-	var gathered []*revocation
-	for answer := range c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.getRecord(), false) {
-		gathered = mergeRevocations(gathered, answer.GetRevocations())
-		if answerCount++; answerCount == expectedCount {
+	var answers []registryAnswer
+	intactCount := 0
+	for answer := range c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil), false) {
+		answers = append(answers, answer)
+		if answer.GetHasAllReservations() && !answer.GetHasLostRevocations() {
+			intactCount++
+		}
+		if intactCount == roster.GetRegistryMajority() {
 			break
 		}
 	}
-	if answerCount >= roster.GetRegistryMajority() && answerCount < expectedCount && !ignoreUnreachable {
-		return fmt.Errorf("%d registry nodes answered, expected %d, because another may hold the only copy of a revocation; "+
-			"start one more, or pass --ignore-unreachable", answerCount, expectedCount)
+	if intactCount < roster.GetRegistryMajority() && len(answers) < len(roster.Registries) && !ignoreUnreachable {
+		return fmt.Errorf("%d of %d registry nodes answered, and some of them have restarted or lost a file, so another "+
+			"may hold the only copy of a revocation; start the others, or pass --ignore-unreachable", len(answers), len(roster.Registries))
 	}
-	_, err := c.callMajority(ctx, transport.KindRevocations, &peerpb.Revocations{Revocations: gathered}, false)
-	return err
+	return c.fetchRevocations(ctx, answers, &c.gathered)
+}
+
+// fetchRevocations adds the lists of the nodes that gave answers to gathered. It transfers equal lists only once.
+func (c *Client) fetchRevocations(ctx context.Context, answers []registryAnswer, gathered *gatheredRevocations) error {
+	fetch := transport.NewCall[response](c.runtime.Mesh, transport.KindGenerationClaim, c.getRecord())
+	for _, answer := range answers {
+		// A node of wire level 3 sends its list in each response, and no hash.
+		if hash := string(answer.GetRevocationsHash()); hash != "" && !slices.Contains(gathered.hashes, hash) {
+			ctx, cancel := context.WithTimeout(ctx, getCallTimeout(maxRevocationsSize))
+			fetched, err := fetch(ctx, answer.registry)
+			if cancel(); err != nil {
+				return fmt.Errorf("fetch the revocations: %w", err)
+			}
+			answer.response, gathered.hashes = fetched, append(gathered.hashes, string(fetched.GetRevocationsHash()))
+		}
+		if len(answer.GetRevocations()) > 0 {
+			gathered.revocations = mergeRevocations(gathered.revocations, answer.GetRevocations())
+		}
+	}
+	return nil
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -104,10 +103,24 @@ func killNodes(nodes ...*devnet.Node) {
 	}
 }
 
+// requireRefusedRecovery fails unless the recovery at gateway is refused for a silent registry node's revocations.
+func (r *run) requireRefusedRecovery(gateway *devnet.Node) {
+	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), gateway.AdminURL)
+	wait.Until(r, wait.NewCheck("the refusal", func() bool {
+		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
+		require.Error(r, err)
+		return strings.Contains(err.Error(), "registry nodes answered")
+	}))
+}
+
+func startFiveRegistryNodes(t *testing.T) *run {
+	return newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, EpochDuration: time.Hour}), "", 1)
+}
+
 // Of the majority that stored the revocation, one node has lost its copy and the others are down.
 func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	t.Parallel()
-	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, EpochDuration: time.Hour}), "", 1)
+	r := startFiveRegistryNodes(t)
 	registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
 	revoke := r.grantAccess()
 	r.waitUntilCurrent(r.gateways)
@@ -119,39 +132,56 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	require.NoError(t, os.Truncate(copies[0], 1))
 	r.restartNodes([]*devnet.Node{survivor, registries[3], registries[4]}, keepDisk)
 	r.restartNodes(r.gateways[1:], r.wipeDisk)
-	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), survivor.AdminURL)
-	wait.Until(t, wait.NewCheck("the refusal", func() bool {
-		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
-		require.Error(t, err)
-		return strings.Contains(err.Error(), "may hold the only copy of a revocation")
-	}))
-	require.NoError(t, registries[1].Start())
+	for _, holder := range registries[1:3] {
+		r.requireRefusedRecovery(survivor)
+		require.NoError(t, holder.Start())
+	}
 	r.recoverGroup(r.gateways, false)
 	r.checkInvariants()
 }
 
-// Of the majority that stored the revocation, two nodes have lost their disks and the third is down.
+// Of the majority that stored the revocation, two nodes have lost it with their disks and the third is down.
 func TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes(t *testing.T) {
 	t.Parallel()
-	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, EpochDuration: time.Hour}), "", 1)
-	registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
+	for name, loseDisk := range map[string]func(*run, *devnet.Node){
+		"wiped":    (*run).wipeDisk,
+		"restored": func(r *run, registry *devnet.Node) { r.restoreDisk(registry, r.backups[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startFiveRegistryNodes(t)
+			registries, survivor := r.GetNodes(network.RoleRegistry), r.gateways[0]
+			revoke := r.grantAccess()
+			r.backUpDisks()
+			absent := []*devnet.Node{survivor, registries[3], registries[4]}
+			killNodes(absent...)
+			revoke()
+			killNodes(slices.Concat(r.gateways[1:], registries[:3])...)
+			r.restartNodes(r.gateways[1:], r.wipeDisk)
+			r.restartNodes(registries[:2], func(registry *devnet.Node) { loseDisk(r, registry) })
+			r.restartNodes(absent, keepDisk)
+			r.requireRefusedRecovery(survivor)
+			require.NoError(t, registries[2].Start())
+			r.recoverGroup(r.gateways, false)
+			r.checkInvariants()
+		})
+	}
+}
+
+// Registry nodes that have run since the leader's full report cannot have forgotten a revocation.
+func TestRecoveryNeedsNoFlagWhileARegistryMajorityHasKeptRunning(t *testing.T) {
+	t.Parallel()
+	r := startFiveRegistryNodes(t)
 	revoke := r.grantAccess()
 	r.waitUntilCurrent(r.gateways)
-	absent, wiped := []*devnet.Node{survivor, registries[3], registries[4]}, slices.Concat(r.gateways[1:], registries[:2])
-	killNodes(absent...)
+	r.waitForReport()
+	r.gateways[0].Kill()
 	revoke()
-	killNodes(append(wiped, registries[2])...)
-	r.restartNodes(wiped, r.wipeDisk)
-	r.restartNodes(absent, keepDisk)
+	killNodes(r.GetNodes(network.RoleRegistry)[:2]...)
+	r.restartNodes(r.gateways[1:], r.wipeDisk)
+	require.NoError(t, r.gateways[0].Start())
 	r.recoverGroup(r.gateways, false)
-	require.NoError(t, registries[2].Start())
-	_, err := r.submitBid(r.ctx, r.revokedTraders[0], 100)
-	if !errors.Is(err, client.ErrNotEnrolled) {
-		require.NoError(t, err)
-	}
-	knownbug.ExpectFailure(t, "two wiped registry nodes count toward the copies of a revocation", func(t require.TestingT) {
-		require.ErrorIs(t, err, client.ErrNotEnrolled)
-	})
+	r.checkInvariants()
 }
 
 func TestRecoveryReopensNoRoundThatHasRefusedABid(t *testing.T) {

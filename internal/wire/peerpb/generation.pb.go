@@ -37,9 +37,13 @@ type GenerationRecord struct {
 	// The last entry that each voter is known to have synced. The keys are identities in hexadecimal.
 	Synced map[string]*LogPosition `protobuf:"bytes,7,rep,name=synced,proto3" json:"synced,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// A restarted voter may have forgotten entries of lower terms, so a later report of one confirms nothing.
-	FenceTerm     uint64 `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceTerm uint64 `protobuf:"varint,8,opt,name=fence_term,json=fenceTerm,proto3" json:"fence_term,omitempty"`
+	// The highest revision of the traders that any generation has told a client.
+	TraderRevision uint64 `protobuf:"varint,9,opt,name=trader_revision,json=traderRevision,proto3" json:"trader_revision,omitempty"`
+	// Only in a claim: the response needs no `revocations`.
+	OmitsRevocations bool `protobuf:"varint,10,opt,name=omits_revocations,json=omitsRevocations,proto3" json:"omits_revocations,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -126,6 +130,20 @@ func (x *GenerationRecord) GetFenceTerm() uint64 {
 		return x.FenceTerm
 	}
 	return 0
+}
+
+func (x *GenerationRecord) GetTraderRevision() uint64 {
+	if x != nil {
+		return x.TraderRevision
+	}
+	return 0
+}
+
+func (x *GenerationRecord) GetOmitsRevocations() bool {
+	if x != nil {
+		return x.OmitsRevocations
+	}
+	return false
 }
 
 type LogPosition struct {
@@ -334,9 +352,13 @@ type GenerationResponse struct {
 	ReservedRounds []uint64      `protobuf:"varint,4,rep,packed,name=reserved_rounds,json=reservedRounds,proto3" json:"reserved_rounds,omitempty"`
 	Revocations    []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The node may lack records that it once had. Only the response to a GenerationRequest has this.
-	IsCatchingUp  bool `protobuf:"varint,6,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCatchingUp bool `protobuf:"varint,6,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// The SHA-256 hash of the node's Revocations. Only the response to a claim has these two, from wire level 4 on.
+	RevocationsHash []byte `protobuf:"bytes,7,opt,name=revocations_hash,json=revocationsHash,proto3" json:"revocations_hash,omitempty"`
+	// The node has found that file damaged since the last request with `has_all_reservations`.
+	HasLostRevocations bool `protobuf:"varint,8,opt,name=has_lost_revocations,json=hasLostRevocations,proto3" json:"has_lost_revocations,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GenerationResponse) Reset() {
@@ -407,6 +429,20 @@ func (x *GenerationResponse) GetRevocations() []*Revocation {
 func (x *GenerationResponse) GetIsCatchingUp() bool {
 	if x != nil {
 		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *GenerationResponse) GetRevocationsHash() []byte {
+	if x != nil {
+		return x.RevocationsHash
+	}
+	return nil
+}
+
+func (x *GenerationResponse) GetHasLostRevocations() bool {
+	if x != nil {
+		return x.HasLostRevocations
 	}
 	return false
 }
@@ -640,7 +676,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x88\x03\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xde\x03\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -650,7 +686,10 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x06starts\x18\x06 \x03(\v2\x1f.tuvalo.peer.v1.GenerationStartR\x06starts\x12D\n" +
 	"\x06synced\x18\a \x03(\v2,.tuvalo.peer.v1.GenerationRecord.SyncedEntryR\x06synced\x12\x1d\n" +
 	"\n" +
-	"fence_term\x18\b \x01(\x04R\tfenceTerm\x1aV\n" +
+	"fence_term\x18\b \x01(\x04R\tfenceTerm\x12'\n" +
+	"\x0ftrader_revision\x18\t \x01(\x04R\x0etraderRevision\x12+\n" +
+	"\x11omits_revocations\x18\n" +
+	" \x01(\bR\x10omitsRevocations\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"7\n" +
@@ -668,14 +707,16 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
 	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\x12\x1f\n" +
 	"\vawaits_sync\x18\a \x01(\bR\n" +
-	"awaitsSync\"\xb4\x02\n" +
+	"awaitsSync\"\x91\x03\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
 	"\x14has_all_reservations\x18\x03 \x01(\bR\x12hasAllReservations\x12'\n" +
 	"\x0freserved_rounds\x18\x04 \x03(\x04R\x0ereservedRounds\x12<\n" +
 	"\vrevocations\x18\x05 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\x12$\n" +
-	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\"\x87\x01\n" +
+	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12)\n" +
+	"\x10revocations_hash\x18\a \x01(\fR\x0frevocationsHash\x120\n" +
+	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\"\x87\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
