@@ -2,6 +2,9 @@ package registry_test
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -197,6 +202,54 @@ func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testin
 	startNodes(gateway)
 	c.waitForEpochAfter(published.Epoch)
 	c.checkTriggersAndProbes(gateway)
+}
+
+func TestWipedKeypersDeriveTheSharesOfAnEpochWhoseBoardTheRegistryHasLost(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry := c.registries[0]
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	server := httptest.NewServer(registry.runtime.Admin)
+	defer server.Close()
+	wait.Until(t, func() error {
+		client := tuvalov1connect.NewRegistryAdminServiceClient(server.Client(), server.URL)
+		_, err := client.RequestDkg(t.Context(), connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
+		return err
+	})
+	entry := c.waitForEpochAfter(before.Assignment.Epoch)
+	c.waitForShares(entry, c.keypers...)
+	restoreBackup()
+	startNodes(registry)
+	c.WaitUntil("the restore", func() bool { return registry.runtime.GetStatus().GetDkg().GetEpoch() > 1000 })
+
+	// The last keyper depends on the copies that the others have fetched.
+	for _, n := range c.keypers {
+		wipeNodes(n)
+		startNodes(n)
+		c.waitForShares(entry, n)
+		c.WaitUntil(n.Name+" has a copy of the board", func() bool {
+			_, err := n.runtime.Data.ReadFile(fmt.Sprintf("boards/%d.board", entry.Assignment.Epoch))
+			return err == nil
+		})
+	}
+}
+
+func TestKeypersEraseTheirCopiesOfABoard(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	c.holdErasure()
+	c.startAll()
+	name := fmt.Sprintf("boards/%d.board", c.waitForEpochAfter(0).Assignment.Epoch)
+	hasCopy := func(n *testNode) bool {
+		_, err := n.runtime.Data.ReadFile(name)
+		return err == nil
+	}
+	c.WaitUntil("a copy of the board", func() bool { return slices.ContainsFunc(c.keypers, hasCopy) })
+	c.setDurableLimit(math.MaxUint64)
+	c.WaitUntil("the erasure of every copy", func() bool { return !slices.ContainsFunc(c.keypers, hasCopy) })
 }
 
 func (n *testNode) getStoredEntryCount() uint64 {

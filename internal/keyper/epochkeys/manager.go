@@ -1,5 +1,5 @@
 // Package epochkeys obtains, stores and erases a keyper's secret shares. It takes
-// part in DKGs, and derives a missed or lost share from the registry's board.
+// part in DKGs, and derives a missed or lost share from the registry's board, or from another keyper's copy.
 //
 // Invariants:
 //   - A secret share is synced to disk before it is endorsed or handed out.
@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/threshold"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -53,6 +55,9 @@ type Manager struct {
 	// scheduleChanged wakes the worker after the ledger has learnt of an entry.
 	scheduleChanged chan struct{}
 
+	// boardsErasedThrough is the epoch up to which no board is stored, unless one has been saved since.
+	boardsErasedThrough atomic.Uint64
+
 	// copies and isDirectoryMarked belong to the worker.
 	copies            map[network.Epoch]*BoardCopy
 	isDirectoryMarked bool
@@ -79,7 +84,7 @@ func New(config Config) (*Manager, error) {
 		scheduleChanged: make(chan struct{}, 1),
 		copies:          map[network.Epoch]*BoardCopy{},
 	}
-	if err := m.loadShares(); err != nil {
+	if err := errors.Join(m.loadShares(), m.dropDamagedBoards()); err != nil {
 		return nil, err
 	}
 	factory := promauto.With(config.Metrics)
@@ -106,6 +111,9 @@ func New(config Config) (*Manager, error) {
 	changes := config.Schedule.Subscribe()
 	config.Go("epoch schedule", func(ctx context.Context) error { return m.runScheduleReader(ctx, changes) })
 	config.Go("epoch keys", m.runWorker)
+	config.Mesh.HandleCall(transport.KindBoardFetch, m.serveBoard)
+	ledgerChanges := m.Subscribe()
+	config.Go("lost boards", func(ctx context.Context) error { return m.runLostBoards(ctx, ledgerChanges) })
 	return m, nil
 }
 
@@ -211,7 +219,7 @@ var errStorage = errors.New("secret store")
 
 func (m *Manager) runWorker(ctx context.Context) error {
 	for {
-		err := errors.Join(m.eraseShares(), m.runTasks(ctx), m.voteForErasure(ctx))
+		err := errors.Join(m.eraseBoards(), m.eraseShares(), m.runTasks(ctx), m.voteForErasure(ctx))
 		if errors.Is(err, errStorage) {
 			return err
 		}

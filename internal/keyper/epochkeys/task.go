@@ -70,6 +70,13 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) (err
 			m.yieldToRelease(ctx)
 		}
 	}
+	hasSavedShare := false
+	// The board is saved last, so that its write delays no endorsement.
+	defer func() {
+		if hasSavedShare && !errors.Is(err, ErrBoardDiverged) {
+			err = errors.Join(err, m.saveBoard(task.Epoch, &peerpb.BoardResponse{Entries: board.entries, Coverage: board.coverage}))
+		}
+	}()
 	for err == nil {
 		current := m.getCurrentEpoch()
 		task = readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(task, current) })
@@ -86,6 +93,7 @@ func (m *Manager) runTask(ctx context.Context, task Task, board *BoardCopy) (err
 			err = m.recoverShares(ctx, task, board, operation.Requests)
 		case SaveShare:
 			err = m.saveShare(task.Epoch, operation)
+			hasSavedShare = err == nil
 		case PostEntry:
 			if err = m.registry.post(ctx, schedule.NewEntryCommand(operation.Entry, operation.CoverageProof)); err == nil {
 				board.RecordPost()

@@ -16,7 +16,7 @@ import (
 // assignment or roster could contradict a published one.
 //
 // DKG boards are not published, so a restored epoch has only its endorsed record. That suffices to
-// extend and to erase it, but not to derive a lost secret share.
+// extend and to erase it. A keyper derives a lost secret share from another keyper's copy of the board.
 
 // lostEpochCount is the number of epochs that a restore skips. The lost log may have started DKGs
 // that were never published, and keypers may still hold their boards and shares.

@@ -4,6 +4,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +18,7 @@ import (
 const (
 	secretSubdirectory = "secret-shares"
 	secretSuffix       = ".share"
+	boardSubdirectory  = "boards"
 	secretDomain       = "tuvalo/stored-secret-share/v1"
 )
 
@@ -37,6 +39,9 @@ func OpenSecretStore(directory *datadir.Directory, keys *Keys) (*SecretStore, er
 	aead, err := newCipher(directory, keys, secretDomain)
 	if err == nil {
 		err = directory.MakeDirectory(secretSubdirectory)
+	}
+	if err == nil {
+		err = directory.MakeDirectory(boardSubdirectory)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open secret share store: %w", err)
@@ -85,6 +90,33 @@ func (s *SecretStore) decryptSecret(epoch network.Epoch, payload []byte) (networ
 	return epochHash, secret, nil
 }
 
+func getBoardName(epoch network.Epoch) string {
+	return fmt.Sprintf("%s/%d.board", boardSubdirectory, epoch)
+}
+
+// SaveBoard syncs the DKG entries of epoch. They are encrypted to each keyper, and are erased with the secret share.
+func (s *SecretStore) SaveBoard(epoch network.Epoch, board []byte) error {
+	return s.directory.WriteFile(getBoardName(epoch), board)
+}
+
+// LoadBoard returns what SaveBoard stored, with the errors of datadir.Directory.ReadFile.
+func (s *SecretStore) LoadBoard(epoch network.Epoch) ([]byte, error) {
+	return s.directory.ReadFile(getBoardName(epoch))
+}
+
+// EraseBoard durably removes what SaveBoard stored, if anything.
+func (s *SecretStore) EraseBoard(epoch network.Epoch) error {
+	if err := s.directory.RemoveFile(getBoardName(epoch)); err != nil {
+		return err
+	}
+	return s.directory.SyncDirectory(boardSubdirectory)
+}
+
+// ListBoards returns the epochs that have a board file, damaged or not, in ascending order.
+func (s *SecretStore) ListBoards() ([]network.Epoch, error) {
+	return s.listEpochs(boardSubdirectory, getBoardName)
+}
+
 // Erase durably removes the secret share and the stored key shares of epoch. An
 // open KeyShareStore keeps its encrypted copies in memory until Prune.
 func (s *SecretStore) Erase(epoch network.Epoch) error {
@@ -100,11 +132,15 @@ func (s *SecretStore) Erase(epoch network.Epoch) error {
 
 // List returns the epochs that have a file, damaged or not, in ascending order.
 func (s *SecretStore) List() ([]network.Epoch, error) {
-	names, err := s.directory.ListFiles(secretSubdirectory)
+	return s.listEpochs(secretSubdirectory, getSecretName)
+}
+
+func (s *SecretStore) listEpochs(subdirectory string, getName func(network.Epoch) string) ([]network.Epoch, error) {
+	names, err := s.directory.ListFiles(subdirectory)
 	var epochs []network.Epoch
 	for _, name := range names {
-		number, parseErr := strconv.ParseUint(strings.TrimSuffix(name, secretSuffix), 10, 64)
-		if epoch := network.Epoch(number); parseErr == nil && getSecretName(epoch) == secretSubdirectory+"/"+name {
+		number, parseErr := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(name)), 10, 64)
+		if epoch := network.Epoch(number); parseErr == nil && getName(epoch) == subdirectory+"/"+name {
 			epochs = append(epochs, epoch)
 		}
 	}
@@ -112,11 +148,15 @@ func (s *SecretStore) List() ([]network.Epoch, error) {
 	return epochs, err
 }
 
-// Verify returns the damage in a stopped keyper's secret shares and key shares.
+// Verify returns the damage in a stopped keyper's secret shares, boards and key shares.
 // It checks checksums and layout, needs no keys and decrypts nothing.
 func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
 	damage, err := datadir.VerifyFiles(directory, secretSubdirectory)
 	if err != nil {
+		return damage, err
+	}
+	boardDamage, err := datadir.VerifyFiles(directory, boardSubdirectory)
+	if damage = append(damage, boardDamage...); err != nil {
 		return damage, err
 	}
 	keyShareDamage, err := framelog.Verify(directory, keyShareSubdirectory, func(_ framelog.Stream, payload []byte) error {

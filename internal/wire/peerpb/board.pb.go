@@ -276,6 +276,8 @@ type BoardResponse struct {
 	// Consecutive DKG entries.
 	Entries       [][]byte `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	CoverageProof []byte   `protobuf:"bytes,2,opt,name=coverage_proof,json=coverageProof,proto3" json:"coverage_proof,omitempty"`
+	// Only a keyper sets this, when it serves its copy of a board.
+	Coverage      *BoardCoverage `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -320,6 +322,13 @@ func (x *BoardResponse) GetEntries() [][]byte {
 func (x *BoardResponse) GetCoverageProof() []byte {
 	if x != nil {
 		return x.CoverageProof
+	}
+	return nil
+}
+
+func (x *BoardResponse) GetCoverage() *BoardCoverage {
+	if x != nil {
+		return x.Coverage
 	}
 	return nil
 }
@@ -1158,10 +1167,11 @@ const file_tuvalo_peer_v1_board_proto_rawDesc = "" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12,\n" +
 	"\x0fcoverage_dealer\x18\x03 \x01(\rH\x00R\x0ecoverageDealer\x88\x01\x01B\x12\n" +
-	"\x10_coverage_dealer\"P\n" +
+	"\x10_coverage_dealer\"\x8b\x01\n" +
 	"\rBoardResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12%\n" +
-	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\"\xaf\x05\n" +
+	"\x0ecoverage_proof\x18\x02 \x01(\fR\rcoverageProof\x129\n" +
+	"\bcoverage\x18\x03 \x01(\v2\x1d.tuvalo.peer.v1.BoardCoverageR\bcoverage\"\xaf\x05\n" +
 	"\x0fRegistryCommand\x12!\n" +
 	"\vboard_entry\x18\x01 \x01(\fH\x00R\n" +
 	"boardEntry\x12H\n" +
@@ -1269,29 +1279,30 @@ var file_tuvalo_peer_v1_board_proto_goTypes = []any{
 var file_tuvalo_peer_v1_board_proto_depIdxs = []int32{
 	1,  // 0: tuvalo.peer.v1.BoardHead.boards:type_name -> tuvalo.peer.v1.BoardSummary
 	2,  // 1: tuvalo.peer.v1.BoardSummary.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	9,  // 2: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
-	10, // 3: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
-	14, // 4: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
-	15, // 5: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
-	16, // 6: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
-	7,  // 7: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
-	8,  // 8: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
-	6,  // 9: tuvalo.peer.v1.RegistryCommand.restore:type_name -> tuvalo.peer.v1.RegistryRestore
-	17, // 10: tuvalo.peer.v1.RegistryRestore.published:type_name -> tuvalo.peer.v1.ScheduleUpdate
-	2,  // 11: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	14, // 12: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
-	12, // 13: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
-	18, // 14: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
-	19, // 15: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	14, // 16: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
-	2,  // 17: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
-	20, // 18: tuvalo.peer.v1.RegistryEpoch.restored_record:type_name -> tuvalo.v1.EndorsedEpoch
-	21, // 19: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	2,  // 2: tuvalo.peer.v1.BoardResponse.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	9,  // 3: tuvalo.peer.v1.RegistryCommand.erasure_vote:type_name -> tuvalo.peer.v1.RegistryErasureVote
+	10, // 4: tuvalo.peer.v1.RegistryCommand.assign:type_name -> tuvalo.peer.v1.RegistryAssign
+	14, // 5: tuvalo.peer.v1.RegistryCommand.assignment_vote:type_name -> tuvalo.v1.Vote
+	15, // 6: tuvalo.peer.v1.RegistryCommand.propose_roster:type_name -> tuvalo.v1.ProposeRosterRequest
+	16, // 7: tuvalo.peer.v1.RegistryCommand.approve_roster:type_name -> tuvalo.v1.ApproveRosterRequest
+	7,  // 8: tuvalo.peer.v1.RegistryCommand.covered_start:type_name -> tuvalo.peer.v1.RegistryCoveredStart
+	8,  // 9: tuvalo.peer.v1.RegistryCommand.covered_dealing:type_name -> tuvalo.peer.v1.RegistryCoveredDealing
+	6,  // 10: tuvalo.peer.v1.RegistryCommand.restore:type_name -> tuvalo.peer.v1.RegistryRestore
+	17, // 11: tuvalo.peer.v1.RegistryRestore.published:type_name -> tuvalo.peer.v1.ScheduleUpdate
+	2,  // 12: tuvalo.peer.v1.RegistryCoveredStart.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	14, // 13: tuvalo.peer.v1.RegistryErasureVote.vote:type_name -> tuvalo.v1.Vote
+	12, // 14: tuvalo.peer.v1.RegistryHeader.epochs:type_name -> tuvalo.peer.v1.RegistryEpoch
+	18, // 15: tuvalo.peer.v1.RegistryHeader.pending:type_name -> tuvalo.v1.SignedAssignment
+	19, // 16: tuvalo.peer.v1.RegistryHeader.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	14, // 17: tuvalo.peer.v1.RegistryEpoch.erasure_votes:type_name -> tuvalo.v1.Vote
+	2,  // 18: tuvalo.peer.v1.RegistryEpoch.coverage:type_name -> tuvalo.peer.v1.BoardCoverage
+	20, // 19: tuvalo.peer.v1.RegistryEpoch.restored_record:type_name -> tuvalo.v1.EndorsedEpoch
+	21, // 20: tuvalo.peer.v1.RegistryProposal.change:type_name -> tuvalo.v1.RosterChange
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_board_proto_init() }
