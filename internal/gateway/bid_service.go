@@ -30,6 +30,17 @@ func (g *gateway) signRoot(root *proof.BidRoot) error {
 	return err
 }
 
+// waitSignedRoot serves a caller without a credential.
+func (g *gateway) waitSignedRoot(ctx context.Context, round network.Round) (root proof.BidRoot, err error) {
+	if err = g.announcer.waitClosed(ctx, round); err == nil {
+		root, err = g.trees.WaitPublicRoot(ctx, round)
+	}
+	if err == nil {
+		err = g.signRoot(&root)
+	}
+	return root, err
+}
+
 func (s bidService) LookupBid(ctx context.Context, request *connect.Request[tuvalov1.LookupBidRequest]) (*connect.Response[tuvalov1.LookupBidResponse], error) {
 	var reader convert.Reader
 	trader := convert.ReadFixed[network.Identity](&reader, "trader", request.Msg.GetTrader())
@@ -78,6 +89,9 @@ func (s bidService) GetInclusion(ctx context.Context, request *connect.Request[t
 	if status := s.group.GetStatus(); !status.CaughtUp {
 		return nil, convertError(fmt.Errorf("this gateway has not caught up: %s", status.Waiting))
 	}
+	if err := s.announcer.waitClosed(ctx, round); err != nil {
+		return nil, convertError(err)
+	}
 	inclusion, err := s.trees.WaitInclusion(ctx, round, bidHash)
 	if err == nil {
 		err = s.signRoot(&inclusion.Root)
@@ -98,10 +112,7 @@ func (s bidService) GetBidRoot(ctx context.Context, request *connect.Request[tuv
 	if err != nil {
 		return nil, err
 	}
-	root, err := s.trees.WaitPublicRoot(ctx, round)
-	if err == nil {
-		err = s.signRoot(&root)
-	}
+	root, err := s.waitSignedRoot(ctx, round)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -115,6 +126,9 @@ func (s bidService) GetBidHashes(ctx context.Context, request *connect.Request[t
 	round, err := s.checkRound(request.Msg.GetRound())
 	if err != nil {
 		return nil, err
+	}
+	if err := s.announcer.waitClosed(ctx, round); err != nil {
+		return nil, convertError(err)
 	}
 	hashes, err := s.trees.WaitHashes(ctx, round, request.Msg.GetFirstIndex(), maxResponseHashes)
 	if err != nil {

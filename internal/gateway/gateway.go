@@ -53,6 +53,7 @@ type gateway struct {
 	admitter  *admission.Admitter
 	opener    *opening.Service
 	proofs    proofSource
+	announcer *announcer
 	cutoff    *cutoffClock
 	anchors   *anchoring.Service
 	metrics   *metrics
@@ -93,7 +94,8 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
 	g.connectPeerLookups()
 	g.trees = bidtree.NewCache(g.log)
-	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group)
+	g.announcer = &announcer{gateway: g}
+	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
@@ -103,7 +105,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
 		Period: chain.Genesis.GetPeriod(), WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
-		ReadCPUTime: admission.ReadProcessCPUTime,
+		ReadCPUTime: admission.ReadProcessCPUTime, WaitFinal: g.announcer.waitClosed,
 	})
 	g.proofs = g.newProofSource()
 	g.metrics = newMetrics(g)
@@ -115,6 +117,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Go("repeated offers", func(ctx context.Context) error {
 		return g.anchors.RunRepeatedOffers(ctx, g.cutoff.findLastOfferedRound)
 	})
+	nodeRuntime.Go("announcements", g.announcer.run)
 	nodeRuntime.Go("retention", g.runRetention)
 	nodeRuntime.Go("opening", g.opener.Run)
 	nodeRuntime.Go("admission", g.admitter.Run)

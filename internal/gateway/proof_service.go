@@ -40,7 +40,12 @@ func (g *gateway) newProofSource() proofSource {
 		IsLeader: g.group.IsLeader, IsConnected: g.runtime.Mesh.IsConnected, Logger: g.runtime.Log,
 	})
 	g.releaser.HandleAttestations(local.AddAttestations)
-	g.releaser.HandleArchiveChecks(local.CheckArchived)
+	g.releaser.HandleArchiveChecks(func(ctx context.Context, round network.Round) error {
+		if err := local.CheckArchived(ctx, round); err != nil {
+			return err
+		}
+		return g.announcer.waitAttested(ctx, round)
+	})
 	g.runtime.Go("attestation commits", local.RunCommitter)
 	g.runtime.Go("attestation pulls", local.RunPuller)
 	promauto.With(g.runtime.Metrics).NewGaugeFunc(
@@ -55,7 +60,7 @@ func (g *gateway) newProofSource() proofSource {
 		return 0
 	})
 	g.runtime.Public.Handle(peerpbconnect.NewHandoverServiceHandler(archive.NewHandoverService(local, g.runtime.Env.Now), node.HandlerOptions))
-	return local
+	return announcedProofs{local, g.announcer}
 }
 
 type proofService struct{ *gateway }
@@ -100,10 +105,7 @@ func (s proofService) addBidSets(ctx context.Context, proofs []proof.Proof) ([]p
 		if target.Anchor, target.IncompleteRoot, target.LostAnchor = anchor, nil, nil; !marked.Contains(target.Release.Round) {
 			continue
 		}
-		root, err := s.trees.WaitPublicRoot(ctx, target.Release.Round)
-		if err == nil {
-			err = s.signRoot(&root)
-		}
+		root, err := s.waitSignedRoot(ctx, target.Release.Round)
 		if err != nil {
 			return nil, err
 		}

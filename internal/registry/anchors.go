@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -46,7 +47,7 @@ type anchorService struct {
 	saveDue       chan struct{}
 }
 
-func registerAnchorService(c *clock) {
+func registerAnchorService(c *clock, generations *witness.Server) {
 	s := &anchorService{clock: c, countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker)}
 	s.saveDue = make(chan struct{}, 1)
 	s.slack = promauto.With(c.runtime.Metrics).NewHistogram(prometheus.HistogramOpts{
@@ -57,6 +58,13 @@ func registerAnchorService(c *clock) {
 		c.runtime.Log.Warn("ignoring the saved countersignatures", "error", err)
 	}
 	c.runtime.Mesh.Handle(transport.KindBidSet, s.handleOffer)
+	c.runtime.Mesh.Handle(transport.KindPositionedBidSet, func(from network.Identity, payload []byte) {
+		if offer, err := generations.MergePrefix(from, payload); err != nil {
+			c.runtime.Log.Debug("bid set not countersigned", "peer", from, "error", err)
+		} else {
+			s.handleOffer(from, offer)
+		}
+	})
 	c.runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, s.serveFetch)
 	c.runtime.Go("countersignature writer", s.runWriter)
 	c.runtime.OnStatus(func(status *tuvalov1.NodeStatus) { s.write.AddProblem(status, "the countersignatures") })

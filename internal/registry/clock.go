@@ -72,7 +72,6 @@ func newClock(
 			wakeup.Signal(c.wakeSampler)
 		}
 	})
-	registerAnchorService(c)
 	runtime.Go("ticker", c.runTicker)
 	runtime.Go("clock sampler", c.runSampler)
 	return c

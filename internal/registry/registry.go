@@ -109,6 +109,7 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
+	registerAnchorService(s.clock, generations)
 
 	source.SetSource(s)
 	s.publishSchedule()

@@ -36,21 +36,21 @@ func (a *applier) run() error {
 		var results [][]byte
 		var err error
 		// A reader must not see the effect of an entry that GetCommitted does not cover.
-		committed := &a.group.witnessed.committed
+		witnessed := &a.group.witnessed
 		if job.snapshot != nil {
-			committed.raiseToApplied(job.snapshot.applied)
+			witnessed.raiseToApplied(job.snapshot.applied)
 			a.applied, err = job.snapshot.applied, a.installSnapshot(job.snapshot)
 		} else {
 			entries := job.message.GetEntries()
 			last := entries[len(entries)-1]
-			committed.raise(getGeneration(a.applied.GetMembership()), raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()})
+			witnessed.raiseApplied(getGeneration(a.applied.GetMembership()), raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()})
 			results, err = a.applyAndPin(entries)
 		}
 		if err != nil {
 			return err
 		}
 		applied := a.applied
-		committed.raiseToApplied(applied)
+		witnessed.raiseToApplied(applied)
 		a.group.config.Machine.Committed(applied.GetIndex())
 		if err := a.runInLoop(context.Background(), func() { a.finishJob(job, applied, results) }); err != nil {
 			return err

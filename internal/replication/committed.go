@@ -36,8 +36,14 @@ func (c *committedEntry) raise(generation Generation, position raftlog.Position)
 	}
 }
 
-func (c *committedEntry) raiseToApplied(applied *peerpb.ReplicationAppliedState) {
-	c.raise(getGeneration(applied.GetMembership()), raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()})
+// raiseApplied precedes any effect of the entry at position on the state.
+func (s *sharedWitnessState) raiseApplied(generation Generation, position raftlog.Position) {
+	s.committed.raise(generation, position)
+	s.applied.raise(generation, position)
+}
+
+func (s *sharedWitnessState) raiseToApplied(applied *peerpb.ReplicationAppliedState) {
+	s.raiseApplied(getGeneration(applied.GetMembership()), raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()})
 }
 
 func (c *committedEntry) encode() []byte {
@@ -61,3 +67,6 @@ func (c *committedEntry) raiseToEncoded(data []byte) (rest []byte, err error) {
 
 // GetCommitted returns an entry that is not before any whose effect View or Propose has shown to this node.
 func (g *Group) GetCommitted() Checkpoint { return g.witnessed.committed.get() }
+
+// GetApplied is GetCommitted for View alone. A leader's response to a proposal may name an entry that contradicts this node's state.
+func (g *Group) GetApplied() Checkpoint { return g.witnessed.applied.get() }

@@ -82,9 +82,9 @@ type witnessState struct {
 type sharedWitnessState struct {
 	atomic.Pointer[witnessState]
 	// fenceReached is nil for a group without a witness.
-	fenceReached      chan struct{}
-	recordedFenceTerm atomic.Uint64
-	committed         committedEntry
+	fenceReached       chan struct{}
+	recordedFenceTerm  atomic.Uint64
+	committed, applied committedEntry
 }
 
 func (s *sharedWitnessState) get() witnessState {

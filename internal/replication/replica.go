@@ -140,7 +140,7 @@ func (g *Group) newReplica() (*replica, error) {
 	}
 	_, r.last = r.raftLog.GetBounds()
 	r.witnessed = g.witnessed.get()
-	g.witnessed.committed.raiseToApplied(applied)
+	g.witnessed.raiseToApplied(applied)
 	r.recovery = recovery.NewMachine(g.store.isTrusted)
 	r.hasQuarantine = g.store.hasQuarantine
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest

@@ -25,6 +25,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -46,6 +47,7 @@ type Service struct {
 	log      *bidlog.Log
 	trees    *bidtree.Cache
 	group    *replication.Group
+	witness  *witness.Client
 
 	anchorCount, conflictCount prometheus.Counter
 	completed                  wakeup.Broadcast
@@ -58,8 +60,10 @@ type Service struct {
 }
 
 // New registers the service's handler, tasks and metrics.
-func New(runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group) *Service {
-	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, group: group}
+func New(
+	runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group, witness *witness.Client,
+) *Service {
+	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, group: group, witness: witness}
 	s.collectors = map[network.Round]*anchor.Collector{}
 	factory := promauto.With(runtime.Metrics)
 	s.anchorCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_gateway_anchors_total", Help: "Anchors that this gateway has assembled."})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -15,10 +16,19 @@ import (
 // offerInterval gives a round with a long margin about ten offers, so a short outage of a registry node costs no anchor.
 const offerInterval = anchor.OfferLead / 10
 
+// positionWireLevel is the first with transport.KindPositionedBidSet.
+const positionWireLevel = 4
+
 // pendingOffers holds the bid sets of the closed rounds that can still get an anchor, in ascending order.
 type pendingOffers struct {
 	mutex sync.Mutex
-	sets  []proof.BidSet
+	sets  []positionedSet
+}
+
+// positionedSet is a bid set with the log position behind it, which the registry must know before it countersigns.
+type positionedSet struct {
+	proof.BidSet
+	position witness.Position
 }
 
 // runOffers offers each round that closes ahead of its trigger. The leader applies the close
@@ -34,7 +44,7 @@ func (s *Service) runOffers(ctx context.Context) error {
 			continue
 		}
 		round = max(round, s.getTriggeredRound()) + 1
-		set, err := s.trees.WaitBidSet(ctx, round)
+		set, err := s.waitPositionedSet(ctx, round)
 		if err != nil {
 			s.runtime.Log.Debug("bid set not offered", "round", round, "error", err)
 			continue
@@ -45,6 +55,11 @@ func (s *Service) runOffers(ctx context.Context) error {
 		s.pending.mutex.Unlock()
 	}
 	return nil
+}
+
+func (s *Service) waitPositionedSet(ctx context.Context, round network.Round) (set positionedSet, err error) {
+	set.position = s.witness.ReadPosition(func() { set.BidSet, err = s.trees.WaitBidSet(ctx, round) })
+	return set, err
 }
 
 // RunRepeatedOffers offers each round again until it has an anchor or a trigger. The registry ignores
@@ -59,11 +74,11 @@ func (s *Service) RunRepeatedOffers(ctx context.Context, findLastRound func() ne
 	return nil
 }
 
-func (s *Service) listPendingSets(last network.Round) (sets []proof.BidSet) {
+func (s *Service) listPendingSets(last network.Round) (sets []positionedSet) {
 	triggered := s.getTriggeredRound()
 	s.pending.mutex.Lock()
 	defer s.pending.mutex.Unlock()
-	s.pending.sets = slices.DeleteFunc(s.pending.sets, func(set proof.BidSet) bool { return set.Round <= triggered })
+	s.pending.sets = slices.DeleteFunc(s.pending.sets, func(set positionedSet) bool { return set.Round <= triggered })
 	for _, set := range s.pending.sets {
 		if set.Round <= last && s.findCollected(set.Round) == nil {
 			sets = append(sets, set)
@@ -82,15 +97,19 @@ func (s *Service) wouldDisplaceUnstored(round network.Round) bool {
 	})
 }
 
-func (s *Service) sendOffer(set proof.BidSet) {
+func (s *Service) sendOffer(set positionedSet) {
 	chain := s.follower.GetChain()
 	if !anchor.IsVoter(chain, s.runtime.Self) || s.wouldDisplaceUnstored(set.Round) {
 		return
 	}
-	signed := proof.SignBidSet(set, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)
+	signed := proof.SignBidSet(set.BidSet, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)
 	offer := anchor.EncodeMessage(signed)
 	// The peers include a removed registry node for as long as an epoch names it.
 	for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
-		s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
+		if s.runtime.Mesh.GetWireLevel(peer) < positionWireLevel {
+			s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
+		} else {
+			s.runtime.Mesh.Send(peer, transport.KindPositionedBidSet, set.position.Prepend(offer))
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,6 +38,45 @@ func (l *Log) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error 
 
 // WatchAttestations returns a channel that is closed when attestations are next archived.
 func (l *Log) WatchAttestations() <-chan struct{} { return l.machine.attestationsChanged.GetChannel() }
+
+// AttestationChanges describes the attestations that were applied since the last ForgetAttestationChanges.
+type AttestationChanges struct {
+	// Version rises before a reader can see a change.
+	Version uint64
+	// FirstRound is the lowest round that has changed, or 0.
+	FirstRound network.Round
+}
+
+type attestationChanges struct {
+	mutex sync.Mutex
+	AttestationChanges
+}
+
+func (c *attestationChanges) add(round network.Round) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.Version++; c.FirstRound == 0 || round < c.FirstRound {
+		c.FirstRound = max(round, 1)
+	}
+}
+
+// GetAttestationChanges returns the current changes.
+func (l *Log) GetAttestationChanges() AttestationChanges {
+	changes := &l.machine.attestationChanges
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	return changes.AttestationChanges
+}
+
+// ForgetAttestationChanges resets FirstRound, unless a change has followed version.
+func (l *Log) ForgetAttestationChanges(version uint64) {
+	changes := &l.machine.attestationChanges
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	if changes.Version == version {
+		changes.FirstRound = 0
+	}
+}
 
 // ReadAttestations returns the attestations of count rounds from first on, each round's in commit order.
 func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Attestation, error) {
@@ -82,6 +122,7 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 	m.attested = true
 	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
 		round, key := items[0].Round, makeRoundKey(prefixAttestations, items[0].Round)
+		m.attestationChanges.add(round)
 		var legacy, added []byte
 		for ; len(items) > 0 && items[0].Round == round; items = items[1:] {
 			added = appendAttestation(added, &items[0].Attestation)

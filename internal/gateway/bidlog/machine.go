@@ -36,6 +36,7 @@ type Machine struct {
 	visibleProgress     atomic.Pointer[Progress]
 	progressChanged     wakeup.Broadcast
 	attestationsChanged wakeup.Broadcast
+	attestationChanges  attestationChanges
 }
 
 // NewMachine returns a machine that has no state until Load, and keeps its history in store.
@@ -61,6 +62,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	m.loadCount.Add(1)
+	m.attestationChanges.add(1)
 	if err := m.store.Load(view); err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ type Config struct {
 	Logger      *slog.Logger
 	// ReadCPUTime, if set, returns the CPU time of the process, so that pairings leave cores to a heavy intake.
 	ReadCPUTime func() time.Duration
+	// WaitFinal, if set, returns once the bid set of a closed round may be served.
+	WaitFinal func(context.Context, network.Round) error
 }
 
 // Stats describes the load of a Service.

@@ -188,6 +188,9 @@ func (s *Service) followRound(ctx context.Context, state *roundState) {
 	group.Go(func() error {
 		// Waiting from before the close makes the cache hash the leaves early.
 		set, err := s.Trees.WaitBidSet(ctx, state.round)
+		if err == nil && s.WaitFinal != nil {
+			err = s.WaitFinal(ctx, state.round)
+		}
 		if err == nil {
 			err = waitForChange(ctx, sizeIsFinal)
 		}

@@ -105,6 +105,9 @@ const (
 // KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
+// KindPositionedBidSet is KindBidSet after the log position behind the set.
+const KindPositionedBidSet Kind = 54
+
 // KindConnectedKeypers asks a registry node for the keypers that are connected to it.
 const KindConnectedKeypers Kind = 55
 
@@ -174,6 +177,7 @@ var kindSpecs = [256]kindSpec{
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
 	KindBidSet:           {"bid set", Live, gateways, 512, 2},
 	KindCountersignature: {"countersignature", Live, registries, 512, 2},
+	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 4},
 
 	// The restoration of lost anchors.
 	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 3},

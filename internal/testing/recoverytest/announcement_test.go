@@ -1,0 +1,71 @@
+package recoverytest
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func (r *run) fetchRoot(round network.Round) {
+	_, err := tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.gateways[0].URL).GetBidRoot(
+		r.ctx, connect.NewRequest(&tuvalov1.GetBidRootRequest{Round: uint64(round)}))
+	require.NoError(r, err)
+}
+
+// copyBeforeAClose returns a round whose close is the first command that the copy lacks, unless the machine is slow.
+func (r *run) copyBeforeAClose() (backup string, round network.Round) {
+	time.Sleep(time.Until(r.Genesis.GetTriggerTime(r.Genesis.GetDueRound(time.Now()) + 2).Add(-2 * time.Second)))
+	backup = r.copyRunningGateways()
+	return backup, r.Genesis.GetDueRound(time.Now().Add(time.Second)) + 1
+}
+
+// Gateways that went on from such a copy could sign the round without a bid that nobody had acknowledged, or choose other signers.
+func TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected(t *testing.T) {
+	t.Parallel()
+	for name, copyAndRead := range map[string]func(*run) (backup string){
+		"root": func(r *run) string {
+			backup, round := r.copyBeforeAClose()
+			r.fetchRoot(round)
+			return backup
+		},
+		"opening": func(r *run) string {
+			backup, round := r.copyBeforeAClose()
+			_, err := r.exchange.OpenRound(r.ctx, round)
+			require.NoError(r, err)
+			return backup
+		},
+		"proof": func(r *run) string {
+			keyper, round := r.GetNodes(network.RoleKeyper)[0], r.Genesis.GetDueRound(time.Now())+2
+			time.Sleep(time.Until(r.Genesis.GetTriggerTime(round).Add(-2 * time.Second)))
+			require.NoError(r, keyper.Pause())
+			time.Sleep(time.Until(r.Genesis.GetTriggerTime(round).Add(time.Second)))
+			backup := r.copyRunningGateways()
+			require.NoError(r, keyper.Resume())
+			_, err := tuvalov1connect.NewProofServiceClient(http.DefaultClient, r.gateways[0].URL).GetProofs(
+				r.ctx, connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: uint64(round), Count: 1}))
+			require.NoError(r, err)
+			return backup
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := devnet.Options{KeyperCount: 1, GatewayCount: 1, Period: 5 * time.Second, EpochDuration: time.Hour}
+			r := newRun(t, devnettest.Start(t, options), "", 1)
+			delegate := r.newDelegate(r.issueCredential())
+			backup := copyAndRead(r)
+			r.restartNodes(r.gateways, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+			r.waitUntilCurrent(r.gateways)
+			err := r.listTradersAt(r.gateways[0], delegate)
+			require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), "a recovery ends every credential: %v", err)
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# A restore from very recent copies could change a round that had been served
+
+**Found by** reading the [confirmation](restore-from-recent-copies.md) while looking for a way to [restart with two voters down](restart-while-two-are-down.md).
+
+**Cause.** Only receipts and the exchange's changes waited for the registry. A close, the root behind it, its anchor and a proof left at once, and the
+leader reported them up to a second later. Gateways restored from copies of that second went on without a recovery. If a bid had been committed after the
+copies and its confirmation had not arrived, they signed the same round again without it, and without a mark. They could also choose other signers for a proof.
+
+**How it showed.** A test reads a root, an opening or a proof, kills the gateway and restores a copy from just before. The restore went undetected in 9 of 9 runs.
+The test does not produce the second root itself, which also needs the unconfirmed bid.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Confirm each read like a receipt | Adds a round trip and a write to every call of an opening, and stops rounds while the registry's disks hang. Not built |
+| Apply a command only once the registry knows it | The offer would leave a round trip later, which is the whole default margin between regions. Not built |
+| **Announce each close to the registry's memory, beside the offer** | The round trip lies within the margin and the release |
+
+## The fix
+
+Every gateway announces its applied position after a close or new attestations. Bid sets wait for that, and so do proofs of the rounds whose
+attestations changed since the last announcement. Older proofs need no registry. An offer carries its position, because a wait before it would cost anchors:
+a registry node records the position before it countersigns, and refuses one below a fence.
+
+A first draft announced `GetCommitted`. That can come from the leader's answer to a forwarded proposal, so a gateway with a contradicting state could have passed.
+
+**Cost.** Two small calls per round from each gateway to each registry node, and one round trip to the registry for a new proof.
+
+**Left.** The announcement is in memory for the length of one write. A crash of a registry majority within that time, together with such a restore, is undetected.
+A removed keyper's handover does not wait for an announcement.
+
+**Tests.** `recoverytest.TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected`, `witness.TestPositionBelowAFenceOrOfAnOlderGenerationIsRefused`.
