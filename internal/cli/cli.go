@@ -66,6 +66,8 @@ func Execute(root *cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), signals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
+	// A write to a closed pipe must return its error, so that a command can report what it has changed.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	wrapFlagValues(root)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

@@ -31,8 +31,9 @@ func TestStoredBidNeverHasExitStatus1(t *testing.T) {
 	cluster := devnettest.Start(t, devnet.Options{
 		Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Markets: []string{"power"},
 	})
-	unwritable, err := os.Open(os.DevNull)
+	reader, unwritable, err := os.Pipe()
 	require.NoError(t, err)
+	require.NoError(t, reader.Close())
 	defer unwritable.Close()
 	// run returns the exit status and the standard error of a command whose output fails.
 	run := func(line, input string) (int, string) {

@@ -12,10 +12,10 @@ import (
 
 // prepareServerProcess makes the process of command outlive its terminal and its log collector.
 func prepareServerProcess(command *cobra.Command) {
-	// SIGHUP ends other commands, and SIGPIPE ends a Go program whose standard error is closed.
+	// SIGHUP ends other commands.
 	// Ignore removes the subscription of Execute. The new one keeps the default action off for good.
 	signal.Ignore(syscall.SIGHUP)
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	command.SetErr(logqueue.NewWriter(command.ErrOrStderr()))
 }
 

@@ -7,6 +7,7 @@ Found by two models that tested the Go and TypeScript clients. A trader who beli
 | In an `errgroup`, the error of a stored bid matched `*RefusalError` | The context's cause was another bid's refusal, and `Submit` wrapped it | A cause that is itself an outcome is flattened to text |
 | TypeScript threw `RefusalError` while a hedged copy was being stored | After a roster change the response was processed twice, so one refusal counted for two copies | Refusals are processed once, outside the repeated verification |
 | `bid submit` and `bid stream` exited with 1 on a full output disk, and printed no bid ID | The write error was a plain failure, and the stream dropped the results under way | Exit status 3. The stream waits for its bids and lists the unwritten ones on standard error |
+| With a closed pipe as the output, both died of SIGPIPE and named no bid. A later model found that | Go ends a process at a write to a broken standard output, unless it has subscribed to the signal | Every command subscribes. One that only reads now exits with 1 and names the broken pipe |
 | The suggested `bid lookup` said "not stored" for a bid of a named market | It lacked `--market` | The suggestion has the flag, and a negative answer names its market |
 
 The search for the same mistake found that `bid lookup` exited with 1, as for "not stored", when no gateway answered. That is now 3.
