@@ -34,6 +34,8 @@ type triggerTracker struct {
 	latest atomic.Pointer[triggerObservation]
 	// releasedRound is the highest round whose key this client has verified. No unsigned report overrules it.
 	releasedRound atomic.Uint64
+	// releaseSeenAt is set after each rise of releasedRound.
+	releaseSeenAt atomic.Pointer[time.Time]
 	// querying lets one caller ask while the others wait for its result.
 	querying *semaphore.Weighted
 }
@@ -88,6 +90,12 @@ func mergeObservations(previous, next *triggerObservation) *triggerObservation {
 	return &merged
 }
 
+// isInconclusive reports whether o is stale and far behind the local clock. Either its trigger was
+// that late or the clock is fast, and only a current trigger can show which.
+func (o *triggerObservation) isInconclusive(genesis *network.Genesis) bool {
+	return o.isStale && o.clockOffset <= -maxTriggerDelay-genesis.GetPeriod()
+}
+
 // recordObservation keeps o, which it corrects first: stale nodes cannot show that the local clock is fast.
 func (t *triggerTracker) recordObservation(genesis *network.Genesis, o *triggerObservation) {
 	if o.isStale && o.clockOffset < 0 {
@@ -98,9 +106,25 @@ func (t *triggerTracker) recordObservation(genesis *network.Genesis, o *triggerO
 
 // recordRelease notes that the key of round is public.
 func (t *triggerTracker) recordRelease(round network.Round) {
-	for known := t.releasedRound.Load(); known < uint64(round) && !t.releasedRound.CompareAndSwap(known, uint64(round)); {
-		known = t.releasedRound.Load()
+	for known := t.releasedRound.Load(); known < uint64(round); known = t.releasedRound.Load() {
+		if t.releasedRound.CompareAndSwap(known, uint64(round)) {
+			t.releaseSeenAt.Store(new(time.Now()))
+		}
 	}
+}
+
+// estimateTimeUntilDue returns the time until the trigger of round, which may be negative. The
+// local clock may be slow, so the latest release and the latest report of a trigger bound it.
+func (t *triggerTracker) estimateTimeUntilDue(genesis *network.Genesis, round network.Round) time.Duration {
+	triggerTime := genesis.GetTriggerTime(round)
+	remaining := time.Until(triggerTime)
+	if seenAt := t.releaseSeenAt.Load(); seenAt != nil {
+		remaining = min(remaining, triggerTime.Sub(genesis.GetTriggerTime(t.getReleasedRound()))-time.Since(*seenAt))
+	}
+	if o := t.latest.Load(); o != nil && o.round > 0 {
+		remaining = min(remaining, triggerTime.Sub(genesis.GetTriggerTime(min(o.round, round)))-time.Since(o.receivedAt))
+	}
+	return remaining
 }
 
 func (t *triggerTracker) getReleasedRound() network.Round {
@@ -153,7 +177,7 @@ func (c *Client) refreshObservation(ctx context.Context) error {
 	if c.triggers.latest.Load().isCurrent() {
 		return nil
 	}
-	_, err := c.fetchProgress(ctx, 0)
+	_, err := c.waitConclusiveProgress(ctx, 0)
 	return err
 }
 
@@ -177,7 +201,7 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	if err == nil {
 		defer c.triggers.querying.Release(1)
 		if latest := c.triggers.latest.Load(); latest == before || latest.receivedAt.IsZero() {
-			_, err = c.fetchProgress(queryContext, 0)
+			_, err = c.waitConclusiveProgress(queryContext, 0)
 		}
 	}
 	if err != nil && isLocallyDue {

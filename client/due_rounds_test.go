@@ -110,16 +110,10 @@ func TestStaleTriggerDoesNotOverruleTheLocalClock(t *testing.T) {
 		"with its age": func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
 			answer.Status.TriggerAgeMs = new(uint64(time.Since(m.Genesis.GetTriggerTime(7)).Milliseconds()))
 		},
-		"that had arrived late": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
-			answer.Status.TriggerAgeMs = new(uint64(2000))
-		},
 		"of the gateways alone": func(m *mockNetwork, answer *tuvalov1.GetStatusResponse) {
 			if _, isRegistry := m.Genesis.Roster.FindMember(network.RoleRegistry, network.Identity(answer.Status.GetIdentity())); isRegistry {
 				answer.Status.TriggeredRound = uint64(m.Genesis.GetDueRound(time.Now()))
 			}
-		},
-		"without an age": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
-			answer.Status.Problems = []string{"no trigger has been received for 1h"}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -130,6 +124,42 @@ func TestStaleTriggerDoesNotOverruleTheLocalClock(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrTooLate)
 			require.Empty(t, m.getRequests())
 			require.Greater(t, check(m.client.FindRoundAfter(ctx, 2)), dueRound)
+		})
+	}
+}
+
+// Every node reports a stale round 7, an hour behind the local clock. Either that trigger was late, or the clock is fast.
+func TestStaleTriggerFarBehindTheLocalClockDecidesNothing(t *testing.T) {
+	for name, markStale := range map[string]func(*mockNetwork, *tuvalov1.GetStatusResponse){
+		"that had arrived late": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			answer.Status.TriggerAgeMs = new(uint64(2000))
+		},
+		"without an age": func(_ *mockNetwork, answer *tuvalov1.GetStatusResponse) {
+			answer.Status.Problems = []string{"no trigger has been received for 1h"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, m := devnettest.NewContext(t), startMockNetwork(t, editAnswer(markStale), math.MaxInt32)
+			sealed := check(check(bid.NewSealer(bid.NewTarget(m.Chain.ID, m.GetEntry(9).Epoch, 9))).Encapsulate(m.trader).Seal(bid.NewID(), nil))
+			require.Less(t, check(m.client.GetProgress(ctx)).CutoffRound, network.Round(100))
+			withTimeout := func() context.Context {
+				callContext, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+				t.Cleanup(cancel)
+				return callContext
+			}
+			_, err := m.client.FindRoundAfter(withTimeout(), 2)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			_, err = m.client.Submit(withTimeout(), sealed)
+			require.ErrorIs(t, err, client.ErrNotSent)
+			require.Empty(t, m.getRequests())
+
+			// The triggers resume during the call, and show that the clock is fast.
+			m.remainingCount.Store(9)
+			require.Less(t, check(m.client.FindRoundAfter(ctx, 2)), network.Round(100))
+			m.remainingCount.Store(0)
+			require.EqualValues(t, 9, check(m.client.FindRoundAfter(ctx, 2)))
+			check(m.client.Submit(ctx, m.sealBid(t)))
 		})
 	}
 }

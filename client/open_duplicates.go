@@ -40,8 +40,14 @@ func callWithDuplicates[T any](ctx context.Context, o *opening, gateway *endpoin
 	duplicatesEnded := make(chan struct{})
 	go func() {
 		defer close(duplicatesEnded)
-		if !wakeup.Sleep(ctx, max(time.Until(o.triggerTime), 0)+policy.delay) || !o.throttle.waitUntilOldest(ctx) {
+		if !wakeup.Sleep(ctx, policy.delay) || !o.throttle.waitUntilOldest(ctx) {
 			return
+		}
+		// The estimate falls as releases arrive.
+		for remaining := o.estimateTimeUntilDue() + policy.delay; remaining > 0; remaining = o.estimateTimeUntilDue() + policy.delay {
+			if !wakeup.Sleep(ctx, min(remaining, policy.delay)) {
+				return
+			}
 		}
 		for duration := policy.delay; ctx.Err() == nil; {
 			duration = min(2*duration, policy.maxDuration)

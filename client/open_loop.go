@@ -98,6 +98,10 @@ func newOpening(e *Exchange, entry *network.ScheduleEntry, round network.Round, 
 
 func (o *opening) isUrgent() bool { return o.isLive && time.Since(o.triggerTime) < urgentDuration }
 
+func (o *opening) estimateTimeUntilDue() time.Duration {
+	return o.exchange.client.triggers.estimateTimeUntilDue(o.exchange.client.genesis, o.target.Round)
+}
+
 // sendEvent makes the goroutine of run call handle. An error of handle ends the opening.
 func (o *opening) sendEvent(ctx context.Context, handle func() error) {
 	// A cancelled watch must not report a later step after an earlier one, such as the anchor, was dropped.
@@ -141,7 +145,7 @@ func (o *opening) canDeliver() bool {
 
 // handleEvents advances the opening until isDone holds.
 func (o *opening) handleEvents(ctx context.Context, isDone func() bool) error {
-	replan, overdue := time.NewTimer(time.Hour), time.NewTimer(max(time.Until(o.triggerTime), 0)+overdueInterval)
+	replan, overdue := time.NewTimer(time.Hour), time.NewTimer(max(o.estimateTimeUntilDue(), 0)+overdueInterval)
 	defer replan.Stop()
 	defer overdue.Stop()
 	for !isDone() {

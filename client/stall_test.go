@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -36,7 +37,15 @@ func TestCredentialThatEndsAfterTheWatchesEndsTheOpening(t *testing.T) {
 // A proxy answers pings itself, so nothing shows that its connection to a gateway is dead.
 func TestOpeningRepeatsRequestsThatAProxyHasLost(t *testing.T) {
 	t.Parallel()
-	m := startMockNetwork(t, nil, 0)
+	checkOpeningRepeatsLostRequests(t, startMockNetwork(t, nil, 0))
+}
+
+func TestOpeningRepeatsLostRequestsDespiteASlowClock(t *testing.T) {
+	t.Parallel()
+	checkOpeningRepeatsLostRequests(t, startMockNetworkAt(t, time.Now().Add(time.Hour), nil, 0))
+}
+
+func checkOpeningRepeatsLostRequests(t *testing.T, m *mockNetwork) {
 	var lostRequests sync.Map
 	m.proxy.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
 		if method := path.Base(request.URL.Path); method != "WatchOpening" && method != "GetSealedBids" {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -95,8 +96,30 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 	return c.fetchProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait))
 }
 
-// fetchProgress asks registry nodes only once a gateway has answered, all gateways have failed, or cutoffWait has passed.
 func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (Progress, error) {
+	progress, _, err := c.observeProgress(ctx, cutoffWait)
+	return progress, err
+}
+
+var errInconclusiveTrigger = errors.New("the nodes receive no triggers, and their last one is far behind the local clock")
+
+// waitConclusiveProgress repeats the query until it shows which rounds are due. No bid is admitted without triggers anyway.
+func (c *Client) waitConclusiveProgress(ctx context.Context, cutoffWait time.Duration) (Progress, error) {
+	var retry retryCounter
+	for {
+		progress, isConclusive, err := c.observeProgress(ctx, cutoffWait)
+		if err != nil || isConclusive {
+			return progress, err
+		}
+		if !wakeup.Sleep(ctx, retry.drawNextDelay()) {
+			return Progress{}, fmt.Errorf("get the current round: %w", explainTimeout(ctx, errInconclusiveTrigger))
+		}
+	}
+}
+
+// observeProgress asks registry nodes only once a gateway has answered, all gateways have failed, or cutoffWait has passed.
+// An inconclusive answer is not recorded, and its CutoffRound is only a lower bound.
+func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) (_ Progress, isConclusive bool, _ error) {
 	var (
 		mutex sync.Mutex
 		// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
@@ -136,14 +159,16 @@ func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (P
 		return progress, progress.TriggeredRound, nil
 	})
 	if err != nil {
-		return Progress{}, fmt.Errorf("get the current round: %w", err)
+		return Progress{}, false, fmt.Errorf("get the current round: %w", err)
 	}
-	c.triggers.recordObservation(c.genesis, observation)
+	if isConclusive = !observation.isInconclusive(c.genesis); isConclusive {
+		c.triggers.recordObservation(c.genesis, observation)
+	}
 	if gatewayTrigger < observation.round && !observation.isOffsetApproximate {
 		cutoff = max(cutoff, c.genesis.GetDueRound(observation.receivedAt.Add(observation.clockOffset+margin)))
 	}
 	progress.CutoffRound = max(cutoff, observation.round, c.triggers.getReleasedRound())
-	return progress, nil
+	return progress, isConclusive, nil
 }
 
 func (c *Client) fetchNodeProgress(ctx context.Context, node *endpoint) (Progress, *tuvalov1.NodeStatus, error) {
@@ -166,7 +191,11 @@ func (c *Client) fetchNodeProgress(ctx context.Context, node *endpoint) (Progres
 // cutoff: offset 1 is the first round that still takes bids, for less than one period.
 // Offset 0 is the latest triggered round. A wrong local clock does not change the result.
 func (c *Client) FindRoundAfter(ctx context.Context, offset uint64) (network.Round, error) {
-	progress, err := c.GetProgress(ctx)
+	getProgress := c.waitConclusiveProgress
+	if offset == 0 {
+		getProgress = c.fetchProgress
+	}
+	progress, err := getProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait))
 	if err != nil {
 		return 0, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,8 @@ const (
 	defaultTimeout = 10 * time.Second
 	// dueTimeout is how long past a round's trigger time a command waits for it by default.
 	dueTimeout = time.Minute
+	// clockQueryTimeout bounds the query by which a command that waits for a round finds a fast local clock.
+	clockQueryTimeout = time.Second
 
 	noTimeout time.Duration = -1
 )
@@ -36,6 +39,9 @@ const heapBallastSize = 128 << 20
 // session is what a command that talks to a network gets from its common flags.
 type session struct {
 	command *cobra.Command
+	// clockLead is how far the local clock is ahead of the triggers. clockQuery sets it.
+	clockLead  time.Duration
+	clockQuery sync.Once
 	// ctx ends on a signal or after --timeout.
 	ctx     context.Context
 	client  *client.Client
@@ -184,7 +190,15 @@ func withTimeout(ctx context.Context, timeout time.Duration) (context.Context, c
 
 // getWaitLimit returns how long to wait for round without --timeout.
 func (s *session) getWaitLimit(round network.Round) time.Duration {
-	return dueTimeout + max(time.Until(s.genesis.GetTriggerTime(round)), 0)
+	s.clockQuery.Do(func() {
+		ctx, cancel := withTimeout(s.ctx, clockQueryTimeout)
+		defer cancel()
+		// Without an answer, the local clock counts as correct.
+		if progress, err := s.client.GetProgress(ctx); err == nil {
+			s.clockLead = max(time.Since(s.genesis.GetTriggerTime(progress.CutoffRound+1)), 0)
+		}
+	})
+	return dueTimeout + max(time.Until(s.genesis.GetTriggerTime(round).Add(s.clockLead)), 0)
 }
 
 // waitForRound returns the context in which to wait for round.

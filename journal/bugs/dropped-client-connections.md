@@ -18,6 +18,9 @@ Behind nginx, `round stream` stalled for 150 s over HTTP/1.1, which has no ping.
 The first attempt had a fixed 1.5 s. A model that tested it on a shaped link found that the ping queued behind the client's own bids. The connection was closed and
 the request started again, so 1 of 6 large bids was stored in 20 s at 256 kbit/s. With a round trip of 2.6 s none was.
 
+A later model found that the duplicates counted from the trigger time by the local clock. With a clock 60 s slow, rounds were up to 61 s late again.
+The latest verified release and the latest reported trigger now bound that wait. A client's first round has neither if its clock is slow by under 30 s and it has made no other call.
+
 The TypeScript SDK cannot choose or ping the connections of `fetch`. With four dropped idle connections to each gateway, a query, a long poll and a submission all got no answer in 9 s.
 Once every node has been asked, it now repeats a request that has been silent for 0.5 s beside the first one, so that `fetch` takes another connection.
 Each repetition replaces the last, and has 250 ms longer. The same calls take 1.2 to 1.6 s in Node. A submission first waits as long as its bytes would need at 128 kbit/s.
@@ -37,5 +40,5 @@ A Go client that sends more than 16 kB/s cannot tell a dead connection from a qu
 
 ## Tests
 
-`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`,
+`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`, `client.TestOpeningRepeatsLostRequestsDespiteASlowClock`,
 and the TypeScript SDK's `dropped-connections.test.js` and `browser/connections.test.js`.

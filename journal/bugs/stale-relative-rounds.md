@@ -9,5 +9,8 @@ first, and its status has no cutoff. Both SDKs now ask other nodes only once a g
 TypeScript's `getRelease("latest")` returned round 12 of 39, from a retired gateway, because it took the first answer. Like the Go SDK, it now
 compares up to three nodes if the answer disagrees with the local clock.
 
-Tests: `TestRelativeRoundWaitsForTheCutoffOfASlowGateway`, and in `failures.test.js` "findRoundAfter waits for the cutoff of a slow gateway"
+A later model found that TypeScript's `findRoundAfter` still selected closed rounds while the keypers were down. It skipped every gateway that reported a problem.
+It now keeps such a gateway's cutoff and margin, and takes the trigger from a ready node.
+
+Tests: "findRoundAfter counts from the cutoff while the keypers are down" in `failures.test.js`, `TestRelativeRoundWaitsForTheCutoffOfASlowGateway`, and in `failures.test.js` "findRoundAfter waits for the cutoff of a slow gateway"
 and "the latest release is not that of one stale node".

@@ -22,6 +22,8 @@ import { Submitter } from "./submit.js";
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** Bounds how long silent gateways delay `findRoundAfter`, which other nodes answer without the cutoff. */
 const MAX_CUTOFF_WAIT_MS = 5000;
+/** How long a call waits for a round before it asks whether the local clock is fast. */
+const CLOCK_QUERY_DELAY_MS = 2500;
 const MAX_CACHED_ROUNDS = 64;
 const MAX_CACHED_ROUNDS_PER_TRADER = 8;
 
@@ -99,9 +101,10 @@ export class Client {
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
-    const answer = await this.#run(options, async (scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs)));
-    const [{ status }, dueRound] = [answer, this.#triggers.recordStatus(answer)];
-    const cutoffRound = offset > 0 ? Math.max(Number(status.cutoffRound), dueRound) : 0;
+    const query = async (scope: Scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
+    const answer = await this.#run(options, offset > 0 ? (scope) => this.#triggers.waitConclusiveStatus(scope, query) : query);
+    const { status } = answer;
+    const cutoffRound = offset > 0 ? Math.max(Number(status.cutoffRound), this.#triggers.recordStatus(answer)) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }
@@ -304,8 +307,21 @@ export class Client {
       await this.#rostersLoaded;
       await this.#nodes.resolveMarket(scope);
       scope.signal.throwIfAborted();
+      if (dueAtMs > 0 && options?.timeoutMs === undefined) void this.#correctDefaultTimeout(scope, dueAtMs);
       return task(scope);
     });
+  }
+
+  /** Extends the timeout of a call that waits for a round, if the local clock is fast. A call that ends early asks no node. */
+  async #correctDefaultTimeout(scope: Scope, dueAtMs: number): Promise<void> {
+    const fetchLeadMs = async (query: Scope) => {
+      await query.sleep(CLOCK_QUERY_DELAY_MS);
+      return this.#triggers.fetchClockLeadMs(query);
+    };
+    // Without an answer, the local clock counts as correct.
+    const leadMs = await new Scope(scope.signal).run(fetchLeadMs).catch(() => 0);
+    const timeoutMs = dueAtMs + leadMs + DEFAULT_TIMEOUT_MS - Date.now();
+    if (leadMs > 0 && timeoutMs > DEFAULT_TIMEOUT_MS - CLOCK_QUERY_DELAY_MS) scope.setTimeout(timeoutMs);
   }
 
   /** Makes `submit` refuse bids once their key may be public. The refusal waits until then, so that a caller handles a late bid in one place. */

@@ -1,6 +1,6 @@
 // Decides whether a round's key may be public already. The local clock may be wrong, so it only
 // selects when to ask a node: once at first, and whenever the round looks due.
-import { Scope } from "./deadline.js";
+import { getBackoffMs, Scope } from "./deadline.js";
 import { RefusalError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import type { TimedStatus } from "./schedule.js";
@@ -83,6 +83,22 @@ export class TriggerTracker {
     this.#releasedRound = Math.max(this.#releasedRound, round);
   }
 
+  /**
+   * Repeats `query` while its answer is stale and far behind the local clock. Either that trigger was late or the clock
+   * is fast, and only a current trigger can show which. No bid is admitted without triggers anyway.
+   */
+  async waitConclusiveStatus(scope: Scope, query = this.fetchStatus): Promise<TimedStatus> {
+    for (let failureCount = 0; ; failureCount++) {
+      const answer = await query(scope);
+      const [{ triggeredRound, triggerAgeMs, problems }, { periodMs }] = [answer.status, this.genesis];
+      const ageMs = Number(triggerAgeMs ?? periodMs);
+      const isStale = triggerAgeMs === undefined ? problems.length > 0 : ageMs > periodMs + CLOCK_TOLERANCE_MS;
+      if (!isStale || Date.now() - this.genesis.getTriggerTimeMs(Number(triggeredRound)) - ageMs < MAX_TRIGGER_DELAY_MS + periodMs) return answer;
+      scope.recordFailure("the nodes", new Error("they receive no triggers, and their last one is far behind the local clock"));
+      await scope.sleep(getBackoffMs(failureCount));
+    }
+  }
+
   /** Returns the highest due round. */
   recordStatus({ status: { triggeredRound, triggerAgeMs, problems }, latencyMs }: TimedStatus): number {
     const [round, receivedAtMs] = [Number(triggeredRound), performance.now()];
@@ -128,11 +144,17 @@ export class TriggerTracker {
     return receivedAtMs > 0 && nowMs - receivedAtMs < OBSERVATION_LIFETIME_MS && Math.abs(Date.now() - nowMs - this.#clockOriginMs) < CLOCK_TOLERANCE_MS;
   }
 
+  /** Returns how far the local clock is ahead of the triggers. */
+  async fetchClockLeadMs(scope: Scope): Promise<number> {
+    if (!this.#isCurrent()) this.recordStatus(await this.waitConclusiveStatus(scope));
+    return Math.max(-(this.#latest?.clockOffsetMs ?? 0), 0);
+  }
+
   /** Is the decision before a bid is sent. It needs a current report, without which the local clock may be slow by any time. */
   async confirmDue(scope: Scope, round: number): Promise<boolean> {
     if (this.#query && !this.#isCurrent()) await scope.sleep(FIRST_QUERY_TIMEOUT_MS, this.#query);
     if (this.#isCurrent()) return this.decideDue(round) ?? this.queryDue(scope, round);
-    await (this.#query = this.fetchStatus(scope).then((answer) => this.recordStatus(answer)));
+    await (this.#query = this.waitConclusiveStatus(scope).then((answer) => this.recordStatus(answer)));
     return this.isDueNow(round);
   }
 
@@ -143,7 +165,7 @@ export class TriggerTracker {
     if (this.#latest?.receivedAtMs && this.#latest !== before) return this.isDueNow(round);
     const isLocallyDue = this.genesis.getTriggerTimeMs(round) <= Date.now();
     const query = async (queryScope: Scope) => {
-      this.recordStatus(await this.fetchStatus(queryScope));
+      this.recordStatus(await this.waitConclusiveStatus(queryScope));
       return this.isDueNow(round);
     };
     const result = isLocallyDue ? query(scope) : new Scope(scope.signal).setTimeout(FIRST_QUERY_TIMEOUT_MS).run(query);

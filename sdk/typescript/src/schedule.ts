@@ -39,12 +39,25 @@ export class Schedule {
   /** Is `fetchStatus`, but asks other nodes only once all gateways have failed or `waitMs` has passed. Only gateways know the cutoff. */
   async fetchStatusWithCutoff(scope: Scope, waitMs: number): Promise<TimedStatus> {
     const [gatewayScope, failed] = [new Scope(scope.signal).setTimeout(waitMs), new Set<Endpoint>()];
+    // A gateway that is not ready still takes bids while keypers are down, but its trigger may be stale.
+    let unready: NodeStatus | undefined;
+    const requireReady = (answer: TimedStatus) => {
+      if (answer.status.problems.length === 0) return answer;
+      if (answer.status.cutoffRound > (unready?.cutoffRound ?? 0n)) unready = answer.status;
+      throw new Error(`the node is not ready: ${answer.status.problems.join("; ")}`);
+    };
     const askGateway = (gateway: Endpoint, signal: AbortSignal) =>
-      this.#fetchReadyStatus(gateway, signal).catch((error: unknown) => {
+      this.#fetchReadyStatus(gateway, signal, true).then(requireReady).catch((error: unknown) => {
         if (failed.add(gateway).size >= this.nodes.chain.getGateways().length) gatewayScope.end(error);
         throw error;
       });
-    return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(() => this.fetchStatus(scope));
+    return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(async () => {
+      if (!unready) return this.fetchStatus(scope);
+      const [answer, { genesis }] = [await this.fetchTrigger(scope), this.nodes.chain];
+      const { triggeredRound, triggerAgeMs = 0n } = answer.status;
+      const impliedCutoff = genesis.getDueRound(genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + unready.cutoffMarginMs);
+      return { ...answer, status: { ...answer.status, cutoffRound: BigInt(Math.max(Number(unready.cutoffRound), impliedCutoff)) } };
+    });
   }
 
   /** Is `fetchStatus` for the trigger alone. It falls back on a node that is not ready, because bids are accepted while keypers are down. */

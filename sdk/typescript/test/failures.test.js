@@ -290,6 +290,19 @@ test("a stale trigger does not overrule the local clock", async (context) => {
   await assert.rejects(client.submit(await client.seal(lateTrader, 7, "1")), NOT_SENT);
 });
 
+test("a stale trigger far behind the local clock decides nothing", async (context) => {
+  const status = { triggeredRound: 5n, triggerAgeMs: BigInt(genesis.period_ms + 400) };
+  const { client, sentBids } = createTradingClient(context, 600, status);
+  await assert.rejects(client.findRoundAfter(1, { timeoutMs: 500 }), TimeoutError);
+  await assert.rejects(client.submit(await parseBid(bid.bytes), { timeoutMs: 500 }), TimeoutError);
+  assert.deepEqual(sentBids, []);
+  // The triggers resume, and show that the clock is fast.
+  const round = client.findRoundAfter(2, { timeoutMs: 60_000 });
+  status.triggerAgeMs = 0n;
+  await assert.rejects(client.submit(await client.seal(lateTrader, await round, "1")), { reason: "not_enrolled" });
+  assert.equal(await round, 7);
+});
+
 test("a lagging gateway does not overrule the local clock", async (context) => {
   const { networkId } = new Genesis(genesis);
   const getStatus = [5n, 7n].map((triggeredRound) => () => ({ status: { networkId, triggeredRound, triggerAgeMs: 0n } }));
@@ -326,6 +339,26 @@ test("findRoundAfter waits for the cutoff of a slow gateway", async () => {
     return encodeResponse(GetStatusResponseSchema, { status: { networkId, triggeredRound: 5n, cutoffRound: isGateway ? 15n : 0n } });
   };
   assert.equal(await new Client(genesis, { fetch: fetchStatus }).findRoundAfter(1, { timeoutMs: 60_000 }), 16);
+});
+
+test("findRoundAfter counts from the cutoff while the keypers are down", async () => {
+  const { networkId } = new Genesis(genesis);
+  const fetchStatus = async (url) => {
+    const isGateway = genesis.roster.gateways.some((gateway) => url.startsWith(gateway.url));
+    const gatewayFields = { cutoffRound: 15n, cutoffMarginMs: 10_000, problems: ["2 keypers are reachable"] };
+    return encodeResponse(GetStatusResponseSchema, { status: { networkId, triggeredRound: 5n, ...(isGateway && gatewayFields) } });
+  };
+  assert.equal(await new Client(genesis, { fetch: fetchStatus }).findRoundAfter(1, { timeoutMs: 60_000 }), 16);
+});
+
+test("with a fast clock, the default timeout still counts from the round's trigger time", async (context) => {
+  const parsed = new Genesis(genesis);
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"], now: parsed.getTriggerTimeMs(600) });
+  const clock = setInterval(() => context.mock.timers.tick(25), 1);
+  context.after(() => clearInterval(clock));
+  const status = { networkId: parsed.networkId, triggeredRound: 1n, triggerAgeMs: 0n };
+  await assert.rejects(createClient({ getStatus: [() => ({ status })], getRound: [staySilent] }).getRelease(7), TimeoutError);
+  assert.ok(Date.now() - parsed.getTriggerTimeMs(600) >= 16_000);
 });
 
 test("the latest release is not that of one stale node", async (context) => {
