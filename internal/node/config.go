@@ -72,7 +72,8 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // GatewayConfig is the [gateway] section. A zero value selects the default.
 type GatewayConfig struct {
-	// BidRetention is how long a round's bids are kept after it has opened. The voters' longest value applies.
+	// BidRetention is how long a round's bids are kept after it has opened, without the time in which no round opens.
+	// The longest value of the market's gateways applies, also that of one which is down or does not vote.
 	BidRetention Duration `toml:"bid_retention,omitempty"`
 	// TraderBidsPerSecond limits a trader that was enrolled without a rate of its own.
 	TraderBidsPerSecond uint32 `toml:"trader_bids_per_second,omitempty"`

@@ -25,11 +25,8 @@ type pinnedIndex struct {
 	sources []network.Identity
 }
 
-// fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
-// fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
-func (r *repairer) fetchState(
-	ctx context.Context, raftID, minIndex, pinIndex uint64,
-) (*peerpb.ReplicationAppliedState, error) {
+// pinStates pins pinIndex, or else their own index, at the replicas of the group of raftID.
+func (r *repairer) pinStates(ctx context.Context, raftID, pinIndex uint64) map[uint64]*pinnedIndex {
 	pinAt := func(ctx context.Context, source network.Identity) (*peerpb.ReplicationAppliedState, error) {
 		applied := &peerpb.ReplicationAppliedState{}
 		return applied, r.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
@@ -49,8 +46,15 @@ func (r *repairer) fetchState(
 		}
 		pins[index].sources = slices.Insert(pins[index].sources, position, pinned.Peer)
 	}
+	return pins
+}
 
-	err := errNoStateSource
+// fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
+// fetchedStateName. If the peers cannot supply one, the error wraps errNotRepaired.
+func (r *repairer) fetchState(
+	ctx context.Context, raftID, minIndex, pinIndex uint64,
+) (*peerpb.ReplicationAppliedState, error) {
+	pins, err := r.pinStates(ctx, raftID, pinIndex), errNoStateSource
 	for _, index := range slices.Backward(slices.Sorted(maps.Keys(pins))) {
 		indexErr := fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
 		if index >= minIndex {
@@ -72,13 +76,7 @@ func (r *repairer) buildState(ctx context.Context, target *pinnedIndex, pins map
 	if err != nil {
 		return err
 	}
-	var others []otherIndex
-	for _, other := range pins {
-		if writes, isKnown := r.store.listWritesBetween(target.applied, other.applied); isKnown && other != target {
-			others = append(others, otherIndex{other, writes})
-		}
-	}
-	if err = r.copyState(ctx, state, target, others); err == nil {
+	if err = r.copyState(ctx, state, target, r.listOtherIndexes(target, pins)); err == nil {
 		err = r.store.prepareHistory(ctx, state, target.applied)
 	}
 	if failure := errors.Join(context.Cause(state.failure), state.close()); failure != nil || err == nil {
@@ -87,17 +85,37 @@ func (r *repairer) buildState(ctx context.Context, target *pinnedIndex, pins map
 	return fmt.Errorf("%w: copy the state at index %d: %w", errNotRepaired, target.applied.GetIndex(), err)
 }
 
+// listOtherIndexes returns the pins whose differences from target are known.
+func (r *repairer) listOtherIndexes(target *pinnedIndex, pins map[uint64]*pinnedIndex) (others []otherIndex) {
+	for _, other := range pins {
+		if writes, isKnown := r.store.listWritesBetween(target.applied, other.applied); isKnown && other != target {
+			others = append(others, otherIndex{other, writes})
+		}
+	}
+	return others
+}
+
+// copyChunk is copyRange, with the unchanged keys of others if no source of target can read firstKey.
+func (r *repairer) copyChunk(
+	ctx context.Context, state *stateDatabase, target *pinnedIndex, others []otherIndex, firstKey []byte,
+) (nextKey []byte, isFromOthers bool, err error) {
+	nextKey, err = r.copyRange(ctx, state, target, firstKey, nil)
+	for position := 0; err != nil && position < len(others); position++ {
+		nextKey, err = r.copyUnchangedRange(ctx, state, target, others[position], firstKey)
+		isFromOthers = true
+	}
+	return nextKey, isFromOthers, err
+}
+
 // copyState takes each range from the first source that can read it.
 func (r *repairer) copyState(ctx context.Context, state *stateDatabase, target *pinnedIndex, others []otherIndex) error {
 	isPlainCopy := slices.Equal(target.sources, []network.Identity{r.self})
 	copyChunk := func(firstKey []byte) ([]byte, error) {
-		nextKey, err := r.copyRange(ctx, state, target, firstKey, nil)
-		for position := 0; err != nil && position < len(others); position++ {
-			nextKey, err = r.copyUnchangedRange(ctx, state, target, others[position], firstKey)
-			isPlainCopy = false
-		}
+		nextKey, isFromOthers, err := r.copyChunk(ctx, state, target, others, firstKey)
+		isPlainCopy = isPlainCopy && !isFromOthers
 		return nextKey, err
 	}
+	copyValues := func(request *peerpb.RepairValuesRequest) error { return r.copyValues(ctx, state, request) }
 	var hiddenRanges []KeyRange
 	for key, hasMore := []byte(nil), true; hasMore; hasMore = len(key) > 0 {
 		nextKey, err := copyChunk(key)
@@ -114,7 +132,7 @@ func (r *repairer) copyState(ctx context.Context, state *stateDatabase, target *
 		return errors.New("a plain copy of the local state repairs nothing")
 	}
 	for _, hidden := range hiddenRanges {
-		key, err := r.copyHiddenRange(ctx, state, target.applied, hidden)
+		key, err := copyHiddenRange(state, target.applied, hidden, copyValues)
 		for err == nil && len(key) > 0 && bytes.Compare(key, hidden.Upper) < 0 {
 			key, err = copyChunk(key)
 		}

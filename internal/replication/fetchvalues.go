@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // A damaged block hides the older tables under its keys, because it may have held a later value or a deletion
@@ -53,13 +54,12 @@ func findKeyRange(machine StateMachine, key []byte) (KeyRange, bool) {
 }
 
 // copyHiddenRange adds the listed keys of hidden to state, which has all that hidden.ListKeys reads.
-func (r *repairer) copyHiddenRange(
-	ctx context.Context, state *stateDatabase, applied *peerpb.ReplicationAppliedState, hidden KeyRange,
+// copyValues empties the keys of its request.
+func copyHiddenRange(
+	state *stateDatabase, applied *peerpb.ReplicationAppliedState, hidden KeyRange, copyValues func(*peerpb.RepairValuesRequest) error,
 ) (unlistedKey []byte, err error) {
-	request := &peerpb.RepairValuesRequest{Index: applied.GetIndex(), IsWriteOnce: hidden.IsWriteOnce}
-	for _, member := range applied.GetMembership().GetMembers() {
-		request.RaftIds = append(request.RaftIds, member.GetRaftId())
-	}
+	request := newValuesRequest(applied, nil)
+	request.IsWriteOnce = hidden.IsWriteOnce
 	err = state.view(func(reader pebble.Reader) (err error) {
 		unlistedKey, err = hidden.ListKeys(reader, func(key []byte) error {
 			if bytes.Compare(key, hidden.Lower) >= 0 {
@@ -68,24 +68,41 @@ func (r *repairer) copyHiddenRange(
 			if len(request.Keys) < maxValueCount {
 				return nil
 			}
-			return r.copyValues(ctx, state, request)
+			return copyValues(request)
 		})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return unlistedKey, r.copyValues(ctx, state, request)
+	return unlistedKey, copyValues(request)
+}
+
+func newValuesRequest(applied *peerpb.ReplicationAppliedState, keys [][]byte) *peerpb.RepairValuesRequest {
+	request := &peerpb.RepairValuesRequest{Index: applied.GetIndex(), Keys: keys}
+	for _, member := range applied.GetMembership().GetMembers() {
+		request.RaftIds = append(request.RaftIds, member.GetRaftId())
+	}
+	return request
 }
 
 // copyValues empties request.Keys by taking each from the first replica that can read it.
 func (r *repairer) copyValues(ctx context.Context, state *stateDatabase, request *peerpb.RepairValuesRequest) error {
-	for sources := r.group.ListReplicas(); len(request.Keys) > 0; sources = sources[1:] {
-		if len(sources) == 0 || ctx.Err() != nil {
-			return errors.Join(fmt.Errorf("no replica has supplied key %x", request.Keys[0]), ctx.Err())
-		}
+	_, err := r.copyReadableValues(ctx, state, request, r.group.ListReplicas())
+	if err == nil && len(request.Keys) > 0 {
+		return errors.Join(fmt.Errorf("no replica has supplied key %x", request.Keys[0]), ctx.Err())
+	}
+	return err
+}
+
+// copyReadableValues leaves the keys in request that none of sources has supplied. callErr is that of the sources that did not answer.
+func (r *repairer) copyReadableValues(
+	ctx context.Context, state *stateDatabase, request *peerpb.RepairValuesRequest, sources []network.Identity,
+) (callErr, err error) {
+	for ; len(request.Keys) > 0 && len(sources) > 0; sources = sources[1:] {
 		var response peerpb.RepairValues
-		if r.callSource(ctx, sources[0], transport.KindFetchValues, request, &response) != nil {
+		if err := r.callSource(ctx, sources[0], transport.KindFetchValues, request, &response); err != nil {
+			callErr = errors.Join(callErr, err)
 			continue
 		}
 		mutations, err := parseMutations(response.GetMutations())
@@ -93,9 +110,9 @@ func (r *repairer) copyValues(ctx context.Context, state *stateDatabase, request
 			err = state.writeMutations(ctx, mutations, nil)
 		}
 		if err != nil {
-			return err
+			return callErr, err
 		}
 		request.Keys = response.GetUnreadableKeys()
 	}
-	return nil
+	return callErr, nil
 }

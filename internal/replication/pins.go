@@ -125,12 +125,19 @@ func (p pinnedState) NewIter(options *pebble.IterOptions) (*pebble.Iterator, err
 }
 
 // readValue can succeed where an iterator fails, because Bloom filters let it skip most damaged tables.
-func (p pinnedState) readValue(key []byte) ([]byte, error) {
+// It fails if the state has none of raftIDs, unless that is empty: a salvaged state lacks keys that others have at its index.
+func (p pinnedState) readValue(key []byte, raftIDs []uint64) ([]byte, error) {
 	p.table.mutex.Lock()
 	defer p.table.mutex.Unlock()
 	snapshot, err := p.getSnapshot()
 	if err != nil {
 		return nil, err
+	}
+	isMember := func(raftID uint64) bool {
+		return findReplica(p.table.pins[p.index].applied.GetMembership(), raftID) != nil
+	}
+	if len(raftIDs) > 0 && !slices.ContainsFunc(raftIDs, isMember) {
+		return nil, fmt.Errorf("the state at index %d belongs to another group", p.index)
 	}
 	value, closer, err := snapshot.Get(key)
 	if err != nil {

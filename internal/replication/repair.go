@@ -41,6 +41,7 @@ const (
 	repairStateFromLog   = "replay"
 	repairStateFromPeers = "state"
 	repairLogFromPeers   = "log"
+	repairStateBySalvage = "salvage"
 )
 
 // errNotRepaired marks the failure of a repair that a later attempt may complete.
@@ -71,12 +72,18 @@ type repairer struct {
 	lastAbsenceAt time.Time
 	// isStateChecked is true once this replica does not hold back a new format.
 	isStateChecked atomic.Bool
+	// hasFailedFetch is true if the last attempt to replace a damaged state has failed.
+	hasFailedFetch  atomic.Bool
+	salvageRequests chan *salvageRequest
+	// pendingSalvage outlasts a replica that stops during the salvage.
+	pendingSalvage *salvageRequest
 }
 
 func newRepairer(config *Config, group repairedGroup, store *store, chunkSize int) *repairer {
 	return &repairer{
 		store: store, group: group, mesh: config.Mesh, self: config.Self, chunkSize: chunkSize, maxFormat: config.MaxFormat,
 		log: store.logger, metrics: store.metrics, handlers: repairServer{store, chunkSize}.listHandlers(),
+		salvageRequests: make(chan *salvageRequest),
 	}
 }
 
@@ -167,13 +174,17 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanen
 	}
 	base, _ := s.log.GetBounds()
 	applied, err := r.fetchState(ctx, s.log.GetMetadata().RaftID, base.Index, r.store.readApplied().GetIndex())
-	switch {
+	switch r.hasFailedFetch.Store(err != nil); {
 	case err == nil:
 		return r.store.switchToFetchedState(applied, repairStateFromPeers)
 	case errors.Is(err, errNoStateSource) && isDispensable && ctx.Err() == nil:
 		return r.store.quarantineFiles(currentName)
 	case errors.Is(err, errNotRepaired) && mayGiveUp && ctx.Err() == nil && s.prepareReplay():
 		return s.finishReplay()
+	case errors.Is(err, errNotRepaired) && mayGiveUp:
+		if finishSalvage := r.prepareRequestedSalvage(ctx); finishSalvage != nil {
+			return finishSalvage()
+		}
 	}
 	return err
 }

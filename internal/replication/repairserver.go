@@ -74,7 +74,7 @@ func (s repairServer) readValues(_ context.Context, request *peerpb.RepairValues
 	response := &peerpb.RepairValues{}
 	for _, key := range request.GetKeys() {
 		err := s.store.useState(func(state *stateDatabase) error {
-			value, err := pinnedState{&state.pins, request.GetIndex()}.readValue(key)
+			value, err := pinnedState{&state.pins, request.GetIndex()}.readValue(key, request.GetRaftIds())
 			if err == nil {
 				response.Mutations = appendMutation(response.Mutations, mutation{key, value})
 			}

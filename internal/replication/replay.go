@@ -96,12 +96,19 @@ func (s *store) replayLog() (applied *peerpb.ReplicationAppliedState, err error)
 	if applied, err = (&storeFiles{log: s.log, state: state}).checkState(); err != nil {
 		return nil, err
 	}
+	_, last := s.log.GetBounds()
+	return s.applyLog(state, applied, min(s.log.GetMetadata().Commit, last.Index))
+}
+
+// applyLog loads the state machine from state, which is at applied, and applies and flushes the entries up to lastIndex.
+func (s *store) applyLog(
+	state *stateDatabase, applied *peerpb.ReplicationAppliedState, lastIndex uint64,
+) (*peerpb.ReplicationAppliedState, error) {
 	if err := s.loadMachine(state); err != nil {
 		return nil, err
 	}
-	_, last := s.log.GetBounds()
-	for commitIndex := min(s.log.GetMetadata().Commit, last.Index); applied.GetIndex() < commitIndex; {
-		entries, err := s.log.Entries(applied.GetIndex()+1, commitIndex+1, maxApplyBytes)
+	for applied.GetIndex() < lastIndex {
+		entries, err := s.log.Entries(applied.GetIndex()+1, lastIndex+1, maxApplyBytes)
 		if err != nil {
 			return nil, fmt.Errorf("read the entries after index %d: %w", applied.GetIndex(), err)
 		}

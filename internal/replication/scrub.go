@@ -74,10 +74,15 @@ func (r *repairer) repairState(ctx context.Context, state *stateDatabase) error 
 	pinIndex := r.choosePinIndex(ctx)
 	base, _ := r.store.log.GetBounds()
 	applied, err := r.fetchState(ctx, r.store.log.GetMetadata().RaftID, base.Index, pinIndex)
-	if errors.Is(err, errNotRepaired) {
+	if r.hasFailedFetch.Store(err != nil); errors.Is(err, errNotRepaired) {
 		r.log.Warn("fetch the state from the peers", "error", err)
-		if state.failedRepairCount++; state.failedRepairCount >= minRepairAttempts && ctx.Err() == nil && r.store.prepareReplay() {
-			return r.store.newReplacement(r.store.finishReplay)
+		if state.failedRepairCount++; state.failedRepairCount >= minRepairAttempts && ctx.Err() == nil {
+			if r.store.prepareReplay() {
+				return r.store.newReplacement(r.store.finishReplay)
+			}
+			if finishSalvage := r.prepareRequestedSalvage(ctx); finishSalvage != nil {
+				return r.store.newReplacement(finishSalvage)
+			}
 		}
 		wakeup.Sleep(ctx, min(time.Duration(state.failedRepairCount)*time.Second, maxRepairDelay))
 		return nil

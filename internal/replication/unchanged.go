@@ -65,8 +65,7 @@ func (r *repairer) copyUnchangedRange(
 		return r.copyRange(ctx, state, other.pinnedIndex, firstKey, written.Lower)
 	case bytes.Equal(NewKeySpan(firstKey).Upper, written.Upper):
 		// A recent write is in a table above the damaged one, where a read of that one key ends.
-		request := &peerpb.RepairValuesRequest{Index: target.applied.GetIndex(), Keys: [][]byte{firstKey}}
-		return written.Upper, r.copyValues(ctx, state, request)
+		return written.Upper, r.copyValues(ctx, state, newValuesRequest(target.applied, [][]byte{firstKey}))
 	default:
 		return nil, fmt.Errorf("the key may differ at index %d", other.applied.GetIndex())
 	}

@@ -103,6 +103,9 @@ func (s *recoveryService) rebuildGroup(
 ) (generation replication.Generation, survivingEntryCount uint64, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if salvager, isSalvager := s.rebuilder.(Salvager); isSalvager && request.GetDiscardLostRounds() && s.group.NeedsSalvage() {
+		return generation, 0, s.salvageReplica(ctx, salvager, request.GetIgnoreUnreachable())
+	}
 	// The preparation can take long, so the survey is checked before it and again after it.
 	survey, err := s.waitForSurvey(ctx)
 	check := func(latest replication.Survey) error {

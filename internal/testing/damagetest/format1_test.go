@@ -20,7 +20,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -56,17 +55,23 @@ func (a *auction) damageTrader(node *devnet.Node, trader network.Identity) {
 	}))
 }
 
-// A gateway reads all traders before it applies an entry, so each stays at the index of its last flush.
-func TestUpgradeRepairsOtherTradersOnEveryGateway(t *testing.T) {
-	a, current := startOldVersion(t, *firstBinary)
+// enrollTraders returns the traders in the order of their keys.
+func (a *auction) enrollTraders() []network.Identity {
 	traders := make([]network.Identity, 3000) // A block has about 400.
 	for index := range traders {
 		_, key, err := ed25519.GenerateKey(nil)
-		require.NoError(t, err)
+		require.NoError(a, err)
 		traders[index] = network.GetIdentity(key)
 	}
 	slices.SortFunc(traders, func(a, b network.Identity) int { return bytes.Compare(a[:], b[:]) })
 	a.requireOutput(*firstBinary, append([]string{"trader", "enroll"}, convert.Map(traders, network.Identity.String)...)...)
+	return traders
+}
+
+// A gateway reads all traders before it applies an entry, so each stays at the index of its last flush.
+func TestUpgradeRepairsOtherTradersOnEveryGateway(t *testing.T) {
+	a, current := startOldVersion(t, *firstBinary)
+	traders := a.enrollTraders()
 	a.settleBids(1)
 
 	nodes, gateways := a.cluster.GetNodes(), a.cluster.GetNodes(network.RoleGateway)
@@ -92,7 +97,7 @@ func TestUpgradeRepairsOtherTradersOnEveryGateway(t *testing.T) {
 	require.Equal(t, expectedTraders, a.requireOutput(*firstBinary, "trader", "list", "--json"))
 }
 
-// These are the steps of "Damaged data of format 1" in docs/guides/recovery.md.
+// A recovery from empty directories is the last resort of "Damaged data of format 1" in docs/guides/recovery.md.
 func TestUpgradeWithoutACopyOfABlockEndsByARecovery(t *testing.T) {
 	a, current := startOldVersion(t, *firstBinary)
 	a.settleBids(1)
@@ -104,50 +109,100 @@ func TestUpgradeWithoutACopyOfABlockKeepsTheOtherRounds(t *testing.T) {
 	a, current := startOldVersion(t, *firstBinary)
 	a.settleBids(150)
 	a.settleBids(150)
-	a.recoverWithoutFirstBlock(current)
-	last := slices.Max(slices.Collect(maps.Keys(a.opened)))
-	output := a.requireOutput(current, "round", "open", fmt.Sprint(last), "--accept-incomplete", "--json")
-	knownbug.ExpectFailure(t, "the recovery from one lost block of format 1 empties all earlier rounds", func(t require.TestingT) {
-		require.Equal(t, len(a.opened[last]), strings.Count(output, `"bid_id"`))
-	})
+	a.upgradeWithLostBlock(current, func(node *devnet.Node) { a.flipBits(node, tablePattern, 0) })
+	a.salvageGateways(current)
+	rounds := slices.Sorted(maps.Keys(a.opened))
+	for _, round := range rounds[:len(rounds)-1] {
+		if _, err := a.runAsExchange(current, "round", "open", fmt.Sprint(round)); err != nil {
+			require.ErrorContains(t, err, "incomplete")
+			delete(a.opened, round)
+		}
+	}
+	a.requireSameBids()
+	a.requireBidAfterRecovery(current)
 }
 
-func (a *auction) recoverWithoutFirstBlock(current string) {
-	t := a.T
+// No gateway can load its state, so none runs its replica.
+func TestUpgradeWithoutACopyOfATraderKeepsEveryRound(t *testing.T) {
+	a, current := startOldVersion(t, *firstBinary)
+	traders := a.enrollTraders()
+	a.settleBids(150)
+	a.upgradeWithLostBlock(current, func(node *devnet.Node) { a.damageTrader(node, traders[1500]) })
+	a.salvageGateways(current)
+	a.requireSameBids()
+	listed := a.requireOutput(current, "trader", "list", "--json")
+	require.Contains(t, listed, traders[0].String())
+	require.Contains(t, listed, traders[len(traders)-1].String())
+	require.NotContains(t, listed, traders[1500].String())
+	a.requireBidAfterRecovery(current)
+}
+
+func (a *auction) recoverAt(node *devnet.Node, flags ...string) error {
+	arguments := append([]string{"admin", "recover", "--admin", node.AdminURL}, flags...)
+	_, err := devnettest.RunCommand(devnettest.NewCommand(a.ctx, arguments...), "")
+	return err
+}
+
+// salvageGateways follows "Damaged data of format 1" in docs/guides/recovery.md.
+func (a *auction) salvageGateways(current string) {
+	gateways := a.cluster.GetNodes(network.RoleGateway)
+	source := slices.IndexFunc(gateways, func(node *devnet.Node) bool {
+		err := a.recoverAt(node, "--discard-lost-rounds")
+		if strings.Contains(fmt.Sprint(err), "has a newer log") {
+			return false
+		}
+		require.ErrorContains(a, err, "has salvaged")
+		return true
+	})
+	require.GreaterOrEqual(a, source, 0)
+	a.recoverWithEmptyNodes(gateways[source], slices.Concat(gateways[:source], gateways[source+1:]))
+	a.requireOutput(current, "trader", "enroll", network.GetIdentity(a.cluster.TraderKey).String())
+}
+
+func (a *auction) recoverWithEmptyNodes(source *devnet.Node, emptied []*devnet.Node) {
+	for _, node := range emptied {
+		node.Stop()
+	}
+	for _, node := range emptied {
+		require.NoError(a, os.Rename(node.Config.DataDirectory, node.Config.DataDirectory+".damaged"))
+		require.NoError(a, node.Start())
+	}
+	wait.Until(a, func() error { return a.recoverAt(source) })
+}
+
+func (a *auction) upgradeWithLostBlock(current string, damage func(*devnet.Node)) {
 	nodes, gateways := a.cluster.GetNodes(), a.cluster.GetNodes(network.RoleGateway)
 	for _, node := range nodes {
 		node.Stop()
 		node.Command[0] = current
 	}
 	for _, node := range gateways {
-		a.flipBits(node, tablePattern, 0)
+		damage(node)
 	}
 	for _, node := range nodes {
-		require.NoError(t, node.Start())
+		require.NoError(a, node.Start())
 	}
 	for _, node := range gateways {
-		wait.Until(t, wait.NewCheck("a failed repair at "+node.Name, func() bool {
+		wait.Until(a, wait.NewCheck("a failed repair at "+node.Name, func() bool {
 			return strings.Contains(node.ReadLogTail(100), "not repaired")
 		}))
 	}
+}
 
-	for _, node := range gateways {
-		node.Stop()
-	}
-	for _, node := range gateways {
-		require.NoError(t, os.Rename(node.Config.DataDirectory, node.Config.DataDirectory+".damaged"))
-		require.NoError(t, node.Start())
-	}
-	wait.Until(t, func() error {
-		_, err := devnettest.RunCommand(devnettest.NewCommand(a.ctx, "admin", "recover", "--admin", gateways[0].AdminURL), "")
-		return err
-	})
+func (a *auction) recoverWithoutFirstBlock(current string) {
+	gateways := a.cluster.GetNodes(network.RoleGateway)
+	a.upgradeWithLostBlock(current, func(node *devnet.Node) { a.flipBits(node, tablePattern, 0) })
+	a.recoverWithEmptyNodes(gateways[0], gateways)
 	a.requireOutput(current, "trader", "enroll", network.GetIdentity(a.cluster.TraderKey).String())
 	for round := range a.opened {
 		_, err := a.runAsExchange(current, "round", "open", fmt.Sprint(round))
-		require.ErrorContains(t, err, "incomplete")
+		require.ErrorContains(a, err, "incomplete")
 	}
+	a.requireBidAfterRecovery(current)
+}
+
+func (a *auction) requireBidAfterRecovery(current string) {
 	receipt, err := devnettest.SubmitBid(a.ctx, a.connection, a.cluster.TraderKey, []byte("after the recovery"))
-	require.NoError(t, err)
+	require.NoError(a, err)
 	a.requireOutput(current, "round", "open", fmt.Sprint(receipt.Round), "--accept-incomplete")
 }
