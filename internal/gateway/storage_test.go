@@ -192,20 +192,27 @@ func TestGatewaysThatCannotLookUpIDsAreNotReady(t *testing.T) {
 		for _, name := range []string{segmentName, "history/ids"} {
 			require.NoError(t, os.RemoveAll(filepath.Join(member.Config.DataDirectory, name)))
 		}
+	}
+	// While one gateway is down, it may have the round.
+	running, last := n.gateways[:len(n.gateways)-1], n.gateways[len(n.gateways)-1]
+	for _, member := range running {
 		member.Start()
 	}
-	for _, member := range n.gateways {
+	for _, member := range running {
 		n.waitForProblem(member, "accepts no bids", true)
 	}
+	last.Start()
 	wait.Until(t, wait.NewCheck("a warning about the lost round", func() bool {
 		return strings.Contains(strings.Join(n.gateways[0].Server.Runtime.GetStatus().GetWarnings(), "; "), "no gateway has a whole copy of 1 rounds")
 	}))
 
-	require.NoError(t, os.WriteFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName), segment, 0o600))
 	for _, member := range n.gateways {
 		n.waitForProblem(member, "accepts no bids", false)
 	}
 	n.storeBid(nil)
+
+	require.NoError(t, os.WriteFile(filepath.Join(n.gateways[0].Config.DataDirectory, segmentName), segment, 0o600))
+	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, round))(t).Bids, 1)
 }
 
 func TestStrayEntriesInEveryDirectoryAreIgnored(t *testing.T) {

@@ -1,11 +1,24 @@
-# A round without a whole copy can stop all bids (open)
+# A round without a whole copy could stop all bids
 
-Known from the [review of the bid path](../bid-path-review.md).
+Known from the [review of the bid path](../bid-path-review.md), and reproduced by deleting a round's file and the ID index at every gateway.
 
-Admission checks each bid's ID against all retained ones. If no gateway has a complete ID index, and one retained round has no whole copy, no index can be completed.
-No bid is admitted until `admin recover --discard-lost-rounds` marks that round, as `status` says.
+## Cause
 
-No fix was built. Any new bid may have the ID of a lost one, so admitting it could store an ID twice while the lost bid's round is unmarked and a copy may still return.
-Marking the round without an operator would discard its intact bids. Repair now combines the blocks of all copies, so this needs the same block to be lost everywhere.
+Admission checks each bid's ID against all retained ones. If no gateway had a complete ID index, and one retained round had no whole copy, no index could be completed.
+No bid was admitted until `admin recover --discard-lost-rounds`.
 
-`TestBidsAreAdmittedBesideARoundThatNoGatewayHolds` shows it as an expected failure.
+## Fix
+
+Once every other gateway has answered that it has no copy, a gateway indexes each bid of that round that is intact anywhere. If no peer has a complete index, it then admits bids with its own.
+Whatever may concern a bid without a copy still fails as unknown: a submission to the lost round, and a lookup that finds nothing. The round is neither marked nor emptied, so a restored file brings it back.
+
+Marking the round automatically was rejected. The mark is permanent, and would not keep an ID unique either.
+
+## Cost
+
+The ID of a bid of which no gateway has any copy no longer causes `ID_CONFLICT` in another round. That is also so after a discard, but here an operator may still restore the file,
+and the trader then has two bids with one ID. Each batch first asks the peers, which costs a round trip. While a gateway is down, bids still wait, because it may have the round.
+
+## Tests
+
+`TestBidsAreAdmittedBesideARoundThatNoGatewayHolds`, `TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids` and `TestGatewaysThatCannotLookUpIDsAreNotReady`.

@@ -16,11 +16,16 @@ The search at the registry then found the lost anchors, but could not compare th
 A reader of the archive takes an unknown round for empty if it has an anchor without bids. The substitutes' bytes stay the same, so both versions still agree on them.
 The search stores an empty anchor from the registry for such a round, unless a recovery has marked it.
 
+That first fix left the rounds that never had an anchor: in the same run, rounds 1 to 7 stayed missing. The ID index tells them apart from rounds that have lost
+both their settlement and their files, because it has an entry for each bid. A salvage now takes a round for empty if no gateway that claims it has a file,
+and an intact index covers the round without an entry. The substitute then declares fewer rounds unknown, which the previous version reads too.
+A later salvage adopts that result from any copy, because its own gateway may have no index, or the round may have expired since.
+
 ## Limits
 
-An empty round that never had an anchor still cannot be told from one that has lost its settlement and its files. It stays missing until `admin recover --discard-lost-rounds`.
-After the fix, the same run opened the sampled rounds with their anchors. Rounds 1 to 7, from the start of the network, stayed missing, and round 7 was marked.
+An unanchored round that had expired before its archive record was lost everywhere has left no trace, so it has no root.
+An empty round between two that are really lost stays missing with them, because a substitute holds one range.
 
 ## Tests
 
-`TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty`, which has the unanchored round as an expected failure, and `TestSalvageRestoresTheAnchorsOfEmptyRounds`.
+`TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty`, `TestSalvageTakesARoundForEmptyOnlyIfAnIDIndexCoversIt` and `TestSalvageRestoresTheAnchorsOfEmptyRounds`.

@@ -29,9 +29,10 @@ The previous version refuses the request for unverified bytes, so it counts as u
 A cut file still passes if the settlement, every longer copy and the ID index are all lost, and the round has no anchor. A round that the previous version has already salvaged as empty is
 corrected by the next repetition, but a root that was signed meanwhile stays wrong.
 
-A substitute has no room for the round's root, which was therefore lost when the bids expired. It now comes from the round's anchor. For an unanchored round that is still open:
-the previous version must be able to read a substitute, which leaves 16 free bytes, and a new kind of archive record needs a new group format.
-`TestSalvagedRoundKeepsItsBidSetAfterItsExpiry` has both cases, the second as an expected failure.
+A substitute has no room for the round's root, which was therefore lost when the bids expired. It now comes from the round's anchor. For an unanchored round, each gateway
+computes the bid set right after the salvage and keeps it in a file of its own. One that gets the substitutes after the expiry copies that file from a peer.
+I first thought that this needs a group format: the previous version must be able to read a substitute, which leaves 16 free bytes, and it ignores an anchor without signatures.
+But the set is a function of the bids, so it needs no agreement. `TestSalvagedRoundKeepsItsBidSetAfterItsExpiry` has both cases.
 
 ## Tests
 

@@ -196,7 +196,7 @@ func (a *Admitter) SubmitBids(ctx context.Context, client netip.Prefix, bids [][
 	}
 	for i := range outcomes {
 		if outcomes[i].Verdict == bidlog.VerdictUnreadable {
-			return nil, fmt.Errorf("%w: no gateway can read the stored bid with ID %s", bidstore.ErrIncomplete, outcomes[i].Sealed.ID)
+			return nil, fmt.Errorf("%w: no gateway can read the record that the bid with ID %s may have", bidstore.ErrIncomplete, outcomes[i].Sealed.ID)
 		}
 	}
 	return outcomes, nil

@@ -17,7 +17,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -133,15 +132,22 @@ func TestUnreadableRecordHoldsUpNoOtherBid(t *testing.T) {
 	require.ErrorIs(t, err, bidstore.ErrIncomplete)
 }
 
-// A new bid may have the ID of a lost one, so the market waits for `admin recover --discard-lost-rounds`.
 func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
 	cluster := bidlogtest.NewCluster(t)
 	trader := cluster.EnrollTrader("trader", 0)
-	cluster.Submit(cluster.SealMany(cluster.NewSealer(9).Encapsulate(trader), 1)...)
+	lost := cluster.SealMany(cluster.NewSealer(9).Encapsulate(trader), 1)[0]
+	cluster.Submit(lost)
 	admitter, replica, _ := newAdmitter(t, cluster)
 	replica.InstallSnapshot(cluster.Leader)
-	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(cluster.SealMany(cluster.NewSealer(50).Encapsulate(trader), 1)...))
-	knownbug.ExpectFailure(t, "a round without a whole copy keeps a new ID index incomplete, which stops all bids", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	added := getBytes(cluster.SealMany(cluster.NewSealer(50).Encapsulate(trader), 1)...)
+	_, err := admitter.SubmitBids(t.Context(), netip.Prefix{}, added)
+	require.ErrorIs(t, err, bidstore.ErrIncomplete, "another gateway may have the round")
+
+	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
+	requireVerdicts(t, admitter, added, stored)
+	_, err = admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(lost))
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.NotErrorIs(t, err, ErrNothingStored)
+	_, err = replica.LookupBid(t.Context(), lost.Sealed.Trader, lost.Sealed.ID)
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
 }

@@ -140,6 +140,7 @@ func (s *Service) runBackfill(ctx context.Context) error {
 				"segment_count", len(failed.ids), "attempt_count", attemptCount, "error", failed.lastError)
 		}
 		s.lostRounds.Store(new(failed.lostRounds))
+		s.indexLostRounds(ctx)
 		failed.ids, failed.lastError, failed.lostRounds = nil, nil, nil
 		wakeup.Wait(ctx, changed, retryInterval)
 	}

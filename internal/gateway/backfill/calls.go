@@ -56,8 +56,11 @@ type chunkRequest struct {
 	MaxBytes uint32
 }
 
-// rawMarker follows a chunkRequest that is answered with the result of Store.ReadRaw. Earlier versions refuse such a request.
-const rawMarker = 1
+// A marker follows a chunkRequest that is answered with the result of Store.ReadRaw or Store.ReadKeptSet. Earlier versions refuse such a request.
+const (
+	rawMarker = iota + 1
+	keptSetMarker
+)
 
 func (s *Service) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
 	s.config.Mesh.HandleCall(kind, func(_ context.Context, from network.Identity, request []byte) ([]byte, error) {
@@ -77,15 +80,18 @@ func (s *Service) serveInventory([]byte) ([]byte, error) {
 
 func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	var request chunkRequest
-	isRaw := len(data) == binary.Size(request)+1 && data[len(data)-1] == rawMarker
-	if isRaw {
-		data = data[:len(data)-1]
+	var marker byte
+	if size := binary.Size(request); len(data) == size+1 && (data[size] == rawMarker || data[size] == keptSetMarker) {
+		data, marker = data[:size], data[size]
 	}
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
 		return nil, fmt.Errorf("chunk request has %d bytes, expected %d", len(data), binary.Size(request))
 	}
-	if isRaw {
+	switch marker {
+	case rawMarker:
 		return s.serveRaw(request)
+	case keptSetMarker:
+		return s.store.ReadKeptSet(context.Background(), request.ID.Round)
 	}
 	// This precedes the read, during which the entries may be applied.
 	mayBeInLog := !s.store.IsApplied(request.ID, request.Offset) && s.group.HasUnappliedEntries()

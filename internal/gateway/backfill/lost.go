@@ -12,6 +12,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // historyScrubTimeout bounds the delay of a recovery. A whole scrub can take days, so GetLostRounds reports the rest later.
@@ -24,6 +26,15 @@ func (s *Service) GetLostRounds() roundset.Set {
 		return nil
 	}
 	return lost.Intersect(missing.Bids.Union(missing.Archive))
+}
+
+// indexLostRounds lets this gateway admit bids beside the rounds of GetLostRounds.
+func (s *Service) indexLostRounds(ctx context.Context) {
+	if lost := s.GetLostRounds(); len(lost) > 0 {
+		if err := s.store.IndexLostRounds(ctx, lost, convert.Map(s.listPeers(), s.newRawReader)); err != nil {
+			s.config.Log.Debug("lost rounds not indexed", "error", err)
+		}
+	}
 }
 
 // FindLost returns the segments of this gateway's state of which the reachable members together have no whole copy.
@@ -77,6 +88,7 @@ func (s *Service) findIrreparable(
 			if !hasNoCopy || len(noCopy.unreachable) > 0 && !ignoreUnreachable {
 				return err
 			}
+			defer s.keepBidSets(ctx, id)
 			if err := s.salvageSegment(ctx, id, true, ignoreUnreachable); !errors.Is(err, bidstore.ErrNotSalvaged) {
 				return err
 			}
@@ -92,6 +104,7 @@ func (s *Service) findIrreparable(
 
 // repairOrSalvage needs no operator, because a salvage gives up only records that no member has.
 func (s *Service) repairOrSalvage(ctx context.Context, id bidstore.SegmentID, fetch bidstore.Fetch) error {
+	defer s.keepBidSets(ctx, id)
 	err := s.repairSegment(ctx, id, fetch)
 	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
 	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, false, false) == nil {
@@ -124,5 +137,24 @@ func (s *Service) repeatSalvages(ctx context.Context) {
 		if err := s.salvageSegment(ctx, id, false, false); err != nil {
 			s.config.Log.Debug("salvage not repeated", "segment", id.String(), "error", err)
 		}
+		s.keepBidSets(ctx, id)
+	}
+}
+
+// keepBidSets does nothing unless id is a whole archive segment with substitutes. repeatSalvages repeats it after a failure.
+func (s *Service) keepBidSets(ctx context.Context, id bidstore.SegmentID) {
+	if id.Kind != bidstore.KindArchive || !s.store.GetSalvagedRounds().Contains(id.Round) || s.store.GetMissing().Contains(id) {
+		return
+	}
+	if err := s.store.KeepBidSets(ctx, id, convert.Map(s.listPeers(), s.newKeptSetReader)); err != nil {
+		s.config.Log.Debug("bid sets not kept", "segment", id.String(), "error", err)
+	}
+}
+
+func (s *Service) newKeptSetReader(peer network.Identity) bidstore.KeptSetReader {
+	return func(ctx context.Context, round network.Round) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
+		defer cancel()
+		return s.callSource(ctx, peer, chunkRequest{ID: bidstore.GetBidsID(round)}, keptSetMarker)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 
@@ -19,7 +20,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -366,13 +366,44 @@ func TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty(t *testing.T) {
 	member := g.members[0]
 	member.eraseRange(archiveID, lostOffset, lostEnd-lostOffset)
 	require.NoError(t, member.repairArchive())
-	delete(g.sets, unanchoredRound)
 	member.requireBidSets()
-	require.Empty(t, member.History.GetMissing().Bids.Intersect(roundset.New(1, laterRound)))
-	_, err := member.History.ReadBidSet(t.Context(), unanchoredRound)
-	knownbug.ExpectFailure(t, "a salvage leaves an empty round without an anchor unreadable", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.Empty(t, member.History.GetMissing().Bids)
+}
+
+// Only the second gateway has an ID index, and the first salvages before it.
+func TestSalvageTakesARoundForEmptyOnlyIfAnIDIndexCoversIt(t *testing.T) {
+	const emptyRound = settledRoundCount + 1
+	g := newTestGroup(t, 0)
+	g.CloseRounds(emptyRound, emptyRound)
+	g.sets[emptyRound] = proof.ComputeBidSet(emptyRound, nil)
+	require.NoError(t, g.Leader.SettleRounds(t.Context(), []proof.BidSet{g.sets[emptyRound]}))
+	g.attestRound(1)
+	g.attestRound(2)
+	wiped := g.AddReplica()
+	wiped.InstallSnapshot(g.Leader)
+	g.connectMember(wiped)
+	g.addMembers(1)
+	require.NoError(t, g.members[0].repairArchive())
+	const lostOffset = settledRoundCount * settlementRecordSize
+	for _, member := range g.members {
+		member.eraseRange(archiveID, lostOffset, int(g.Leader.History.GetExtent(archiveID).Size)-lostOffset)
+	}
+	_, err := g.members[0].ReadAttestations(1, 1)
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+	require.NoError(t, g.members[0].repairArchive())
+	g.members[0].requireBidSets(emptyRound)
+	require.NoError(t, g.members[1].repairArchive())
+	for _, member := range slices.Backward(g.members) {
+		member.service.repeatSalvages(t.Context())
+		member.requireBidSets()
+	}
+
+	g.members[1].History.Expire(emptyRound)
+	g.members[0].History.Expire(emptyRound)
+	g.members[0].service.repeatSalvages(t.Context())
+	set, err := g.members[0].History.ReadBidSet(t.Context(), emptyRound)
+	require.NoError(t, err)
+	require.Equal(t, g.sets[emptyRound], set)
 }
 
 func TestSalvagedRoundKeepsItsBidSetAfterItsExpiry(t *testing.T) {
@@ -386,10 +417,56 @@ func TestSalvagedRoundKeepsItsBidSetAfterItsExpiry(t *testing.T) {
 	anchored, err := member.History.ReadBidSet(t.Context(), 2)
 	require.NoError(t, err)
 	require.Equal(t, g.sets[2], anchored)
-	_, err = member.History.ReadBidSet(t.Context(), 3)
-	knownbug.ExpectFailure(t, "an unanchored round whose settlement was salvaged loses its root at expiry", func(t require.TestingT) {
+
+	wiped := g.AddReplica()
+	wiped.InstallSnapshot(g.Leader)
+	wiped.History.Expire(3)
+	g.connectMember(wiped)
+	require.NoError(t, g.members[1].service.repairOrSalvage(t.Context(), archiveID, g.members[1].service.newFetch(archiveID)))
+	for _, member := range g.members {
+		unanchored, err := member.History.ReadBidSet(t.Context(), 3)
 		require.NoError(t, err)
-	})
+		require.Equal(t, g.sets[3], unanchored)
+	}
+}
+
+// The first bid of round 2 has no copy, the second only at one gateway, and the third only at the other.
+func TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids(t *testing.T) {
+	g, id := newTestGroup(t, 0), bidstore.GetBidsID(2)
+	var names []bidstore.BidName
+	require.NoError(t, g.Leader.ScanHeaders(2, 0, func(header *bidlog.Header) bool {
+		names = append(names, bidstore.BidName{Trader: header.Trader, ID: header.ID})
+		return true
+	}))
+	g.addMembers(2)
+	for index, member := range g.members {
+		member.eraseRange(id, 100, 10)
+		member.eraseRange(id, 100+(index+1)*550, 10)
+	}
+	wiped := g.AddReplica()
+	wiped.InstallSnapshot(g.Leader)
+	g.connectMember(wiped)
+	backfill := func() (bidstore.Findings, error) {
+		service, failed := g.members[2].service, &failureSet{}
+		for id := range wiped.History.GetMissing().All() {
+			failed.add(id, service.repairOrSalvage(t.Context(), id, service.newFetch(id)))
+		}
+		service.lostRounds.Store(&failed.lostRounds)
+		service.indexLostRounds(t.Context())
+		require.NoError(t, wiped.History.IndexRounds(t.Context()))
+		return wiped.History.FindSurvivingBids(t.Context(), names)
+	}
+	g.members[1].isDown = true
+	_, err := backfill()
+	require.ErrorIs(t, err, bidstore.ErrIncomplete)
+
+	g.members[1].isDown = false
+	findings, err := backfill()
+	require.NoError(t, err)
+	require.Equal(t, roundset.New(2, 2), findings.LostRounds)
+	require.Equal(t, []int{1, 2}, slices.Sorted(maps.Keys(findings.Unreadable)))
+	_, err = wiped.History.FindBids(t.Context(), names)
+	require.ErrorIs(t, err, bidstore.ErrIncomplete, "a peer must not take the answer for a complete one")
 }
 
 func TestOnlyHolderLearnsOfItsDamageFromAPeersRequest(t *testing.T) {

@@ -58,7 +58,7 @@ func (l *Log) findBids(ctx context.Context, names []bidstore.BidName,
 		for i, record := range found.Records {
 			findings.Records[i] = cmp.Or(record, findings.Records[i])
 		}
-		findings.Unreadable = found.Unreadable
+		findings.Unreadable, findings.LostRounds = found.Unreadable, found.LostRounds
 		findings.Sequence, progress.ExpiredThrough = sequence, max(progress.ExpiredThrough, found.ExpiredThrough)
 		return err
 	})
@@ -75,12 +75,18 @@ func (l *Log) findInSegments(ctx context.Context, store *bidstore.Store, names [
 				return complete, nil
 			}
 		}
-		if !errors.Is(err, bidstore.ErrIncomplete) || l.peerLookup == nil {
+		if !errors.Is(err, bidstore.ErrIncomplete) {
 			return findings, err
+		}
+		if l.peerLookup == nil {
+			return store.FindSurvivingBids(ctx, names)
 		}
 		findings, peerErr := l.peerLookup(ctx, names, minSequence)
 		if peerErr == nil {
 			return findings, nil
+		}
+		if findings, err = store.FindSurvivingBids(ctx, names); !errors.Is(err, bidstore.ErrIncomplete) {
+			return findings, err
 		}
 		if !wakeup.Sleep(ctx, lookupRetryInterval) {
 			return bidstore.Findings{}, fmt.Errorf("look up %d bid IDs: %w, and no other gateway answers: %w", len(names), err, peerErr)
@@ -106,6 +112,9 @@ func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID)
 		return Lookup{}, err
 	}
 	record := findings.Records[0]
+	if lost := findings.LostRounds; record.Round == 0 && len(lost) > 0 {
+		return Lookup{}, fmt.Errorf("%w: the bid may be in round %d, of which no gateway has a whole copy", bidstore.ErrIncomplete, lost.GetHighest())
+	}
 	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
 }
 
@@ -129,7 +138,8 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	statuses := make([]AdmissionStatus, len(submissions))
 	for i, submission := range submissions {
 		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
-		if submission.absence = (absence{}); findings.Unreadable[i] != nil {
+		mayBeLost := findings.Records[i].Round == 0 && findings.LostRounds.Contains(submission.Sealed.Round)
+		if submission.absence = (absence{}); findings.Unreadable[i] != nil || mayBeLost {
 			statuses[i] = AdmissionStatus{Verdict: VerdictUnreadable}
 		} else if findings.Records[i].Round == 0 {
 			submission.absence = absence{progress.Format, findings.Sequence, loadCount}

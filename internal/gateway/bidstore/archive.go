@@ -155,6 +155,9 @@ func (s *Store) ReadBidSet(ctx context.Context, round network.Round) (proof.BidS
 	if settled.Root == (network.Hash{}) { // A substitute has no room for the bid set.
 		hashes, err := s.ReadBidHashes(ctx, round, 0)
 		if errors.Is(err, ErrExpired) {
+			if set, isKept := findKeptSet(ctx, round, settled.Extent, s.ReadKeptSet); isKept {
+				return set, nil
+			}
 			return s.readAnchoredSet(ctx, round, err)
 		}
 		return proof.ComputeBidSet(round, hashes), err

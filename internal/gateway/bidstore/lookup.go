@@ -35,6 +35,8 @@ type Findings struct {
 	ExpiredThrough network.Round
 	// Unreadable holds the error for the index of each name whose record could be neither read nor repaired.
 	Unreadable map[int]error
+	// LostRounds may also have had a bid without a record. Only FindSurvivingBids sets it.
+	LostRounds roundset.Set
 }
 
 // CheckReadable fails with ErrIncomplete if any record is unreadable.
@@ -47,8 +49,21 @@ func (f Findings) CheckReadable() error {
 
 // FindBids returns the record of each name. It fails with ErrIncomplete while the ID index lacks a round.
 func (s *Store) FindBids(ctx context.Context, names []BidName) (Findings, error) {
+	return s.findBids(ctx, names, false)
+}
+
+// FindSurvivingBids is FindBids, but does without the bids that IndexLostRounds has found nowhere.
+func (s *Store) FindSurvivingBids(ctx context.Context, names []BidName) (Findings, error) {
+	return s.findBids(ctx, names, true)
+}
+
+func (s *Store) findBids(ctx context.Context, names []BidName, ignoresLostBids bool) (Findings, error) {
 	s.mutex.Lock()
 	sequence, generation, unindexed := s.view.Sequence, s.generation, s.indexed.Missing.Bids
+	var lost roundset.Set
+	if ignoresLostBids {
+		lost, unindexed = unindexed, unindexed.Subtract(s.getPartlyIndexedRounds())
+	}
 	s.mutex.Unlock()
 	if len(unindexed) > 0 {
 		return Findings{}, fmt.Errorf("%w: the ID index lacks %d rounds", ErrIncomplete, unindexed.Count())
@@ -80,7 +95,7 @@ func (s *Store) FindBids(ctx context.Context, names []BidName) (Findings, error)
 	if view.generation != generation {
 		return Findings{}, fmt.Errorf("%w: the ID index changed during the lookup", ErrIncomplete)
 	}
-	return Findings{records, sequence, view.ExpiredThrough, unreadable}, nil
+	return Findings{records, sequence, view.ExpiredThrough, unreadable, lost}, nil
 }
 
 // readRecord returns the zero record unless the retained bid at location has name.

@@ -100,10 +100,15 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForce
 		}
 		rounds = rounds.Union(roundset.New(lost.rounds.First, lost.rounds.Last))
 	}
-	if err := s.measureRounds(ctx, view.View, copies, data, rounds, extents); err != nil {
+	earlierEmpty, err := findEarlierEmptyRounds(ctx, id, copies, gaps, rounds)
+	if err != nil {
 		return err
 	}
-	keptCount := intactCount + fillGaps(id, data, gaps, extents)
+	empty, err := s.measureRounds(ctx, view.View, copies, data, rounds, earlierEmpty, extents)
+	if err != nil {
+		return err
+	}
+	keptCount := intactCount + fillGaps(id, data, gaps, extents, empty)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -215,8 +220,8 @@ func mergeGap(ctx context.Context, id SegmentID, data []byte, lost gap, copies [
 }
 
 // fillGaps writes substitutes over the gaps of data, and returns how many of them replace a settlement. Gaps without
-// an intact settlement between them share their rounds. Those without an extent are empty only if no more settlements fit.
-func fillGaps(id SegmentID, data []byte, gaps []gap, extents map[network.Round]Extent) (settlementCount uint64) {
+// an intact settlement between them share their rounds. Those without an extent are unknown, unless they are in empty or no more settlements fit.
+func fillGaps(id SegmentID, data []byte, gaps []gap, extents map[network.Round]Extent, empty roundset.Set) (settlementCount uint64) {
 	groups := map[roundset.Range][]gap{}
 	for _, lost := range gaps {
 		groups[lost.rounds] = append(groups[lost.rounds], lost)
@@ -229,8 +234,9 @@ func fillGaps(id SegmentID, data []byte, gaps []gap, extents map[network.Round]E
 		for _, lost := range group {
 			maxCount += lost.size / settlementRecordSize
 		}
-		if uint64(len(rounds)) == maxCount {
-			unknown = noRounds
+		undecided := roundset.New(unknown.First, unknown.Last).Subtract(empty.Union(roundset.CollectRounds(rounds)))
+		if unknown = noRounds; uint64(len(rounds)) != maxCount && len(undecided) > 0 {
+			unknown = roundset.Range{First: undecided[0].First, Last: undecided.GetHighest()}
 		}
 		for _, lost := range group {
 			count := min(uint64(len(rounds)), lost.size/settlementRecordSize)

@@ -14,9 +14,11 @@ import (
 //
 // A file that was cut between two records looks whole. So an anchored round must match its anchor. Any other ends
 // where the longest file ends, of the gateways that claim it, and this gateway's ID index must know of no later bid.
+// Likewise a round is empty if none of those gateways has a file, and the index has no bid although it covers the round.
+// For the rounds in earlierEmpty, another salvage has shown that coverage.
 func (s *Store) measureRounds(
-	ctx context.Context, view View, copies []Copy, archive []byte, rounds roundset.Set, extents map[network.Round]Extent,
-) error {
+	ctx context.Context, view View, copies []Copy, archive []byte, rounds, earlierEmpty roundset.Set, extents map[network.Round]Extent,
+) (empty roundset.Set, err error) {
 	anchored, unanchored := listAnchoredSets(archive, GetArchiveID(max(rounds.GetHighest(), 1))), map[network.Round]Extent{}
 	for id := range (Rounds{Bids: rounds.Subtract(view.Discarded)}).All() {
 		set, isAnchored := anchored[id.Round]
@@ -29,23 +31,63 @@ func (s *Store) measureRounds(
 		extent, hashes, isEnd, err := measureSegment(ctx, sources, id, set.BidCount)
 		switch {
 		case err != nil:
-			return err
+			return nil, err
 		case isAnchored && proof.ComputeBidSet(id.Round, hashes) == set:
 			extents[id.Round] = extent
-		case !isAnchored && isEnd && extent.Count > 0:
+		case !isAnchored && isEnd:
 			unanchored[id.Round] = extent
 		}
 	}
 	if len(unanchored) == 0 {
-		return nil
+		return nil, nil
 	}
+	covered := s.getIndexedRounds()
 	lastOffsets, err := s.ids.FindLastOffsets(ctx, roundset.CollectRounds(slices.Collect(maps.Keys(unanchored))))
+	covered = covered.Intersect(s.getIndexedRounds()).Union(earlierEmpty)
 	for round, extent := range unanchored {
-		if lastOffsets[round] < extent.Size {
+		if lastOffset, hasBid := lastOffsets[round]; lastOffset < extent.Size {
 			extents[round] = extent
+		} else if !hasBid && covered.Contains(round) {
+			empty = empty.Union(roundset.New(round, round))
 		}
 	}
-	return err
+	return empty, err
+}
+
+// getIndexedRounds returns the settled rounds of which the ID index has every bid.
+func (s *Store) getIndexedRounds() roundset.Set {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.ids.HasDamage() {
+		return nil
+	}
+	return roundset.New(max(s.view.ExpiredThrough, s.knownExpiredThrough)+1, s.indexed.SettledThrough).Subtract(s.indexed.Missing.Bids)
+}
+
+// findEarlierEmptyRounds returns those of rounds that are empty for a copy whose substitutes fill all gaps.
+// Its gateway may have had a better ID index, or the rounds may have expired since.
+func findEarlierEmptyRounds(ctx context.Context, id SegmentID, copies []Copy, gaps []gap, rounds roundset.Set) (empty roundset.Set, err error) {
+	for _, source := range copies {
+		candidates, extents := rounds, map[SegmentID]Extent{}
+		for _, lost := range gaps {
+			part, err := readRawRange(ctx, source.Read, id, lost.offset, lost.size)
+			if err != nil {
+				return nil, err
+			}
+			if measureIntactPrefix(id, lost.offset, part) < len(part) {
+				candidates = nil
+				break
+			}
+			for _, payload := range iterateIntactRecords(id, lost.offset, part) {
+				addSubstitutedExtents(extents, payload)
+			}
+		}
+		for occupied := range extents {
+			candidates = candidates.Subtract(roundset.Set{occupied.GetRounds()})
+		}
+		empty = empty.Union(candidates)
+	}
+	return empty, nil
 }
 
 // listAnchoredSets returns the bid sets of the intact anchors in archive.

@@ -91,6 +91,8 @@ func (s *Store) runScrub(ctx context.Context) error {
 // Neither a torn write beyond that state nor a segment that awaits its backfill is damage.
 func Verify(directory *datadir.Directory, view View) ([]datadir.Damage, error) {
 	findings, failure := idindex.Verify(directory)
+	damagedSets, err := datadir.VerifyFiles(directory, keptSetsDirectory)
+	findings, failure = append(findings, damagedSets...), cmp.Or(failure, err)
 	record := func(name string, err error) bool {
 		if datadir.IsLost(err) {
 			findings = append(findings, datadir.NewDamage(name, err))

@@ -22,6 +22,7 @@
 //
 //	history/bids/ROUND      one round's bids; fetched from a peer
 //	history/archive/ROUND   an archive segment; fetched from a peer
+//	history/bid-sets/ROUND  the bid set of a round whose settlement was salvaged; computed again, or fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
 //	history/expired-*       the last round that a full disk has deleted; created again
@@ -68,6 +69,7 @@ type Store struct {
 	generation uint64
 	// held describes the segments, including what is not synced, and indexed the ID index.
 	held, synced, indexed Inventory
+	partlyIndexed         partlyIndexedRounds
 	// flushedThrough is the settled round of the ID index's last checkpoint.
 	flushedThrough network.Round
 	// tails holds the segments that have changed since the last Sync.
@@ -209,11 +211,11 @@ func (s *Store) IsComplete() bool {
 	return s.held.Missing.IsEmpty() && s.indexed.Missing.IsEmpty()
 }
 
-// GetUnindexedRounds returns the rounds that the ID index lacks.
+// GetUnindexedRounds returns the rounds that the ID index lacks, except those that IndexLostRounds has finished.
 func (s *Store) GetUnindexedRounds() roundset.Set {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.indexed.Missing.Bids
+	return s.indexed.Missing.Bids.Subtract(s.getPartlyIndexedRounds())
 }
 
 // IsApplied reports whether the applied state includes the record at offset, so that no later command writes it.
