@@ -1,10 +1,9 @@
 # Rounds are late after a deep drop in link speed, and in a backlog with selective liars
 
-**Found by** models that [measured sudden drops](../sudden-drops.md) and [reviewed the backlog](../review-of-slow-links-and-anchors.md). Neither is fixed, and no new fix was tried.
+**Found by** models that [measured sudden drops](../sudden-drops.md) and [reviewed the backlog](../review-of-slow-links-and-anchors.md). The liars' case is fixed; the drop is not.
 
 - A close commits behind the bids that entered the log before any was overdue. After a drop to a fiftieth of the load, the test's close takes 8.1 s.
   Appending a command only once a majority holds it would remove that, and add a round trip to every acknowledgement.
-- 21 liars that send their combined values to only five honest keypers stretch a ten-minute backlog to about 3.4 s of virtual time.
-  If they send the others nothing at all, it takes 1.4 s.
+- 21 liars that sent their combined values to only five honest keypers stretched a ten-minute backlog to about 3.4 s. See [the fix](selective-liars.md).
 
-**Tests.** `replication.TestControlCommandOvertakesTheBacklogOfADropToAFiftieth` and `release.TestFullCommitteeFinishesATenMinuteBacklogDespiteSelectiveLiars` are expected failures.
+**Tests.** `replication.TestControlCommandOvertakesTheBacklogOfADropToAFiftieth` is an expected failure.

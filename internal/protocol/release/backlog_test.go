@@ -148,6 +148,28 @@ func TestFullCommitteeFinishesATenMinuteBacklogDespiteLiars(t *testing.T) {
 		liar.EditMessage = releasetest.Lie
 	}
 	last := cluster.Trigger
-	cluster.Run(3 * time.Second)
+	// The promise allows 3 s. Waiting for a stall at the blocks of known liars takes 2.6 s or more.
+	cluster.Run(2 * time.Second)
 	cluster.RequireReleased(cluster.Nodes[liarCount:], last)
+}
+
+func TestFullCommitteeFinishesATenMinuteBacklogDespiteSelectiveLiars(t *testing.T) {
+	t.Parallel()
+	const liarCount, servedCount = 21, 5
+	cluster := newCluster(t, 64, 43, 1)
+	startBacklog(cluster, 64, 600)
+	// IsLost sees each message right after EditMessage.
+	hasValues := false
+	for _, liar := range cluster.Nodes[:liarCount] {
+		liar.EditMessage = func(message *release.Message) *release.Message {
+			hasValues = len(message.Values) > 0
+			return message
+		}
+	}
+	cluster.IsLost = func(from, to *releasetest.Node) bool {
+		return from.Index < liarCount && to.Index >= liarCount+servedCount && hasValues
+	}
+	last, honest := cluster.Trigger, cluster.Nodes[liarCount:]
+	cluster.Run(3 * time.Second)
+	cluster.RequireReleased(honest, last)
 }

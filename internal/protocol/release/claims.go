@@ -155,13 +155,23 @@ func (m *Machine) startClaimBatch(batch []*roundState) {
 			switch chosen := claims[index]; {
 			case !items[index].isValid:
 				m.counts.InvalidItems++
-				chosen.sender.ignoreClaimsUntil = now.Add(claimPenalty)
+				m.ignoreClaims(now, chosen.sender)
 			case chosen.Stage == StageKey:
+				m.forwardClaim(state, chosen.Value)
 				m.setKey(now, state, chosen.Key)
 			default:
+				m.forwardClaim(state, chosen.Value)
 				m.finishRound(state.newRelease(chosen.Key, chosen.Signature))
 			}
 		}
 	})
 	job.IsBackground = isBackground
+}
+
+// forwardClaim announces a verified value of a backlog's round for which this node has become a combiner.
+// Its sender may be a liar that serves only the combiners, so that they leave the other members waiting.
+func (m *Machine) forwardClaim(state *roundState, value Value) {
+	if state.divided && state.requestedAll && !state.finished {
+		m.announceValue(state, value)
+	}
 }

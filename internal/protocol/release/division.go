@@ -63,17 +63,35 @@ func getMaxEscalatedPosition(spareCount int) int {
 // by rendezvous hashing, which spreads the rounds evenly over any set of live
 // members and moves few of them when nodes disagree about that set.
 func (m *Machine) divideRound(now time.Time, state *roundState) {
+	state.divided, state.rank, state.requestAt, state.requestCount = true, state.computeRank(now), now, 0
+}
+
+// computeRank passes over the members whose values the node ignores.
+func (s *roundState) computeRank(now time.Time) (rank int) {
 	computeScore := func(index int) uint64 {
-		return rand.NewPCG(uint64(state.round/blockRounds), uint64(index)*0x9e3779b97f4a7c15).Uint64()
+		return rand.NewPCG(uint64(s.round/blockRounds), uint64(index)*0x9e3779b97f4a7c15).Uint64()
 	}
-	state.divided, state.rank, state.requestAt, state.requestCount = true, len(state.committee.members), now, 0
-	if state.committee.isMember {
-		ownScore := computeScore(int(state.committee.self))
-		state.rank = 0
-		for index, member := range state.committee.members {
-			if member.live && computeScore(index) < ownScore {
-				state.rank++
-			}
+	if !s.committee.isMember {
+		return len(s.committee.members)
+	}
+	ownScore := computeScore(int(s.committee.self))
+	for index, member := range s.committee.members {
+		if member.live && !member.ignoreClaimsUntil.After(now) && computeScore(index) < ownScore {
+			rank++
+		}
+	}
+	return rank
+}
+
+// ignoreClaims penalizes the sender of an invalid value, and takes over its rounds of a backlog without a stall.
+func (m *Machine) ignoreClaims(now time.Time, sender *peer) {
+	wasIgnored := sender.ignoreClaimsUntil.After(now)
+	if sender.ignoreClaimsUntil = now.Add(claimPenalty); wasIgnored {
+		return
+	}
+	for _, state := range m.rounds {
+		if state.divided && !state.requestedAll && state.computeRank(now) == 0 {
+			m.divideRound(now, state)
 		}
 	}
 }
