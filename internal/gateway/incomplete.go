@@ -92,8 +92,14 @@ func (g rebuilder) PrepareRebuild(
 	var traderChanges [][]byte
 	err = g.group.View(func(state pebble.Reader) error {
 		revisions, err := bidlog.ReadTraderRevisions(state)
-		if loss.RevokedTraders = grant.ListLostRevocations(revisions); err == nil {
-			traderChanges, err = bidlog.EncodeLostChanges(state, loss.RevokedTraders, grant.GetHighestRevision())
+		loss.RevokedTraders = grant.ListLostRevocations(revisions)
+		var enrolled []network.Identity
+		if err == nil && grant.HasUnknownRevocations(revisions) {
+			enrolled, err = bidlog.ListEnrolledTraders(state)
+			g.runtime.Log.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again", "trader_count", len(enrolled))
+		}
+		if err == nil {
+			traderChanges, err = bidlog.EncodeLostChanges(state, append(enrolled, loss.RevokedTraders...), grant.GetHighestRevision())
 		}
 		return err
 	})

@@ -137,35 +137,64 @@ func TestChangeWithAMisspeltFieldIsRefused(t *testing.T) {
 func TestRecoveryEndsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
-	key, issuedAt := generateKey(t), time.Now().Add(time.Hour)
-	grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-		"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
-		"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
-		"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
-	}).SignedString(n.ExchangeKey))(t)
-	token := credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
-	enroll := func() error { return n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey)) }
-	wait.Until(t, enroll)
+	issueToken := func() string {
+		key, issuedAt := generateKey(t), time.Now().Add(time.Hour)
+		grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+			"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
+			"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
+			"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
+		}).SignedString(n.ExchangeKey))(t)
+		return credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
+	}
+	enroll := func(token string) (err error) {
+		wait.Until(t, wait.NewCheck("a verdict", func() bool {
+			err = n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey))
+			return connect.CodeOf(err) != connect.CodeUnavailable
+		}))
+		return err
+	}
+	usedToken, unusedToken := issueToken(), issueToken()
+	require.NoError(t, enroll(usedToken))
 
 	n.recoverFromEmptyDisks()
-	var err error
-	wait.Until(t, wait.NewCheck("a verdict", func() bool { err = enroll(); return connect.CodeOf(err) != connect.CodeUnavailable }))
-	knownbug.ExpectFailure(t, "the credential outlasts the recovery", func(t require.TestingT) {
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(enroll(usedToken)))
+	require.NoError(t, enroll(issueToken()))
+	err := enroll(unusedToken)
+	knownbug.ExpectFailure(t, "a credential that no gateway has seen outlasts the recovery", func(t require.TestingT) {
 		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 	})
 }
 
-// The guard knows a revision of the lost log that is beyond those which a recovery skips.
+// The guards know revisions of the lost log that are far beyond its last revocation.
 func TestLateEnrolmentFromAMuchLongerLostLogUndoesNoLaterRevocation(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
-	const lostRevision = 5000
+	const workerCount, changeCount = 40, 30
 	trader := network.GetIdentity(generateKey(t))
+	enrollOthers := func() (revision uint64) {
+		request := newEnrolment(network.GetIdentity(n.TraderKey), nil)
+		var workers sync.WaitGroup
+		for range workerCount {
+			other := newEnrolment(network.GetIdentity(generateKey(t)), nil)
+			workers.Go(func() {
+				for range changeCount {
+					_, err := n.sendEnrolment(other)
+					assert.NoError(t, err)
+				}
+			})
+		}
+		workers.Wait()
+		return requireValue(n.sendEnrolment(request))(t).GetRevision()
+	}
+	lostRevision := enrollOthers()
 	n.recoverFromEmptyDisks()
 	require.NoError(t, n.exchange.RevokeTraders(n.ctx, trader))
-	guard := &tuvalov1.ChangeGuard{ChangeId: make([]byte, 16), KnownRevision: lostRevision}
-	result := requireValue(n.sendEnrolment(newEnrolment(trader, guard)))(t)
-	knownbug.ExpectFailure(t, "the trader is enrolled again", func(t require.TestingT) { require.True(t, result.GetConflict()) })
+	require.Greater(t, enrollOthers(), lostRevision)
+	// No log is known to have reached the second revision.
+	for _, knownRevision := range []uint64{lostRevision, 1 << 40} {
+		guard := &tuvalov1.ChangeGuard{ChangeId: make([]byte, 16), KnownRevision: knownRevision}
+		require.True(t, requireValue(n.sendEnrolment(newEnrolment(trader, guard)))(t).GetConflict(), "revision %d", knownRevision)
+	}
 }
 
 // delayingConn calls delay before each write of a size that only a large command has.

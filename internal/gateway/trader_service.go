@@ -35,11 +35,15 @@ func (s exchangeService) changeTraders(
 	}
 	var result bidlog.ChangeResult
 	err := s.witness.CopyRevocations(ctx, func() (_ witness.Revocations, err error) {
-		if guard == nil && !change.IsRevocation {
-			result, err = s.log.EnrollUnguarded(ctx, change.Traders)
-		} else {
+		switch {
+		case change.IsRevocation:
 			result, err = s.log.ChangeTraders(ctx, change)
+		case guard == nil:
+			result, err = s.log.EnrollUnguarded(ctx, change.Traders)
+		default:
+			result, err = s.log.EnrollGuarded(ctx, change)
 		}
+		s.witness.RecordTraderRevision(result.Revision)
 		if err != nil || result.IsConflict || !change.IsRevocation {
 			return witness.Revocations{}, err
 		}

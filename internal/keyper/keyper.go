@@ -13,7 +13,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -28,8 +27,7 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
-	listRegistries := func() []network.Identity { return source.ListPeers(network.RoleRegistry) }
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, listRegistries)
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, source.ListPeers)
 	if err != nil {
 		return err
 	}

@@ -119,8 +119,7 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil || n.Role == network.RoleGateway {
 		return err
 	}
-	listRegistries := func() []network.Identity { return n.follower.ListPeers(network.RoleRegistry) }
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, listRegistries)
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, n.follower.ListPeers)
 	if err != nil {
 		return err
 	}

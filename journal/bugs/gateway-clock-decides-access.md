@@ -7,10 +7,14 @@ that was 30 days fast made the whole market refuse new credentials for 30 days.
 
 **Fix.** Both use the registry's time: the later of the cutoff's estimate and the last trigger's time plus its age. A gateway that has neither answers `unavailable`.
 
-**Still open.** A credential from an issuer with a fast clock can outlast a recovery, unless it was revoked. It is issued offline, so its claimed time is all
-that orders it against the recovery. Refusing a credential that claims a future time would only delay that. Naming the generation in the grant would end offline issuing.
+**An issuer's fast clock** let a credential outlast a recovery, because its time of issue came after the recovery's. Refusing such a credential would only delay that.
+Before a gateway accepts one whose time of issue is in the future, it now copies its ID to the registry's revocations, which only a recovery applies.
 
-**Cost.** None was seen.
+**No fix exists for such a credential that was never used before the recovery.** It is issued offline, so no node has seen it, and its bytes are those of a
+credential that a correct clock issues later, which must work. Only a value from the network in each grant would tell them apart, and that ends offline issuing,
+which the guide promises so that the root key can stay offline. Its revocation does survive.
+
+**Cost.** One write at the registry for each such credential and gateway. After a recovery its refusal says that it is revoked.
 
 **Tests.** `gateway.TestWrongClockOfAGatewayDecidesNoAccess` and `gateway.TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential` failed before the fix.
-`gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock` is expected to fail.
+So did `gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock`, whose last assertion, for the unused credential, is expected to fail.

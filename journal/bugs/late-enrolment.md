@@ -12,9 +12,11 @@ replicas of the released version would apply it differently.
 
 An enrolment without a guard is refused if it names a revoked trader. Otherwise the gateway guards it with its own current revision.
 
-**Limits.** A revocation after a recovery is not protected if the lost log had more than 1,024 enrolments after its last revocation. A recovery adds at most 200,000 empty changes.
-`gateway.TestLateEnrolmentFromAMuchLongerLostLogUndoesNoLaterRevocation` shows the first, and is expected to fail. A revision that names its generation would need a new format.
+At first the registry knew only the revisions of revocations, so a lost log with more than 1,024 later enrolments defeated this. Now the confirmation of
+each change stores its revision in the registry's record before a client learns it. A guard beyond the log's own revision counts as 0.
+A recovery adds at most 200,000 empty changes.
 
 **Cost.** At least 1,024 small log entries per recovery. An HTTP client, or an SDK of the first version, needs a guard to enrol a revoked trader again.
 
-**Tests.** `gateway.TestLateEnrolmentUndoesNoRevocationAcrossARecovery` and `gateway.TestLateEnrolmentWithoutAGuardUndoesNoRevocation` failed before the fix.
+**Tests.** `gateway.TestLateEnrolmentUndoesNoRevocationAcrossARecovery`, `gateway.TestLateEnrolmentWithoutAGuardUndoesNoRevocation` and
+`gateway.TestLateEnrolmentFromAMuchLongerLostLogUndoesNoLaterRevocation` failed before the fix.

@@ -30,7 +30,7 @@ const (
 	// rememberedChangeCount changes return their first result when they are repeated. An older one is a conflict.
 	rememberedChangeCount = 1024
 
-	// The registry holds no copy of an enrolment, so a recovery assumes that lostEnrolmentCount followed the last revocation.
+	// lostEnrolmentCount is a margin for changes that the previous version made without telling the registry their revision.
 	lostEnrolmentCount = 1024
 	// These bound the log append with which a recovery starts, and each of its commands.
 	maxEmptyChangeCount = 200_000
@@ -128,6 +128,30 @@ func (l *Log) readUnrevokedRevision(traders []Trader) (revision uint64, err erro
 		return err
 	})
 	return revision, err
+}
+
+// EnrollGuarded is ChangeTraders for an enrolment. A KnownRevision beyond this log's is that of a lost log, and counts as 0.
+func (l *Log) EnrollGuarded(ctx context.Context, change TraderChange) (ChangeResult, error) {
+	if err := l.WaitCurrent(ctx); err != nil {
+		return ChangeResult{}, err
+	}
+	revision, err := l.readUnrevokedRevision(nil)
+	if err != nil {
+		return ChangeResult{}, err
+	}
+	if change.KnownRevision > revision {
+		change.KnownRevision = 0
+	}
+	return l.ChangeTraders(ctx, change)
+}
+
+// ListEnrolledTraders returns the identities of the traders that state has.
+func ListEnrolledTraders(state pebble.Reader) (identities []network.Identity, err error) {
+	err = scanTraders(state, nil, func(trader Trader) bool {
+		identities = append(identities, trader.Identity)
+		return true
+	})
+	return identities, err
 }
 
 // ChangeTraders commits change. Revoked traders' stored bids stay.

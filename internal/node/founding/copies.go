@@ -2,6 +2,7 @@ package founding
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,10 +24,10 @@ const (
 )
 
 // ServeGenerationCopies makes a keyper store each registry node's last records of the gateways, and return them to
-// that node. A registry that is restored together with the gateways then still knows that they are old.
-// The caller must call runWriter, which keeps the copies of the nodes that listRegistries returns.
+// that node with the last record of each gateway. A registry that is restored together with the gateways then still
+// knows that they are old. The caller must call runWriter, which keeps the copies of the nodes that listPeers returns.
 func ServeGenerationCopies(
-	directory *datadir.Directory, mesh *transport.Mesh, listRegistries func() []network.Identity,
+	directory *datadir.Directory, mesh *transport.Mesh, listPeers func(...network.Role) []network.Identity,
 ) (runWriter func(context.Context) error, err error) {
 	data, err := directory.ReadFile(copiesFileName)
 	stored := &peerpb.GenerationCopies{}
@@ -50,19 +51,45 @@ func ServeGenerationCopies(
 		copies.Store(registry.String(), slices.Clone(table))
 		wakeup.Signal(writeDue)
 	})
+	var gatewayMutex sync.Mutex
+	mesh.HandleCall(transport.KindGatewayRecordCopy, func(_ context.Context, gateway network.Identity, request []byte) ([]byte, error) {
+		gatewayMutex.Lock()
+		defer gatewayMutex.Unlock()
+		table, err := mergeGatewayCopy(getCopy(gateway), mesh.GetPeerMarket(gateway).String(), request)
+		if err == nil {
+			copies.Store(gateway.String(), table)
+			wakeup.Signal(writeDue)
+		}
+		return nil, err
+	})
 	mesh.HandleCall(transport.KindFetchGenerationCopy, func(_ context.Context, registry network.Identity, _ []byte) ([]byte, error) {
-		return getCopy(registry), nil
+		answer := slices.Clone(getCopy(registry))
+		// The previous version counts only answers with equal bytes.
+		if !transport.KindGatewayRecordCopy.IsKnownAt(mesh.GetWireLevel(registry)) {
+			return answer, nil
+		}
+		var gatewayCopies peerpb.GenerationTable
+		for _, gateway := range listPeers(network.RoleGateway) {
+			table := &peerpb.GenerationTable{}
+			if proto.Unmarshal(getCopy(gateway), table) == nil {
+				gatewayCopies.GatewayCopies = append(gatewayCopies.GatewayCopies, table)
+			}
+		}
+		return proto.MarshalOptions{}.MarshalAppend(answer, &gatewayCopies)
 	})
 	return func(ctx context.Context) error {
-		for ; ; wakeup.Sleep(ctx, copyWriteSpacing) {
+		// It writes once more after ctx has ended, so that a shutdown keeps the last copies.
+		for isRunning := true; isRunning; wakeup.Sleep(ctx, copyWriteSpacing) {
 			select {
 			case <-ctx.Done():
-				return nil
+				if isRunning = false; len(writeDue) == 0 {
+					return nil
+				}
 			case <-writeDue:
 			}
 			next := &peerpb.GenerationCopies{Tables: map[string][]byte{}}
-			for _, registry := range listRegistries() {
-				next.Tables[registry.String()] = getCopy(registry)
+			for _, peer := range listPeers(network.RoleRegistry, network.RoleGateway) {
+				next.Tables[peer.String()] = getCopy(peer)
 			}
 			data, err := proto.Marshal(next)
 			if err == nil {
@@ -72,5 +99,22 @@ func ServeGenerationCopies(
 				return err
 			}
 		}
+		return nil
 	}, nil
+}
+
+// mergeGatewayCopy returns the encoded table with the later of its record and request, because calls can overtake each other.
+func mergeGatewayCopy(encodedTable []byte, market string, request []byte) ([]byte, error) {
+	var table peerpb.GenerationTable
+	var sent peerpb.GenerationRecord
+	if err := errors.Join(proto.Unmarshal(encodedTable, &table), proto.Unmarshal(request, &sent)); err != nil {
+		return nil, err
+	}
+	listValues := func(r *peerpb.GenerationRecord) []uint64 {
+		return []uint64{r.GetNumber(), r.GetGroupId(), r.GetTerm(), r.GetIndex(), r.GetTraderRevision(), r.GetRevocationRevision()}
+	}
+	if slices.Compare(listValues(&sent), listValues(table.GetRecords()[market])) < 0 {
+		return encodedTable, nil
+	}
+	return proto.Marshal(&peerpb.GenerationTable{Records: map[string]*peerpb.GenerationRecord{market: &sent}})
 }

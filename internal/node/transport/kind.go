@@ -102,6 +102,9 @@ const (
 	KindFetchGenerationCopy
 )
 
+// KindGatewayRecordCopy leaves a gateway's record of its group with a keyper.
+const KindGatewayRecordCopy Kind = 51
+
 // KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
@@ -189,6 +192,7 @@ var kindSpecs = [256]kindSpec{
 	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 3},
 	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 3},
 	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 3},
+	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 2 << 10, 4},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},

@@ -63,6 +63,8 @@ type Grant struct {
 	// UncertainRounds holds the rounds for which the replica may lack a bid. It can reach beyond the schedule.
 	UncertainRounds roundset.Set
 	revocations     []*revocation
+	// known is the registry's record after the claim.
+	known *record
 }
 
 // CommitClaim returns once a registry majority has synced claim and knows no higher generation. From then on no
@@ -77,7 +79,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	if err != nil {
 		return grant, err
 	}
-	grant.revocations = gathered.revocations
+	grant.revocations, grant.known = gathered.revocations, c.getRecord()
 	roster := c.follower.GetChain().GetLatestRoster()
 	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
 	if !isKnown {
@@ -134,8 +136,23 @@ func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (trade
 	return traders
 }
 
-// GetHighestRevision returns the highest revision at which any earlier generation has revoked a trader.
-func (g Grant) GetHighestRevision() (revision uint64) {
+// HasUnknownRevocations reports whether the replica may lack a trader's revocation that the registry lacks too, because that
+// has evicted it or was restored. revisions is that of ListLostRevocations.
+func (g Grant) HasUnknownRevocations(revisions map[network.Identity]uint64) bool {
+	var survivorRevision uint64
+	for _, revision := range revisions {
+		survivorRevision = max(survivorRevision, revision)
+	}
+	mayBeEvicted := len(g.revocations) == maxRevocationCount && isMissing(g.revocations[maxRevocationCount-1], g.survivorNumber, survivorRevision)
+	return mayBeEvicted || g.known.GetRevocationRevision() > max(survivorRevision, g.getHighestCopiedRevision())
+}
+
+// GetHighestRevision returns the highest revision of the traders that any earlier generation is known to have reached.
+func (g Grant) GetHighestRevision() uint64 {
+	return max(g.known.GetTraderRevision(), g.getHighestCopiedRevision())
+}
+
+func (g Grant) getHighestCopiedRevision() (revision uint64) {
 	for _, copied := range g.revocations {
 		revision = max(revision, copied.GetRevision())
 	}

@@ -51,6 +51,8 @@ type Client struct {
 	confirmationDue  chan struct{}
 	hasHeardMajority atomic.Bool
 	witnessedRound   prometheus.Gauge
+	// timedOutKeypers has the network.Identity of each keyper whose last call has timed out as a key.
+	timedOutKeypers sync.Map
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
 	gathered gatheredRevocations
 
@@ -103,6 +105,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	runtime.Go("full generation reports", c.runFullReports)
 	runtime.Go("commit confirmations", c.runConfirmations)
+	runtime.Go("keyper retries", c.runKeyperRetries)
 	return c
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -106,5 +107,8 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	own.ClosedRound = uint64(closedRound)
 	c.learnRecord(own)
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
+	var keyperCopy sync.WaitGroup
+	defer keyperCopy.Wait()
+	keyperCopy.Go(func() { c.copyToKeypers(ctx, c.listKeypers(false)) })
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
 }

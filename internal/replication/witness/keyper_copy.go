@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 const (
 	// keyperTimeout is how long a paused keyper can hold up one request to all.
 	keyperTimeout = 2 * time.Second
-	// copyInterval is the age below which a copy of the disks of both groups can pass for current.
+	// copyInterval bounds the age of the copy. Confirmations reach the keypers at once (keyper_confirm.go).
 	copyInterval = 2 * time.Second
 )
 
@@ -72,13 +73,28 @@ func (s *Server) mergeKeyperCopy(ctx context.Context, copies map[network.Identit
 	fetch := transport.NewCall[peerpb.GenerationTable](s.runtime.Mesh, transport.KindFetchGenerationCopy, &peerpb.GenerationTable{})
 	for result := range transport.CallAll(ctx, silent, fetch) {
 		if result.Err == nil || errors.Is(result.Err, transport.ErrUnsupportedKind) {
-			copies[result.Peer] = cmp.Or(result.Value, &peerpb.GenerationTable{})
+			copies[result.Peer] = mergeGatewayCopies(result.Value)
 		}
 	}
-	// The incoming committee may be down while the serving one releases rounds, and the reverse.
-	latest, _ := s.follower.GetTrigger()
-	serving, err := s.follower.GetEntry(latest.GetRound())
-	return s.mergeCommitteeCopy(s.follower.GetNewestCommittee(), copies) || err == nil && s.mergeCommitteeCopy(serving.Epoch.Roster, copies)
+	hasThreshold := false
+	for _, committee := range listCommittees(s.follower) {
+		hasThreshold = s.mergeCommitteeCopy(committee, copies) || hasThreshold
+	}
+	return hasThreshold
+}
+
+// mergeGatewayCopies returns one record for each market in a keyper's answer, which may be nil.
+func mergeGatewayCopies(answer *peerpb.GenerationTable) *peerpb.GenerationTable {
+	records := map[string]*record{}
+	maps.Copy(records, answer.GetRecords())
+	for _, table := range answer.GetGatewayCopies() {
+		for market, copied := range table.GetRecords() {
+			if checkRecord(copied) == nil {
+				records[market] = mergeRecords(records[market], copied)
+			}
+		}
+	}
+	return &peerpb.GenerationTable{Records: records}
 }
 
 func (s *Server) mergeCommitteeCopy(committee *network.Roster, copies map[network.Identity]*peerpb.GenerationTable) bool {
@@ -130,10 +146,13 @@ func selectSupportedValues(records []*record, supporterCount int) *record {
 		return records[len(records)-supporterCount]
 	}
 	newest := selectBy(func(a, b *record) int { return getCheckpoint(a).Compare(getCheckpoint(b)) })
+	selectValue := func(get func(*record) uint64) uint64 {
+		return get(selectBy(func(a, b *record) int { return cmp.Compare(get(a), get(b)) }))
+	}
 	selected := &record{
 		Number: newest.GetNumber(), GroupId: newest.GetGroupId(), Term: newest.GetTerm(), Index: newest.GetIndex(),
-		ClosedRound: selectBy(func(a, b *record) int { return cmp.Compare(a.GetClosedRound(), b.GetClosedRound()) }).GetClosedRound(),
-		FenceTerm:   selectBy(func(a, b *record) int { return cmp.Compare(a.GetFenceTerm(), b.GetFenceTerm()) }).GetFenceTerm(),
+		ClosedRound: selectValue((*record).GetClosedRound), FenceTerm: selectValue((*record).GetFenceTerm),
+		TraderRevision: selectValue((*record).GetTraderRevision), RevocationRevision: selectValue((*record).GetRevocationRevision),
 	}
 	holderCounts := map[[2]uint64]int{}
 	for _, copied := range records {

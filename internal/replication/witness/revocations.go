@@ -25,7 +25,8 @@ import (
 // generation and at which revision of the traders it was made.
 
 const (
-	// maxRevocationCount bounds one market's copies, so that they fit into one message. The oldest give way.
+	// maxRevocationCount bounds one market's copies, so that they fit into one message. The oldest give way,
+	// and a recovery that may lack those revokes every trader.
 	maxRevocationCount = 100_000
 	maxRevocationsSize = 64 * maxRevocationCount
 )
@@ -110,7 +111,9 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	listed, err := list()
 	var copies []*revocation
+	var highestRevision uint64
 	for trader, revision := range listed.Traders {
+		highestRevision = max(highestRevision, revision)
 		copies = append(copies, &revocation{Subject: trader[:], Generation: before.Generation.Number, Revision: revision})
 	}
 	for _, id := range listed.Credentials {
@@ -127,7 +130,13 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	if c.isSuperseded(before.Generation) {
 		return errors.New("the gateways were recovered during the revocation")
 	}
+	c.learnRecord(&record{RevocationRevision: highestRevision})
 	return nil
+}
+
+// RecordTraderRevision makes the next confirmation store revision, which a recovery then does not use again.
+func (c *Client) RecordTraderRevision(revision uint64) {
+	c.learnRecord(&record{TraderRevision: revision})
 }
 
 // gatheredRevocations is the union of some registry nodes' revocations.

@@ -25,16 +25,18 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func (r *run) copyRunningGateways() (backup string) {
+func (r *run) copyRunningGateways() (backup string) { return r.copyRunningNodes(r.gateways) }
+
+func (r *run) copyRunningNodes(nodes []*devnet.Node) (backup string) {
 	backup = r.TempDir()
-	for _, gateway := range r.gateways {
-		require.NoError(r, gateway.Pause())
+	for _, node := range nodes {
+		require.NoError(r, node.Pause())
 	}
-	for _, gateway := range r.gateways {
-		require.NoError(r, copyDisk(filepath.Join(backup, gateway.Name), gateway.Config.DataDirectory))
+	for _, node := range nodes {
+		require.NoError(r, copyDisk(filepath.Join(backup, node.Name), node.Config.DataDirectory))
 	}
-	for _, gateway := range r.gateways {
-		require.NoError(r, gateway.Resume())
+	for _, node := range nodes {
+		require.NoError(r, node.Resume())
 	}
 	return backup
 }

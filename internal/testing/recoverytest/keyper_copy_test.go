@@ -48,6 +48,39 @@ func TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate(t *testing.T) {
 	}
 }
 
+func TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*run) (write func()){
+		"bid":         func(r *run) func() { return func() { require.NoError(r, r.recordBid(r.ctx, 100)) } },
+		"revocations": (*run).grantAccess,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// With long rounds, probably no close tells the copy from the current disk.
+			options := devnet.Options{KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 5 * time.Second, EpochDuration: time.Hour}
+			r := newRun(t, devnettest.Start(t, options), "", 1)
+			write, restored := prepare(r), r.GetNodes(network.RoleGateway, network.RoleRegistry)
+			require.NoError(t, r.recordBid(r.ctx, 100))
+			require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
+			backup := r.copyRunningNodes(restored)
+			write()
+			r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+			r.checkInvariants()
+		})
+	}
+}
+
+func TestPausedKeypersDelayOnlyTheFirstReceipts(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	r.submitBids()
+	require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
+	wait.Until(t, wait.NewCheck("a receipt that did not wait for the keyper", func() bool {
+		startedAt := time.Now()
+		return r.recordBid(r.ctx, 100) == nil && time.Since(startedAt) < time.Second
+	}))
+}
+
 func TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 1), "", 1)

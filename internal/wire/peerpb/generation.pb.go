@@ -42,8 +42,10 @@ type GenerationRecord struct {
 	TraderRevision uint64 `protobuf:"varint,9,opt,name=trader_revision,json=traderRevision,proto3" json:"trader_revision,omitempty"`
 	// Only in a claim: the response needs no `revocations`.
 	OmitsRevocations bool `protobuf:"varint,10,opt,name=omits_revocations,json=omitsRevocations,proto3" json:"omits_revocations,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest revision of a trader's revocation that a registry majority has stored.
+	RevocationRevision uint64 `protobuf:"varint,11,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -144,6 +146,13 @@ func (x *GenerationRecord) GetOmitsRevocations() bool {
 		return x.OmitsRevocations
 	}
 	return false
+}
+
+func (x *GenerationRecord) GetRevocationRevision() uint64 {
+	if x != nil {
+		return x.RevocationRevision
+	}
+	return 0
 }
 
 type LogPosition struct {
@@ -571,8 +580,10 @@ type GenerationTable struct {
 	HasMergedPeers bool `protobuf:"varint,2,opt,name=has_merged_peers,json=hasMergedPeers,proto3" json:"has_merged_peers,omitempty"`
 	// The node has merged the keypers' copy since it started, or the records of a peer that has. Ignored in a file.
 	HasMergedKeyperCopy bool `protobuf:"varint,3,opt,name=has_merged_keyper_copy,json=hasMergedKeyperCopy,proto3" json:"has_merged_keyper_copy,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in a keyper's response: the last record that each gateway has sent it.
+	GatewayCopies []*GenerationTable `protobuf:"bytes,4,rep,name=gateway_copies,json=gatewayCopies,proto3" json:"gateway_copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationTable) Reset() {
@@ -626,10 +637,17 @@ func (x *GenerationTable) GetHasMergedKeyperCopy() bool {
 	return false
 }
 
+func (x *GenerationTable) GetGatewayCopies() []*GenerationTable {
+	if x != nil {
+		return x.GatewayCopies
+	}
+	return nil
+}
+
 // A keyper's file.
 type GenerationCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each registry node's last encoded GenerationTable. The keys are identities in hexadecimal.
+	// Each registry node's and gateway's last encoded GenerationTable. The keys are identities in hexadecimal.
 	Tables        map[string][]byte `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -676,7 +694,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xde\x03\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8f\x04\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -689,7 +707,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"fence_term\x18\b \x01(\x04R\tfenceTerm\x12'\n" +
 	"\x0ftrader_revision\x18\t \x01(\x04R\x0etraderRevision\x12+\n" +
 	"\x11omits_revocations\x18\n" +
-	" \x01(\bR\x10omitsRevocations\x1aV\n" +
+	" \x01(\bR\x10omitsRevocations\x12/\n" +
+	"\x13revocation_revision\x18\v \x01(\x04R\x12revocationRevision\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"7\n" +
@@ -726,11 +745,12 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
 	"\vRevocations\x12<\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x96\x02\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\xde\x02\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
 	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x123\n" +
-	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x1a\\\n" +
+	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x12F\n" +
+	"\x0egateway_copies\x18\x04 \x03(\v2\x1f.tuvalo.peer.v1.GenerationTableR\rgatewayCopies\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\"\x93\x01\n" +
@@ -775,14 +795,15 @@ var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	5,  // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
 	5,  // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
 	10, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	11, // 7: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	1,  // 8: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 9: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 7: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	11, // 8: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	1,  // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }

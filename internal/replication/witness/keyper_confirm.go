@@ -1,0 +1,75 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A restore of both groups can be detected only by what the keypers have heard. So each confirmation also goes to a
+// threshold of them, which they answer from memory. Bids are accepted during an outage of the keypers too, so a
+// confirmation does not wait for a keyper that is down, or whose last call has timed out.
+
+// listCommittees returns the newest committee and the serving one. Either may be down while the other works.
+func listCommittees(follower *registrysync.Follower) []*network.Roster {
+	committees := []*network.Roster{follower.GetNewestCommittee()}
+	latest, _ := follower.GetTrigger()
+	if serving, err := follower.GetEntry(latest.GetRound()); err == nil && serving.Epoch.Roster.Version != committees[0].Version {
+		committees = append(committees, serving.Epoch.Roster)
+	}
+	return committees
+}
+
+// listKeypers returns the keypers whose last call has timed out, or the others.
+func (c *Client) listKeypers(hasTimedOut bool) []network.Identity {
+	return slices.DeleteFunc(c.follower.ListPeers(network.RoleKeyper), func(keyper network.Identity) bool {
+		_, isListed := c.timedOutKeypers.Load(keyper)
+		return isListed != hasTimedOut
+	})
+}
+
+// copyToKeypers returns once a threshold of each committee has the record, or every call to keypers has ended.
+func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) {
+	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
+	defer cancel()
+	copied := mergeRecords(c.getRecord(), nil)
+	copied.Synced = nil
+	committees, remainingCounts := listCommittees(c.follower), map[*network.Roster]int{}
+	for _, committee := range committees {
+		remainingCounts[committee] = committee.Threshold
+	}
+	send := transport.NewCall[peerpb.GenerationTable](c.runtime.Mesh, transport.KindGatewayRecordCopy, copied)
+	for result := range transport.CallAll(ctx, keypers, send) {
+		if errors.Is(result.Err, context.DeadlineExceeded) {
+			c.timedOutKeypers.Store(result.Peer, true)
+			continue
+		}
+		c.timedOutKeypers.Delete(result.Peer)
+		for committee := range remainingCounts {
+			if _, isMember := committee.FindMember(network.RoleKeyper, result.Peer); isMember && result.Err == nil {
+				if remainingCounts[committee]--; remainingCounts[committee] == 0 {
+					delete(remainingCounts, committee)
+				}
+			}
+		}
+		if len(remainingCounts) == 0 {
+			return
+		}
+	}
+}
+
+// runKeyperRetries keeps one call to each keyper that has timed out, so that confirmations reach it again once it answers.
+func (c *Client) runKeyperRetries(ctx context.Context) error {
+	for wakeup.Sleep(ctx, reservationRetryInterval) {
+		if keypers := c.listKeypers(true); len(keypers) > 0 {
+			c.copyToKeypers(ctx, keypers)
+		}
+	}
+	return nil
+}
