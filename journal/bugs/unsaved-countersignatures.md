@@ -16,17 +16,25 @@ A registry node sends and serves a countersignature only once it is synced. A ga
 
 The first attempt made a node with a full disk a non-signer. `TestRegistryNodeWithAFullDiskKeepsRoundsGoingAndRecovers` failed, rightly: two full disks would have left hours of rounds unanchored. Such a node signs from memory, as before.
 
+## The second fix
+
+That left the anchor without redundancy: it takes four signatures, each on its signer's disk alone. After a crash of every node, two lost or full registry disks still lost it.
+Each gateway now syncs the anchors that it has not stored to one file before it serves them, and commits them after a restart.
+A search that finds an anchor of other bids than the log's used to drop it silently. It now raises the alert, and a recovery or a salvage marks the round.
+
 ## What remains
 
-If every node crashes before an anchor is committed, and so many of its signers also lose their disks, or have full ones, that fewer than four signatures are left, the round is unanchored without a mark.
-Its bids do not change, and the client's copy of the anchor stays valid. A mark was rejected: the gateways cannot tell this from a round that three nodes signed while
-the disks of two others were being replaced, and a mark makes an intact round unreadable by default, for good.
-`TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound` is an expected failure.
+Every node must crash before the commit, two registry nodes must lose the signature, and so must every gateway that had assembled the anchor: its disk is lost, full, or took over 250 ms.
+No copy is then left in the network, and the round is unanchored without a mark. Its bids do not change, and the client's copy of the anchor stays valid.
+The survivors hold exactly what they would after a round that three nodes signed while two were down. Promise 7 lets that round open as usual, and a mark would make it unreadable by default, for good.
+Serving only committed anchors would not close this either, because the SDKs also assemble them from the registry.
+`TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` is an expected failure.
 
 ## Cost
 
 One write with two fsyncs lies within the cutoff margin. A registry node with a hung disk is no signer, so two such nodes leave rounds unanchored.
+A second such write follows at each gateway. An opening waits for it only if the anchor arrives just before the key, and for at most 250 ms. That delay was not measured.
 
 ## Tests
 
-`TestCountersignatureIsSeenOnlyOnceItIsSynced` failed before. `TestNoOfferDisplacesTheSavedSignaturesOfAnUnstoredAnchor` tests the new rule alone.
+`TestCountersignatureIsSeenOnlyOnceItIsSynced` failed before, and so did an earlier form of `TestCrashThatLosesTheCountersignaturesKeepsAnAnchor`. `TestNoOfferDisplacesTheSavedSignaturesOfAnUnstoredAnchor` tests the new rule alone.

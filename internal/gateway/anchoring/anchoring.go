@@ -5,7 +5,7 @@
 //   - Only a committed close is offered.
 //   - An anchor is returned or stored only if it is verified and is for this gateway's own bid set.
 //   - An anchor that the log lacks is assembled again while the registry has its signatures (restore.go).
-//   - The opening of a round never waits for this package.
+//   - The opening of a round waits for this package only while an anchor is being synced (saved.go).
 package anchoring
 
 import (
@@ -24,6 +24,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -53,10 +54,20 @@ type Service struct {
 	completed                  wakeup.Broadcast
 	pending                    pendingOffers
 
+	// loaded holds the anchors that were saved before the start. It never changes.
+	loaded  map[network.Round]*proof.Anchor
+	saveDue chan struct{}
+	saved   wakeup.Broadcast
+	write   node.StallTimer
+
 	mutex      sync.Mutex
 	collectors map[network.Round]*anchor.Collector
 	// unstored holds the anchors that are not known to be in the log, in the order of their completion.
 	unstored []completedAnchor
+	// unsaved holds the anchors whose write has not ended, and unstoredLoaded those of loaded that are not known to be in the log.
+	unsaved, unstoredLoaded []completedAnchor
+	// conflictingRounds have been counted in conflictCount.
+	conflictingRounds roundset.Set
 }
 
 // New registers the service's handler, tasks and metrics.
@@ -72,6 +83,7 @@ func New(
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_gateway_cutoff_margin_seconds", Help: "The exchange's cutoff margin."},
 		func() float64 { return log.GetProgress().Cutoff.Margin.Seconds() })
+	registerSaver(s)
 	runtime.Mesh.Handle(transport.KindCountersignature, s.handleCountersignature)
 	runtime.Go("bid set offers", s.runOffers)
 	runtime.Go("anchor commits", s.runCommitter)
@@ -120,7 +132,10 @@ func (s *Service) addCountersignature(from network.Identity, signed anchor.Count
 		return err
 	}
 	s.anchorCount.Inc()
-	s.unstored = append(s.unstored[max(len(s.unstored)-keptRoundCount, 0):], completedAnchor{collector.GetAnchor(), time.Now()})
+	item := completedAnchor{collector.GetAnchor(), time.Now()}
+	s.unstored = append(s.unstored[max(len(s.unstored)-keptRoundCount, 0):], item)
+	s.unsaved = append(s.unsaved[max(len(s.unsaved)-keptRoundCount, 0):], item)
+	wakeup.Signal(s.saveDue)
 	s.completed.Notify()
 	return nil
 }
@@ -129,16 +144,16 @@ func (s *Service) addCountersignature(from network.Identity, signed anchor.Count
 func (s *Service) findCollected(round network.Round) *proof.Anchor {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if collector := s.collectors[round]; collector != nil {
+	if collector := s.collectors[round]; collector != nil && collector.GetAnchor() != nil {
 		return collector.GetAnchor()
 	}
-	return nil
+	return s.loaded[round]
 }
 
 // FindAnchor returns the anchor of this gateway's bid set, or nil if its round is unanchored. It waits for no
 // countersignature: each was sent before the trigger time, so it normally arrives before the round key.
 func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
-	if collected := s.findCollected(set.Round); collected != nil && collected.BidSet == set {
+	if collected := s.waitCollected(set.Round); collected != nil && collected.BidSet == set {
 		return collected, nil
 	}
 	if latest, receivedAt := s.follower.GetTrigger(); set.Round == latest.GetRound() && time.Since(receivedAt) < liveDuration {
@@ -155,7 +170,7 @@ func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
 func (s *Service) ListAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors, err := s.log.ReadAnchors(first, count)
 	for offset := 0; offset < count && err == nil; offset++ {
-		if collected := s.findCollected(first + network.Round(offset)); collected != nil && anchors[offset] == nil {
+		if collected := s.waitCollected(first + network.Round(offset)); collected != nil && anchors[offset] == nil {
 			var set proof.BidSet
 			if set, err = s.trees.WaitBidSet(ctx, collected.Round); set == collected.BidSet {
 				anchors[offset] = collected

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -59,17 +61,29 @@ func (s *Service) storeAnchors(ctx context.Context, items []completedAnchor) err
 		}
 		if set == item.BidSet {
 			missing = append(missing, *item.Anchor)
-			continue
+		} else {
+			s.reportConflict(s.log, set, item.Anchor)
 		}
-		if s.log.GetIncompleteRounds().Contains(item.Round) {
-			continue // A recovery has lost bids of the anchored set, so the difference shows no lie.
-		}
-		s.conflictCount.Inc()
-		s.runtime.Log.Error("a gateway has had another bid set anchored; AnchorService at the registry nodes shows which",
-			"round", set.Round, "bid_count", set.BidCount, "anchored_bid_count", item.BidCount, "anchored_root", item.Root)
 	}
 	if len(missing) == 0 {
 		return nil
 	}
 	return s.log.StoreAnchors(ctx, missing)
+}
+
+// reportConflict raises the alert for an anchor that is not for set, the bid set of its round in log.
+func (s *Service) reportConflict(log *bidlog.Log, set proof.BidSet, anchored *proof.Anchor) {
+	if log.GetIncompleteRounds().Contains(set.Round) {
+		return // A recovery has lost bids of the anchored set, so the difference shows no lie.
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The leader's search finds the same anchor again every minute.
+	if s.conflictingRounds.Contains(set.Round) {
+		return
+	}
+	s.conflictingRounds = s.conflictingRounds.Union(roundset.New(set.Round, set.Round))
+	s.conflictCount.Inc()
+	s.runtime.Log.Error("a gateway has had another bid set anchored; AnchorService at the registry nodes shows which",
+		"round", set.Round, "bid_count", set.BidCount, "anchored_bid_count", anchored.BidCount, "anchored_root", anchored.Root)
 }

@@ -23,7 +23,8 @@ const searchTimeout = time.Second
 type Findings struct {
 	// Anchors are verified, and are for the log's own bid sets.
 	Anchors []proof.Anchor
-	// UndecidedRounds may have had an anchor: too few registry nodes remember them, or their bids are unreadable.
+	// UndecidedRounds may have had an anchor: too few registry nodes remember them, their bids are unreadable,
+	// or the anchor is for other bids than the log's.
 	UndecidedRounds roundset.Set
 }
 
@@ -51,6 +52,9 @@ func (s *Service) findMissingAnchors(
 					undecided = append(undecided, round)
 				} else if set == found.BidSet {
 					findings.Anchors = append(findings.Anchors, *found)
+				} else {
+					undecided = append(undecided, round)
+					s.reportConflict(log, set, found)
 				}
 			}
 		}

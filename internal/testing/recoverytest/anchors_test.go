@@ -113,7 +113,29 @@ func TestUncommittedAnchorOutlastsACrashOfEveryNode(t *testing.T) {
 	}
 }
 
-func TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+func TestCrashThatLosesTheCountersignaturesKeepsAnAnchor(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	// On a slow machine the anchor can be committed before the gateways are killed, so one attempt shows too little.
+	for range 2 {
+		expected := r.anchorRoundWithout(2)
+		r.restartNodes(r.GetNodes(), func(node *devnet.Node) {
+			if node.Role == network.RoleRegistry {
+				r.deleteCountersignatures(node)
+			}
+		})
+		for _, gateway := range r.gateways {
+			wait.Until(t, wait.NewCheck("the anchor", func() bool {
+				actual, isMarked := r.openAnchor(gateway, expected.Round)
+				require.False(t, isMarked)
+				return actual != nil && assert.Equal(t, expected, actual)
+			}))
+		}
+	}
+}
+
+// The gateways lose their saved anchors too.
+func TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 3), "", 1)
 	// On a slow machine the anchor can be committed before the gateways are killed, so one loss in several attempts counts.
@@ -126,7 +148,7 @@ func TestCrashThatLosesTheCountersignaturesKeepsAnAnchorOrMarksItsRound(t *testi
 		actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
 		isKept = actual != nil || isMarked
 	}
-	knownbug.ExpectFailure(t, "an uncommitted anchor is lost without a mark if its signers lose their files", func(t require.TestingT) {
+	knownbug.ExpectFailure(t, "an uncommitted anchor is lost without a mark if its signers and gateways lose their files", func(t require.TestingT) {
 		require.True(t, isKept)
 	})
 }
