@@ -42,6 +42,15 @@ func (r *replica) checkLeaderTimeout() {
 	}
 }
 
+// tickRaft sends the heartbeats. Under packet loss it advances Raft's clock at half the rate, which doubles checkQuorumTimeout.
+func (r *replica) tickRaft() {
+	if r.election.IsEveryMajorityLossy() && r.tickCount%2 == 0 {
+		r.stepMessage(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+		return
+	}
+	r.node.Tick()
+}
+
 // recordLateness runs on every tick.
 func (r *replica) recordLateness() {
 	samples := map[uint64]time.Duration{}
@@ -51,6 +60,12 @@ func (r *replica) recordLateness() {
 		}
 	}
 	r.election.RecordLateness(samples)
+	isSelfReported := r.hasLossyLinks(r.id)
+	for raftID := range samples {
+		if isSelfReported || r.hasLossyLinks(raftID) {
+			r.election.ResetGapCount(raftID)
+		}
+	}
 }
 
 // hasLossyLinks reports whether a majority of the voters has lossy links to raftID, and could elect one of its own.

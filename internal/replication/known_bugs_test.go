@@ -120,13 +120,3 @@ func TestReplicasOfTheCurrentFormatThatStopAtDifferentIndexesCompleteEachOther(t
 		})
 	})
 }
-
-func TestLeaderThatLosesOnlyIncomingPacketsIsReplaced(t *testing.T) {
-	runSlowCluster(t, func(c *slowCluster) {
-		defer c.startPacketLoss(func(_, to int) bool { return to == c.leader })()
-		isReplaced := pollCondition(10*time.Second, func() bool { return c.findLeader(c.listOthers(c.leader)...) >= 0 })
-		knownbug.ExpectFailure(c.t, "the followers judge only the statuses that they receive", func(t require.TestingT) {
-			require.True(t, isReplaced)
-		})
-	})
-}

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/election"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/relay"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -102,6 +103,7 @@ func (r *replica) receiveStatus(from network.Identity, status *peerpb.Replicatio
 	}
 	r.handleLeaderStepDown(previous, status)
 	r.election.RecordStatus(time.Now(), status.GetIncarnation())
+	r.election.RecordOutgoingLateness(status.GetRaftId(), election.Lateness{Mean: time.Duration(status.GetMeanLateness()), GapCount: status.GetGapCount()})
 }
 
 func (r *replica) sendStatuses() {
@@ -174,7 +176,12 @@ func (r *replica) sendStatus(to network.Identity) {
 		Settings:          r.group.config.Settings,
 	}
 	r.peers.FillStatus(to, status)
-	if p := r.peers.FindByIdentity(to); p != nil && r.isLeaderReady() {
+	p := r.peers.FindByIdentity(to)
+	if p != nil {
+		lateness := r.election.GetIncomingLateness(p.Status.GetRaftId())
+		status.MeanLateness, status.GapCount = int64(lateness.Mean), lateness.GapCount
+	}
+	if p != nil && r.isLeaderReady() {
 		status.CommitIndex = r.commitIndex
 		status.MatchIndex = r.getProgress()[p.Status.GetRaftId()].Match
 		status.MatchTerm = r.getLeaderEntryTerm(status.MatchIndex)

@@ -58,7 +58,8 @@ func (r *replica) updatePlacement() {
 	r.placement.RecordProposals(r.group.recentProposalBytes.Swap(0))
 	indexes := r.placement.commitIndexes[:]
 	indexes[copy(indexes, indexes[1:])] = r.commitIndex
-	if !r.isLeaderReady() {
+	// Retransmissions would pass for distance.
+	if !r.isLeaderReady() || r.election.IsEveryMajorityLossy() {
 		r.placement.Compare(time.Now(), election.Estimate{}, nil)
 		return
 	}

@@ -224,3 +224,28 @@ func TestLinksThatAreLossyForEverybodyCauseNoElection(t *testing.T) {
 		require.Equal(c.t, term, c.getStatus(c.leader).Term)
 	})
 }
+
+func TestLeaderThatLosesOnlyIncomingPacketsIsReplaced(t *testing.T) {
+	runSlowCluster(t, func(c *slowCluster) {
+		defer c.startPacketLoss(func(_, to int) bool { return to == c.leader })()
+		c.requireReplacement(4*time.Second, c.listOthers(c.leader)...)
+	})
+}
+
+func TestRepeatedRetransmissionsOnLinksThatAreLossyForEverybodyCauseNoElection(t *testing.T) {
+	runSlowCluster(t, func(c *slowCluster) {
+		term := c.getStatus(c.leader).Term
+		// The silences start at different phases of the quorum check.
+		for range 8 {
+			stopLoss := c.startPacketLoss(func(_, _ int) bool { return true })
+			<-time.After(5 * time.Second)
+			stopLoss()
+			// Three losses of one packet silence a connection for 1.4 s.
+			c.network.isolate(holdMessage, c.leader)
+			<-time.After(1400 * time.Millisecond)
+			c.network.heal()
+			<-time.After(100 * time.Millisecond)
+		}
+		require.Equal(c.t, term, c.getStatus(c.leader).Term)
+	})
+}

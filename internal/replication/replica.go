@@ -221,7 +221,7 @@ func (r *replica) handleTick() {
 	if r.isLeader() {
 		// Only a leader ticks Raft. Followers keep its lease until election.go
 		// makes them forget the leader.
-		r.node.Tick()
+		r.tickRaft()
 		r.checkLeaderProgress()
 	} else {
 		r.checkLeaderTimeout()

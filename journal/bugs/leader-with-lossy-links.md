@@ -8,8 +8,8 @@ doubled their timeouts, and an election needs a majority to time out together.
 
 **Fix.** Every voter averages how late each other voter's statuses are. It reports a peer whose statuses have had several gaps, are
 15 ms late on average, and 64 times later than those of a majority. Once a majority reports the leader, they forget it and ignore its
-campaigns. A link that is only slow delays all statuses alike. Loss on all links usually fails the comparison, but
-[not always](equal-loss-replaces-a-healthy-leader.md).
+campaigns. A link that is only slow delays all statuses alike. That comparison also replaced leaders under equal loss, and
+[has been changed](equal-loss-replaces-a-healthy-leader.md). The figures below are from before that.
 
 **A failed attempt.** At first the leader stepped down when its commits stalled and its own links were far lossier than its followers'.
 It learned of their links late and announced its decision over the lossy ones. It was once elected again.
@@ -24,10 +24,10 @@ Each run applied the loss to every new leader for 120 s, on a busy machine:
 | The same with 64 | 0 of 127 | 2.8 s | not counted |
 
 **What remains.** The followers need a few seconds of statuses, during which a round can still be late. A second run with 16 had no late round.
-They do not see a loss of only the packets to the leader: `replication.TestLeaderThatLosesOnlyIncomingPacketsIsReplaced` is an expected failure.
+At first they did not see a loss of only the packets to the leader. Each status now returns its sender's measurement of the link.
 
 **Cost.** Losses are random, so equal loss on all links can pass for the leader's. With a factor of 16, groups of three and of five had no election in 45 s each
 at 2% and 5% loss, and three in all at 10%. With 64 and 135 s at 10%, the group of five had one and the group of three none.
 A leader that pauses twice within some seconds, for 0.4 s or more, while its followers do not, is replaced too.
 
-**Tests.** `replication.TestLeaderWithLossyLinksIsReplaced`, `TestLinksThatAreLossyForEverybodyCauseNoElection`
+**Tests.** `replication.TestLeaderWithLossyLinksIsReplaced`, `TestLeaderThatLosesOnlyIncomingPacketsIsReplaced`, `TestLinksThatAreLossyForEverybodyCauseNoElection`

@@ -27,7 +27,9 @@ type detector struct {
 	lastTickAt time.Time
 	// roundTrip is the round trip to the farthest voter.
 	roundTrip time.Duration
-	suspicion suspicion
+	// isLossExpected selects maxLeaderTimeout.
+	isLossExpected bool
+	suspicion      suspicion
 }
 
 // suspicion describes the last timeout of a leader that was still connected.
@@ -38,7 +40,9 @@ type suspicion struct {
 }
 
 // Tick advances the time. roundTrip is the round trip to the farthest voter.
-func (d *detector) Tick(now time.Time, roundTrip time.Duration) {
+func (m *Machine) Tick(now time.Time, roundTrip time.Duration) {
+	d := &m.detector
+	d.isLossExpected = m.IsEveryMajorityLossy()
 	d.jitter -= d.jitter / jitterDecayDivisor
 	// A machine that delays this process's ticks probably delays the leader's too.
 	d.recordJitter(now.Sub(d.lastTickAt) - TickInterval)
@@ -86,5 +90,8 @@ func (d *detector) recordJitter(delay time.Duration) {
 // getLeaderTimeout leaves room for recent jitter, or for TCP to retransmit a heartbeat. It need not
 // cover both at once: an election needs a majority to time out together, and each has its own connection.
 func (d *detector) getLeaderTimeout() time.Duration {
+	if d.isLossExpected {
+		return maxLeaderTimeout
+	}
 	return min(max(minLeaderTimeout, jitterFactor*d.jitter, TickInterval+2*d.roundTrip), maxLeaderTimeout)
 }

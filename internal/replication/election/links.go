@@ -7,62 +7,117 @@ import (
 
 // A link that loses packets delivers in bursts, between which TCP waits to retransmit. Enough heartbeats arrive
 // to keep a leader, while its commits take seconds. A link that is merely slow or long delays every status alike.
-// So the lateness of statuses, which every two voters exchange at a fixed interval, tells the two apart, and
-// also measures the links that carry no commands.
+// So the gaps between statuses, which every two voters exchange at a fixed interval, tell the two apart, and
+// also measure the links that carry no commands. Each status returns the receiver's measurement, so both
+// ends know both directions.
 //
 // Each voter reports the peers whose links are far lossier than its others. A majority that reports the same peer
 // does without it as a leader. The followers decide, because the leader would learn and announce it over those links.
+//
+// The comparison counts gaps, because at equal loss those of a busy link last several times longer, and a leader's links
+// are the busiest. It covers many seconds, because a lossy link often has no gap for a few.
+// See journal/bugs/equal-loss-replaces-a-healthy-leader.md.
 
 const (
 	// minLossyLateness is above the mean that a few percent of loss cause between regions.
 	minLossyLateness = 15 * time.Millisecond
-	// minRecalledLateness is the mean below which earlier gaps are forgotten.
-	minRecalledLateness = time.Millisecond
-	// latenessFactor is large, because losses are random.
-	latenessFactor = 64
 	// latenessDecayDivisor gives the means a time constant of 40 ticks, two seconds.
 	latenessDecayDivisor = 40
 	// maxLatenessSample bounds the time for which a mean recalls an absence.
 	maxLatenessSample = 500 * time.Millisecond
+
+	// gapDecayDivisor gives the gap counts a time constant of 200 ticks, ten seconds.
+	gapDecayDivisor = 200
+	// The reports of a majority together need minReportedGapCount gaps beyond gapFactor times those of the other
+	// links. Equal loss rarely puts that many on one voter's links, even in its first seconds.
+	minReportedGapCount = 10
+	gapFactor           = 2
+	// minCommonGapCount is what about 5% of loss cause.
+	minCommonGapCount = 4
+	// resetTickCount lets a reported voter's links reach minReportedGapCount again after a reset, if they stay lossy.
+	resetTickCount = 60
 )
 
-// linkLateness describes the statuses from one voter.
-type linkLateness struct {
-	mean   time.Duration
-	isLate bool
-	// gapCount tells losses from a single pause, which the leader timeout handles.
-	gapCount int
+// Lateness describes the recent statuses in one direction of a link.
+type Lateness struct {
+	Mean     time.Duration
+	GapCount float64
 }
+
+func (l *Lateness) addSample(sample time.Duration) {
+	l.Mean += (min(sample, maxLatenessSample) - l.Mean) / latenessDecayDivisor
+	l.GapCount -= l.GapCount / gapDecayDivisor
+}
+
+// linkLateness describes the link to one voter.
+type linkLateness struct {
+	incoming, outgoing Lateness
+	isLate             bool
+	// resetTicks counts down from the last reset. Until it is 0, a report from before the reset stays.
+	resetTicks int
+	isReported bool
+}
+
+func (l linkLateness) getGapCount() float64 { return l.incoming.GapCount + l.outgoing.GapCount }
 
 // links compares the links to the other voters.
 type links struct {
 	lateness map[uint64]linkLateness
 	lossyIDs []uint64
+	// majorityGapCount is that of the worst link among those to the best majority.
+	majorityGapCount float64
 }
 
 // RecordLateness runs on every tick. samples holds, by Raft ID, for how long each other voter's status has been overdue.
 func (l *links) RecordLateness(samples map[uint64]time.Duration) {
-	previous, means := l.lateness, []time.Duration{0}
+	previous, gapCounts := l.lateness, []float64{0}
 	l.lateness, l.lossyIDs = make(map[uint64]linkLateness, len(samples)), nil
 	for raftID, sample := range samples {
 		link := previous[raftID]
+		link.incoming.addSample(sample)
+		link.outgoing.addSample(0) // The report of a voter that has stopped must expire.
 		if sample > 0 && !link.isLate {
-			link.gapCount++
-		} else if sample == 0 && link.mean < minRecalledLateness {
-			link.gapCount = 0
+			link.incoming.GapCount++
 		}
-		link.isLate = sample > 0
-		link.mean += (min(sample, maxLatenessSample) - link.mean) / latenessDecayDivisor
-		l.lateness[raftID], means = link, append(means, link.mean)
+		link.isLate, link.resetTicks = sample > 0, max(0, link.resetTicks-1)
+		l.lateness[raftID], gapCounts = link, append(gapCounts, link.getGapCount())
 	}
-	slices.Sort(means)
-	majorityMean := means[len(means)/2]
+	slices.Sort(gapCounts)
+	majoritySize := len(gapCounts)/2 + 1
+	l.majorityGapCount = gapCounts[majoritySize-1]
+	minGapCount := minReportedGapCount/float64(majoritySize) + gapFactor*l.majorityGapCount
 	for raftID, link := range l.lateness {
-		if link.gapCount > 1 && link.mean >= max(minLossyLateness, latenessFactor*majorityMean) {
+		link.isReported = link.isReported && link.resetTicks > 0 ||
+			link.getGapCount() >= minGapCount && link.incoming.Mean+link.outgoing.Mean >= minLossyLateness
+		if l.lateness[raftID] = link; link.isReported {
 			l.lossyIDs = append(l.lossyIDs, raftID)
 		}
 	}
 }
 
+// ResetGapCount runs for a link while a majority reports either of its ends. That voter
+// explains the gaps, which would otherwise delay the report of the next leader.
+func (l *links) ResetGapCount(raftID uint64) {
+	if link, isVoter := l.lateness[raftID]; isVoter && link.resetTicks == 0 {
+		link.incoming.GapCount, link.outgoing.GapCount, link.resetTicks = 0, 0, resetTickCount
+		l.lateness[raftID] = link
+	}
+}
+
+// GetIncomingLateness returns what the voter with raftID passes to RecordOutgoingLateness.
+func (l *links) GetIncomingLateness(raftID uint64) Lateness { return l.lateness[raftID].incoming }
+
+// RecordOutgoingLateness reports how late this replica's statuses are at the voter with raftID.
+func (l *links) RecordOutgoingLateness(raftID uint64, outgoing Lateness) {
+	if link, isVoter := l.lateness[raftID]; isVoter {
+		link.outgoing = outgoing
+		l.lateness[raftID] = link
+	}
+}
+
 // ListLossyPeers returns the Raft IDs of the voters whose links are far lossier than those to a majority.
 func (l *links) ListLossyPeers() []uint64 { return l.lossyIDs }
+
+// IsEveryMajorityLossy reports whether this replica reaches no majority without losses. A silence then probably
+// ends with a retransmission, so the replica uses its longest timeouts.
+func (l *links) IsEveryMajorityLossy() bool { return l.majorityGapCount >= minCommonGapCount }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 const latenessTickInterval = 50 * time.Millisecond
@@ -76,8 +74,57 @@ func TestEqualRandomLossDoesNotMakeAMajorityReportTheLeader(t *testing.T) {
 
 	// Until the links between followers have lost a packet, equal loss cannot be distinguished from the leader's.
 	s.countReportedTicks(10*time.Second, lossRate, lossRate)
-	tickCount := s.countReportedTicks(2*time.Hour, lossRate, lossRate)
-	knownbug.ExpectFailure(t, "equal packet loss on all links makes a majority report the leader", func(t require.TestingT) {
-		require.Zero(t, tickCount)
-	})
+	require.Zero(t, s.countReportedTicks(2*time.Hour, lossRate, lossRate))
+}
+
+// isLeaderEverReported simulates equal loss in both directions of all links. The leader has Raft ID 0.
+func isLeaderEverReported(voterCount int, seed uint64, duration time.Duration, lossRate float64) bool {
+	random, voters := rand.New(rand.NewPCG(seed, 2)), make([]links, voterCount)
+	connections := slices.Repeat([]lossyConnection{{lossRate: lossRate}}, voterCount*voterCount)
+	for range duration / latenessTickInterval {
+		reporterCount := 0
+		for index := range voters {
+			samples := map[uint64]time.Duration{}
+			for peerIndex := range voters {
+				if peerIndex == index {
+					continue
+				}
+				connection := &connections[index*voterCount+peerIndex]
+				samples[uint64(peerIndex)] = connection.sampleLateness(random)
+				if connection.silence == 0 {
+					voters[index].RecordOutgoingLateness(uint64(peerIndex), voters[peerIndex].GetIncomingLateness(uint64(index)))
+				}
+			}
+			voters[index].RecordLateness(samples)
+			if slices.Contains(voters[index].ListLossyPeers(), 0) {
+				reporterCount++
+			}
+		}
+		if reporterCount > voterCount/2 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestEqualLossInBothDirectionsDoesNotMakeAMajorityReportTheLeader(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for _, lossRate := range []float64{0.02, 0.05, 0.1, 0.2, 0.3} {
+			require.False(t, isLeaderEverReported(voterCount, 1, 20*time.Minute, lossRate), "%d voters, loss rate %v", voterCount, lossRate)
+		}
+	}
+}
+
+// The first gaps can fall on the leader's links by chance.
+func TestStartOfEqualLossRarelyMakesAMajorityReportTheLeader(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		reportCount := 0
+		for seed := range uint64(500) {
+			if isLeaderEverReported(voterCount, seed, 10*time.Second, 0.2) {
+				reportCount++
+			}
+		}
+		t.Logf("%d voters: %d of 500", voterCount, reportCount)
+		require.LessOrEqual(t, reportCount, 5, "%d voters", voterCount)
+	}
 }

@@ -329,7 +329,10 @@ type ReplicationStatus struct {
 	// The sender cannot write its Raft log.
 	IsDiskStalled bool `protobuf:"varint,71,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// The voters whose links to the sender lose far more packets than its others.
-	LossyRaftIds  []uint64 `protobuf:"varint,72,rep,packed,name=lossy_raft_ids,json=lossyRaftIds,proto3" json:"lossy_raft_ids,omitempty"`
+	LossyRaftIds []uint64 `protobuf:"varint,72,rep,packed,name=lossy_raft_ids,json=lossyRaftIds,proto3" json:"lossy_raft_ids,omitempty"`
+	// How late the receiver's recent statuses were at the sender: the mean in nanoseconds, and the number of gaps.
+	MeanLateness  int64   `protobuf:"varint,73,opt,name=mean_lateness,json=meanLateness,proto3" json:"mean_lateness,omitempty"`
+	GapCount      float64 `protobuf:"fixed64,74,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +605,20 @@ func (x *ReplicationStatus) GetLossyRaftIds() []uint64 {
 	return nil
 }
 
+func (x *ReplicationStatus) GetMeanLateness() int64 {
+	if x != nil {
+		return x.MeanLateness
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetGapCount() float64 {
+	if x != nil {
+		return x.GapCount
+	}
+	return 0
+}
+
 // What a snapshot's receiver holds. It is also the response to a chunk.
 type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -856,7 +873,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xbd\t\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xff\t\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -903,7 +920,9 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0ereachable_rate\x186 \x01(\x04R\rreachableRate\x12\x14\n" +
 	"\x05delay\x18F \x01(\x03R\x05delay\x12&\n" +
 	"\x0fis_disk_stalled\x18G \x01(\bR\risDiskStalled\x12$\n" +
-	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\"\xc1\x02\n" +
+	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\x12#\n" +
+	"\rmean_lateness\x18I \x01(\x03R\fmeanLateness\x12\x1b\n" +
+	"\tgap_count\x18J \x01(\x01R\bgapCount\"\xc1\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +
