@@ -17,6 +17,7 @@ const (
 	FindingExport    FindingKind = "export"
 	FindingInclusion FindingKind = "inclusion"
 	FindingReceipt   FindingKind = "receipt"
+	FindingRelease   FindingKind = "release"
 	// FindingUnsigned is an entry that shows nothing, such as a refusal among receipts.
 	FindingUnsigned FindingKind = "unsigned"
 )
@@ -32,6 +33,8 @@ type Finding struct {
 	Opening  *Opening     `json:"opening,omitempty"`
 	Receipt  *Receipt     `json:"receipt,omitempty"`
 	BidHash  network.Hash `json:"bid_hash,omitzero"`
+	// Release is set for FindingRelease. A proof and an export have theirs in Opening.
+	Release *network.Release `json:"release,omitempty"`
 	// Included says whether the round holds the bid with BidHash.
 	Included *bool `json:"included,omitempty"`
 	// AssumesSortedLeaves is set if only the gateway vouches for an absence. An anchored root whose
@@ -56,8 +59,8 @@ type Finding struct {
 // GetChain returns the chain that the evidence was verified against, with the rosters that it holds.
 func (f *Finding) GetChain() *network.Chain { return f.chain }
 
-// VerifyEvidence verifies any saved evidence offline: a proof file, a round export, an inclusion proof or
-// receipts, from the CLI, either SDK or the HTTP API. Only a receipt can need more rosters in chain than the genesis.
+// VerifyEvidence verifies any saved evidence offline: a proof file, a round export, a response of GetProofs or GetRound, an
+// inclusion proof or receipts, from the CLI, either SDK or the HTTP API. A receipt or a response can need more rosters in chain than the genesis.
 //
 // It calls visit for each finding that has a signature. The evidence as a whole is valid only if the result is nil.
 func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, visit func(Finding) error) error {

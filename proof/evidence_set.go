@@ -28,6 +28,11 @@ type EvidenceSet struct {
 	longestChain *network.Chain
 	// postponed holds the receipts that name a roster beyond chain.
 	postponed []postponedBid
+	// postponedRounds holds the releases and proofs that need later rosters, or one of entries.
+	postponedRounds []postponedRounds
+	// entries are the schedule records of the saved responses.
+	entries    []*network.ScheduleEntry
+	hasFinding bool
 	// rounds is nil if no round can occur twice, so that a single proof file takes constant memory.
 	rounds map[network.Round]statedBids
 	// memberships holds what receipts and inclusion proofs state about single bids.
@@ -83,7 +88,7 @@ func IsRoundEvidence(start []byte) bool {
 // EndSavedBids states that all further files satisfy IsRoundEvidence. Until then the set keeps each export's bid hashes.
 func (s *EvidenceSet) EndSavedBids() { s.hasAllSavedBids = true }
 
-// AddFile verifies a proof file, a round export, or what ReadSavedBids reads. Errors start with fileName, if it is set.
+// AddFile verifies a proof file, a round export, responses about rounds, or what ReadSavedBids reads. Errors start with fileName, if it is set.
 func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Reader) (err error) {
 	buffered := bufio.NewReader(input)
 	start, _ := buffered.Peek(buffered.Size()) // A lasting error recurs below.
@@ -100,8 +105,11 @@ func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Rea
 	return addFileName(fileName, err)
 }
 
-// Finish verifies the receipts that have waited for the rosters of other files.
+// Finish verifies what has waited for the rosters or the schedule records of other files.
 func (s *EvidenceSet) Finish() error {
+	if err := s.verifyPostponedRounds(); err != nil {
+		return err
+	}
 	for _, waiting := range s.postponed {
 		finding, err := waiting.saved.Verify(s.longestChain)
 		if err == nil {
@@ -112,6 +120,9 @@ func (s *EvidenceSet) Finish() error {
 		}
 	}
 	s.postponed = nil
+	if len(s.entries) > 0 && !s.hasFinding {
+		return errNoEvidence
+	}
 	return nil
 }
 
@@ -156,7 +167,7 @@ func (s *EvidenceSet) addSavedBids(ctx context.Context, fileName string, input i
 		s.rounds = map[network.Round]statedBids{}
 	}
 	hasSignature := false
-	err := ReadSavedBids(input, func(saved *SavedBid) error {
+	err := readSavedObjects(input, func(saved *SavedBid) error {
 		finding, err := saved.Verify(s.chain)
 		hasSignature = hasSignature || finding.Kind != FindingUnsigned
 		if errors.Is(err, network.ErrUnknownRoster) {
@@ -165,6 +176,9 @@ func (s *EvidenceSet) addSavedBids(ctx context.Context, fileName string, input i
 			err = s.addFinding(fileName, finding)
 		}
 		return cmp.Or(err, context.Cause(ctx))
+	}, func(position int, saved *savedRounds) error {
+		hasSignature = hasSignature || saved.hasStatement() || (saved.Schedule != nil && len(saved.Schedule.Entries) > 0)
+		return cmp.Or(s.addSavedRounds(fileName, position, saved), context.Cause(ctx))
 	})
 	if err == nil && !hasSignature {
 		return errNoEvidence
@@ -173,6 +187,7 @@ func (s *EvidenceSet) addSavedBids(ctx context.Context, fileName string, input i
 }
 
 func (s *EvidenceSet) addFinding(fileName string, finding Finding) error {
+	s.hasFinding = s.hasFinding || finding.Kind != FindingUnsigned
 	if finding.chain.GetLatestRoster().Version > s.longestChain.GetLatestRoster().Version {
 		s.longestChain = finding.chain
 	}

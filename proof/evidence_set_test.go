@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -153,10 +153,49 @@ func TestProofOfAMarkedRoundStatesItsMarkAndLostAnchor(t *testing.T) {
 	require.ErrorContains(t, err, "the anchor states other bids")
 }
 
+// saveRoundResponse returns a response with fields, and with the schedule records of auditedRound.
+func (a *auction) saveRoundResponse(fields map[string]any) string {
+	entry := a.GetEntry(auditedRound)
+	fields["schedule"] = savedSchedule{a.Chain.GetChangesAfter(0), []savedEntry{{entry.Assignment, entry.Epoch.EndorsedEpoch}}}
+	return encodeJSON(fields)
+}
+
+func (a *auction) saveProofsResponse(anchor *Anchor) string {
+	proof := newProof(a.Network, auditedRound)
+	proof.Anchor = anchor
+	return a.saveRoundResponse(map[string]any{"proofs": []*Proof{proof}})
+}
+
 func TestGetProofsResponseVerifies(t *testing.T) {
-	a := newAuction(t, 1)
-	_, err := a.verifyText(t, encodeJSON(map[string]any{"proofs": []*Proof{newProof(a.Network, auditedRound)}}))
-	knownbug.ExpectFailure(t, "a GetProofs response lacks the schedule records that an offline verifier needs", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	a := newAuction(t, 3)
+	a.ChangeRoster(3, a.Keypers, a.Registries, append([]networktest.Node{a.NewNode(network.RoleGateway, 9)}, a.Gateways[1:]...))
+	findings, err := a.verifyText(t, a.saveProofsResponse(a.anchor))
+	require.NoError(t, err)
+	require.Equal(t, []any{FindingProof, true, a.anchor.Root}, []any{findings[0].Kind, findings[0].Anchored, findings[0].BidRoot})
+	_, err = ParseReceipt([]byte(a.saveProofsResponse(a.anchor)))
+	require.ErrorContains(t, err, "expected a receipt")
+}
+
+func TestFalseResponseAboutARoundIsRefused(t *testing.T) {
+	a := newAuction(t, 3)
+	release, forged, entry := a.ComputeRelease(auditedRound), newProof(a.Network, auditedRound), a.GetEntry(auditedRound)
+	forged.Attestations[0].HeldAtMillis++
+	wrongKey, unsigned := release, entry.Assignment
+	wrongKey.Key = a.ComputeRelease(auditedRound + 1).Key
+	unsigned.LastRound++
+	assignment := encodeJSON(savedEntry{entry.Assignment, entry.Epoch.EndorsedEpoch})
+	for expected, text := range map[string]string{
+		"key does not verify":   a.saveRoundResponse(map[string]any{"release": wrongKey}),
+		"invalid attestation":   a.saveRoundResponse(map[string]any{"proofs": []*Proof{forged}}),
+		"proof 1 is null":       a.saveRoundResponse(map[string]any{"proofs": []*Proof{nil}}),
+		"unknown field":         a.saveRoundResponse(map[string]any{"proofs": []*Proof{newProof(a.Network, auditedRound)}, "anchored": true}),
+		"contradicts":           a.saveProofsResponse(a.anchor) + a.saveCheck(a.bids[1:], nil, false),
+		"trigger_time":          assignment + encodeJSON(savedRelease{release, "2020-01-01T00:00:00Z"}),
+		"assignment":            encodeJSON(savedEntry{unsigned, entry.Epoch.EndorsedEpoch}) + encodeJSON(release),
+		"GetAssignment":         encodeJSON(map[string]any{"proofs": []*Proof{newProof(a.Network, auditedRound)}}),
+		"expected a proof file": assignment,
+	} {
+		_, err := a.verifyText(t, text)
+		require.ErrorContains(t, err, expected)
+	}
 }

@@ -143,6 +143,8 @@ func FuzzVerifyEvidence(f *testing.F) {
 	for _, text := range append(listReceiptForms(a.signReceipt(a.bids[0])), a.saveCheck(a.bids, a.anchor, true), a.exportBids(f, a.bids, a.anchor)) {
 		f.Add(text)
 	}
+	f.Add(a.saveProofsResponse(a.anchor))
+	f.Add(a.saveRoundResponse(map[string]any{"release": a.ComputeRelease(auditedRound)}))
 	f.Fuzz(func(t *testing.T, text string) {
 		findings, err := a.verifyText(t, text)
 		if err == nil {

@@ -63,14 +63,26 @@ type savedRelease struct {
 //
 // A crash of the writer can leave a torn line. That is an error, but the lines after it are still visited.
 func ReadSavedBids(input io.Reader, visit func(*SavedBid) error) error {
+	return readSavedObjects(input, visit, func(position int, _ *savedRounds) error {
+		return addPosition(position, errors.New("found a statement about rounds, expected a receipt or an inclusion proof"))
+	})
+}
+
+// readSavedObjects is ReadSavedBids for input that may also hold objects about rounds.
+func readSavedObjects(input io.Reader, visit func(*SavedBid) error, visitRounds func(position int, saved *savedRounds) error) error {
 	stream := newJSONStream(input, maxSavedObjectSize)
 	var tornLineErr error
 	for position := 1; position == 1 || !stream.isAtEnd(); position++ {
-		bids, err := readSavedObject(stream)
+		bids, rounds, err := readSavedObject(stream)
 		if (errors.As(err, new(*json.SyntaxError)) || errors.Is(err, io.ErrUnexpectedEOF)) && stream.skipLine() {
 			tornLineErr = cmp.Or(tornLineErr, addPosition(position, err))
 		} else if err != nil {
 			return cmp.Or(tornLineErr, addPosition(position, err))
+		}
+		if rounds != nil {
+			if err := visitRounds(position, rounds); err != nil {
+				return errors.Join(tornLineErr, err)
+			}
 		}
 		for _, fields := range bids {
 			if err := visit(&SavedBid{Position: position, fields: fields}); err != nil {
@@ -89,19 +101,26 @@ func addPosition(position int, err error) error {
 	return fmt.Errorf("object %d: %w", position, err)
 }
 
-func readSavedObject(stream *jsonStream) ([]savedFields, error) {
+func readSavedObject(stream *jsonStream) ([]savedFields, *savedRounds, error) {
 	var raw json.RawMessage
 	if err := stream.readValue(&raw); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	object, err := parseObject(raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	if rounds, err := decodeSavedRounds(object); rounds != nil || err != nil {
+		return nil, rounds, err
+	}
+	bids, err := decodeSavedBids(object)
+	return bids, nil, err
+}
+
+func decodeSavedBids(object map[string]any) ([]savedFields, error) {
 	switch {
-	case err != nil:
-		return nil, err
 	case object["genesis_time"] != nil:
 		return nil, errNetworkFile
-	case object["proofs"] != nil:
-		return nil, errors.New(`found a GetProofs response, which lacks the epoch's signed records; "tuvalo proof export" saves both`)
 	case object["verdicts"] != nil:
 		var response struct {
 			Verdicts         []savedFields   `json:"verdicts"`
@@ -117,11 +136,7 @@ func readSavedObject(stream *jsonStream) ([]savedFields, error) {
 		delete(object, "sealed")
 		object = map[string]any{"receipt": object, "sealed": sealed}
 	}
-	// The anchor of a GetInclusion response nests its bid set.
-	anchor, _ := object["anchor"].(map[string]any)
-	if set, isNested := anchor["bid_set"].(map[string]any); isNested && len(anchor) == 2 && set["signatures"] == nil {
-		set["signatures"], object["anchor"] = anchor["signatures"], set
-	}
+	flattenAnchor(object, "anchor")
 	bids := make([]savedFields, 1)
 	return bids, decodeObject(object, &bids[0])
 }

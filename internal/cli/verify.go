@@ -17,12 +17,12 @@ import (
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "verify FILE...", Short: "Verify any saved evidence offline", Args: cobra.MinimumNArgs(1),
-		Long: "Reads proof files, round exports, and the receipts and inclusion proofs of the CLI, either SDK or the HTTP API.\n" +
+		Long: "Reads proof files, round exports, and the receipts, inclusion proofs and releases of the CLI, either SDK or the HTTP API.\n" +
 			"It also fails if two files disagree on the bids of a round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}
 	loadChain := addChainFlags(command)
-	rosterPath := command.Flags().String("rosters", "", "the `FILE` of \"committee export\", for a receipt that was signed after a roster change")
+	rosterPath := command.Flags().String("rosters", "", "the `FILE` of \"committee export\", for evidence that lacks a later roster")
 	anchors := addRequireAnchorFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		chain, err := loadChain()
@@ -136,6 +136,8 @@ func describeFinding(finding proof.Finding) string {
 	switch finding.Kind {
 	case proof.FindingUnsigned:
 		return "an entry without a receipt"
+	case proof.FindingRelease:
+		return fmt.Sprintf("round %d was released with the key %.16s...", finding.Round, finding.Release.Key)
 	case proof.FindingProof:
 		return fmt.Sprintf("round %d opened by %s, %s", finding.Round, formatTime(finding.Opening.OpenedAt), details)
 	case proof.FindingExport:

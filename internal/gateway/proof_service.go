@@ -89,7 +89,11 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 			proofs[i].LaterAttestations = nil
 		}
 	}
-	return connect.NewResponse(&tuvalov1.GetProofsResponse{Proofs: convert.Map(proofs, convert.EncodeProof)}), nil
+	response := &tuvalov1.GetProofsResponse{Proofs: convert.Map(proofs, convert.EncodeProof)}
+	if !request.Msg.GetOmitSchedule() {
+		response.Schedule = s.follower.FetchScheduleRecords(ctx, request, first, first+network.Round(len(proofs))-1)
+	}
+	return connect.NewResponse(response), nil
 }
 
 // addBidSets returns a non-empty prefix of proofs with the anchors and the marks of this market's rounds.

@@ -14,8 +14,11 @@ Found by models that tested the evidence, roster changes and the clients.
 TypeScript's `verifyReceipt` also reported a changed roster version as a timeout, and other changes as `RangeError` or `TypeError`. Each is now a
 `VerificationError`. For a roster version, that takes one node more than the market has gateways.
 
-Still open: `verify` refuses a raw `GetProofs` or `GetRound` response. It lacks the epoch's public key and endorsements, so no offline verifier can
-check it until the response carries them. No such change was attempted. `TestGetProofsResponseVerifies` is expected to fail.
+`verify` also refused a raw `GetProofs` or `GetRound` response, which lacked the epoch's public key and endorsements. In JSON, both now carry those records and the
+first 16 roster changes. Protobuf responses, which the SDKs read on the live path, are unchanged. A response of an earlier version, and a release as the CLI or an SDK
+prints it, verifies together with the `GetAssignment` response of its round. The cost is a larger JSON response, unless the request sets `omit_schedule`.
+The TypeScript SDK and the live page verify only receipts and what was saved with them, so neither reads these responses.
 
-Tests: `TestProofFileOfACreatedMarketVerifies`, `TestResponseForAMarkedRoundVerifies`, `TestAuditAcceptsAReceiptWithItsOwnRosters`, `TestReceiptsAfterATornLineAreVerified`,
+Tests: `TestVerifyReadsRawResponsesAboutRounds`, `TestGetProofsResponseVerifies`, `TestFalseResponseAboutARoundIsRefused`,
+`TestProofFileOfACreatedMarketVerifies`, `TestResponseForAMarkedRoundVerifies`, `TestAuditAcceptsAReceiptWithItsOwnRosters`, `TestReceiptsAfterATornLineAreVerified`,
 `TestReceiptOfAnUnknownRosterIsWorthARetry`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.

@@ -1132,6 +1132,7 @@ type GetProofsRequest struct {
 	IncludeLaterAttestations bool `protobuf:"varint,3,opt,name=include_later_attestations,json=includeLaterAttestations,proto3" json:"include_later_attestations,omitempty"`
 	// Omits what the proofs say about this market's bids, and does not wait for it.
 	OmitBidSets   bool `protobuf:"varint,4,opt,name=omit_bid_sets,json=omitBidSets,proto3" json:"omit_bid_sets,omitempty"`
+	OmitSchedule  bool `protobuf:"varint,5,opt,name=omit_schedule,json=omitSchedule,proto3" json:"omit_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,9 +1195,18 @@ func (x *GetProofsRequest) GetOmitBidSets() bool {
 	return false
 }
 
+func (x *GetProofsRequest) GetOmitSchedule() bool {
+	if x != nil {
+		return x.OmitSchedule
+	}
+	return false
+}
+
 type GetProofsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Proofs        []*Proof               `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Proofs []*Proof               `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// Set only in JSON, and not with `omit_schedule`.
+	Schedule      *ScheduleRecords `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1234,6 +1244,13 @@ func (*GetProofsResponse) Descriptor() ([]byte, []int) {
 func (x *GetProofsResponse) GetProofs() []*Proof {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *GetProofsResponse) GetSchedule() *ScheduleRecords {
+	if x != nil {
+		return x.Schedule
 	}
 	return nil
 }
@@ -2415,7 +2432,7 @@ var File_tuvalo_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"Y\n" +
+	"\x17tuvalo/v1/gateway.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"Y\n" +
 	"\x11SubmitBidsRequest\x12\x12\n" +
 	"\x04bids\x18\x01 \x03(\fR\x04bids\x120\n" +
 	"\x14accept_receipt_paths\x18\x02 \x01(\bR\x12acceptReceiptPaths\"q\n" +
@@ -2480,15 +2497,17 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
-	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\xab\x01\n" +
+	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\xd0\x01\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12<\n" +
 	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\x12\"\n" +
-	"\romit_bid_sets\x18\x04 \x01(\bR\vomitBidSets\"=\n" +
+	"\romit_bid_sets\x18\x04 \x01(\bR\vomitBidSets\x12#\n" +
+	"\romit_schedule\x18\x05 \x01(\bR\fomitSchedule\"u\n" +
 	"\x11GetProofsResponse\x12(\n" +
-	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\"\xd4\x02\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\x126\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"\xd4\x02\n" +
 	"\x05Proof\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12:\n" +
 	"\fattestations\x18\x02 \x03(\v2\x16.tuvalo.v1.AttestationR\fattestations\x12E\n" +
@@ -2662,9 +2681,10 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*SetCutoffMarginRequest)(nil),  // 37: tuvalo.v1.SetCutoffMarginRequest
 	(*SetCutoffMarginResponse)(nil), // 38: tuvalo.v1.SetCutoffMarginResponse
 	(*Anchor)(nil),                  // 39: tuvalo.v1.Anchor
-	(*Release)(nil),                 // 40: tuvalo.v1.Release
-	(*Attestation)(nil),             // 41: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 42: tuvalo.v1.SignedBidSet
+	(*ScheduleRecords)(nil),         // 40: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                 // 41: tuvalo.v1.Release
+	(*Attestation)(nil),             // 42: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 43: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2678,56 +2698,57 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	14, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
 	39, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
 	19, // 10: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	40, // 11: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	41, // 12: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	41, // 13: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	39, // 14: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	9,  // 15: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	39, // 16: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	22, // 17: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	23, // 18: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	40, // 19: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	9,  // 20: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	42, // 21: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	39, // 22: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	23, // 23: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	28, // 24: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	31, // 25: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	32, // 26: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	31, // 27: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	32, // 28: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	28, // 29: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 30: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	7,  // 31: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	15, // 32: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	10, // 33: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	12, // 34: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	17, // 35: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	20, // 36: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	24, // 37: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	26, // 38: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	29, // 39: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	33, // 40: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	35, // 41: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	37, // 42: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	3,  // 43: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	8,  // 44: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	16, // 45: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	11, // 46: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	13, // 47: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	18, // 48: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	21, // 49: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	25, // 50: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	27, // 51: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	30, // 52: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	34, // 53: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	36, // 54: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	38, // 55: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	43, // [43:56] is the sub-list for method output_type
-	30, // [30:43] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	40, // 11: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	41, // 12: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	42, // 13: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	42, // 14: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	39, // 15: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	9,  // 16: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	39, // 17: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	22, // 18: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	23, // 19: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	41, // 20: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	9,  // 21: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	43, // 22: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	39, // 23: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	23, // 24: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	28, // 25: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	31, // 26: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	32, // 27: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	31, // 28: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	32, // 29: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	28, // 30: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 31: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	7,  // 32: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	15, // 33: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	10, // 34: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	12, // 35: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	17, // 36: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	20, // 37: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	24, // 38: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	26, // 39: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	29, // 40: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	33, // 41: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	35, // 42: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	37, // 43: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	3,  // 44: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	8,  // 45: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	16, // 46: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	11, // 47: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	13, // 48: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	18, // 49: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	21, // 50: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	25, // 51: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	27, // 52: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	30, // 53: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	34, // 54: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	36, // 55: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	38, // 56: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	44, // [44:57] is the sub-list for method output_type
+	31, // [31:44] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2736,6 +2757,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 		return
 	}
 	file_tuvalo_v1_network_proto_init()
+	file_tuvalo_v1_node_proto_init()
 	file_tuvalo_v1_gateway_proto_msgTypes[2].OneofWrappers = []any{
 		(*Verdict_Receipt)(nil),
 		(*Verdict_Refusal)(nil),

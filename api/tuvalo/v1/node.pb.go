@@ -805,6 +805,61 @@ func (x *GetAssignmentResponse) GetEpoch() *EndorsedEpoch {
 	return nil
 }
 
+// The signed records with which `tuvalo verify` checks a response against the network file.
+type ScheduleRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 16. For later ones, pass the output of `tuvalo committee export` as `--rosters`.
+	RosterChanges []*RosterChange `protobuf:"bytes,1,rep,name=roster_changes,json=rosterChanges,proto3" json:"roster_changes,omitempty"`
+	// Those of the response's rounds, as far as the node can read them.
+	Entries       []*GetAssignmentResponse `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleRecords) Reset() {
+	*x = ScheduleRecords{}
+	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleRecords) ProtoMessage() {}
+
+func (x *ScheduleRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleRecords.ProtoReflect.Descriptor instead.
+func (*ScheduleRecords) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ScheduleRecords) GetRosterChanges() []*RosterChange {
+	if x != nil {
+		return x.RosterChanges
+	}
+	return nil
+}
+
+func (x *ScheduleRecords) GetEntries() []*GetAssignmentResponse {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type GetRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Selector:
@@ -812,13 +867,14 @@ type GetRoundRequest struct {
 	//	*GetRoundRequest_Round
 	//	*GetRoundRequest_Latest
 	Selector      isGetRoundRequest_Selector `protobuf_oneof:"selector"`
+	OmitSchedule  bool                       `protobuf:"varint,3,opt,name=omit_schedule,json=omitSchedule,proto3" json:"omit_schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoundRequest) Reset() {
 	*x = GetRoundRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +886,7 @@ func (x *GetRoundRequest) String() string {
 func (*GetRoundRequest) ProtoMessage() {}
 
 func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[9]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +899,7 @@ func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRoundRequest) GetSelector() isGetRoundRequest_Selector {
@@ -871,6 +927,13 @@ func (x *GetRoundRequest) GetLatest() bool {
 	return false
 }
 
+func (x *GetRoundRequest) GetOmitSchedule() bool {
+	if x != nil {
+		return x.OmitSchedule
+	}
+	return false
+}
+
 type isGetRoundRequest_Selector interface {
 	isGetRoundRequest_Selector()
 }
@@ -888,15 +951,17 @@ func (*GetRoundRequest_Round) isGetRoundRequest_Selector() {}
 func (*GetRoundRequest_Latest) isGetRoundRequest_Selector() {}
 
 type GetRoundResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Release       *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// Set only in JSON, and not with `omit_schedule`.
+	Schedule      *ScheduleRecords `protobuf:"bytes,2,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoundResponse) Reset() {
 	*x = GetRoundResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +973,7 @@ func (x *GetRoundResponse) String() string {
 func (*GetRoundResponse) ProtoMessage() {}
 
 func (x *GetRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,12 +986,19 @@ func (x *GetRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundResponse.ProtoReflect.Descriptor instead.
 func (*GetRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetRoundResponse) GetRelease() *Release {
 	if x != nil {
 		return x.Release
+	}
+	return nil
+}
+
+func (x *GetRoundResponse) GetSchedule() *ScheduleRecords {
+	if x != nil {
+		return x.Schedule
 	}
 	return nil
 }
@@ -941,7 +1013,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1025,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1038,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchRoundsRequest) GetFirstRound() uint64 {
@@ -985,7 +1057,7 @@ type WatchRoundsResponse struct {
 
 func (x *WatchRoundsResponse) Reset() {
 	*x = WatchRoundsResponse{}
-	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1069,7 @@ func (x *WatchRoundsResponse) String() string {
 func (*WatchRoundsResponse) ProtoMessage() {}
 
 func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_node_proto_msgTypes[12]
+	mi := &file_tuvalo_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1082,7 @@ func (x *WatchRoundsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoundsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_tuvalo_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchRoundsResponse) GetReleases() []*Release {
@@ -1098,14 +1170,19 @@ const file_tuvalo_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\n" +
 	"assignment\x12.\n" +
-	"\x05epoch\x18\x02 \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\x05epoch\"O\n" +
+	"\x05epoch\x18\x02 \x01(\v2\x18.tuvalo.v1.EndorsedEpochR\x05epoch\"\x8d\x01\n" +
+	"\x0fScheduleRecords\x12>\n" +
+	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x12:\n" +
+	"\aentries\x18\x02 \x03(\v2 .tuvalo.v1.GetAssignmentResponseR\aentries\"t\n" +
 	"\x0fGetRoundRequest\x12\x16\n" +
 	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x12\x18\n" +
-	"\x06latest\x18\x02 \x01(\bH\x00R\x06latestB\n" +
+	"\x06latest\x18\x02 \x01(\bH\x00R\x06latest\x12#\n" +
+	"\romit_schedule\x18\x03 \x01(\bR\fomitScheduleB\n" +
 	"\n" +
-	"\bselector\"@\n" +
+	"\bselector\"x\n" +
 	"\x10GetRoundResponse\x12,\n" +
-	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\"5\n" +
+	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x126\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"5\n" +
 	"\x12WatchRoundsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\"E\n" +
@@ -1132,7 +1209,7 @@ func file_tuvalo_v1_node_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_node_proto_rawDescData
 }
 
-var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tuvalo_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tuvalo_v1_node_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: tuvalo.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: tuvalo.v1.GetStatusResponse
@@ -1143,41 +1220,45 @@ var file_tuvalo_v1_node_proto_goTypes = []any{
 	(*GetRosterChangesResponse)(nil), // 6: tuvalo.v1.GetRosterChangesResponse
 	(*GetAssignmentRequest)(nil),     // 7: tuvalo.v1.GetAssignmentRequest
 	(*GetAssignmentResponse)(nil),    // 8: tuvalo.v1.GetAssignmentResponse
-	(*GetRoundRequest)(nil),          // 9: tuvalo.v1.GetRoundRequest
-	(*GetRoundResponse)(nil),         // 10: tuvalo.v1.GetRoundResponse
-	(*WatchRoundsRequest)(nil),       // 11: tuvalo.v1.WatchRoundsRequest
-	(*WatchRoundsResponse)(nil),      // 12: tuvalo.v1.WatchRoundsResponse
-	(*IncompleteRounds)(nil),         // 13: tuvalo.v1.IncompleteRounds
-	(*RosterChange)(nil),             // 14: tuvalo.v1.RosterChange
-	(*SignedAssignment)(nil),         // 15: tuvalo.v1.SignedAssignment
-	(*EndorsedEpoch)(nil),            // 16: tuvalo.v1.EndorsedEpoch
-	(*Release)(nil),                  // 17: tuvalo.v1.Release
+	(*ScheduleRecords)(nil),          // 9: tuvalo.v1.ScheduleRecords
+	(*GetRoundRequest)(nil),          // 10: tuvalo.v1.GetRoundRequest
+	(*GetRoundResponse)(nil),         // 11: tuvalo.v1.GetRoundResponse
+	(*WatchRoundsRequest)(nil),       // 12: tuvalo.v1.WatchRoundsRequest
+	(*WatchRoundsResponse)(nil),      // 13: tuvalo.v1.WatchRoundsResponse
+	(*IncompleteRounds)(nil),         // 14: tuvalo.v1.IncompleteRounds
+	(*RosterChange)(nil),             // 15: tuvalo.v1.RosterChange
+	(*SignedAssignment)(nil),         // 16: tuvalo.v1.SignedAssignment
+	(*EndorsedEpoch)(nil),            // 17: tuvalo.v1.EndorsedEpoch
+	(*Release)(nil),                  // 18: tuvalo.v1.Release
 }
 var file_tuvalo_v1_node_proto_depIdxs = []int32{
 	2,  // 0: tuvalo.v1.GetStatusResponse.status:type_name -> tuvalo.v1.NodeStatus
 	4,  // 1: tuvalo.v1.NodeStatus.dkg:type_name -> tuvalo.v1.DkgStatus
-	13, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
+	14, // 2: tuvalo.v1.NodeStatus.incomplete_rounds:type_name -> tuvalo.v1.IncompleteRounds
 	3,  // 3: tuvalo.v1.NodeStatus.anchors:type_name -> tuvalo.v1.AnchorStatus
-	14, // 4: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
-	15, // 5: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
-	16, // 6: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	17, // 7: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
-	17, // 8: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
-	0,  // 9: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
-	5,  // 10: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
-	7,  // 11: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
-	9,  // 12: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
-	11, // 13: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
-	1,  // 14: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
-	6,  // 15: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
-	8,  // 16: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
-	10, // 17: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
-	12, // 18: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 4: tuvalo.v1.GetRosterChangesResponse.changes:type_name -> tuvalo.v1.RosterChange
+	16, // 5: tuvalo.v1.GetAssignmentResponse.assignment:type_name -> tuvalo.v1.SignedAssignment
+	17, // 6: tuvalo.v1.GetAssignmentResponse.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	15, // 7: tuvalo.v1.ScheduleRecords.roster_changes:type_name -> tuvalo.v1.RosterChange
+	8,  // 8: tuvalo.v1.ScheduleRecords.entries:type_name -> tuvalo.v1.GetAssignmentResponse
+	18, // 9: tuvalo.v1.GetRoundResponse.release:type_name -> tuvalo.v1.Release
+	9,  // 10: tuvalo.v1.GetRoundResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	18, // 11: tuvalo.v1.WatchRoundsResponse.releases:type_name -> tuvalo.v1.Release
+	0,  // 12: tuvalo.v1.NodeService.GetStatus:input_type -> tuvalo.v1.GetStatusRequest
+	5,  // 13: tuvalo.v1.ScheduleService.GetRosterChanges:input_type -> tuvalo.v1.GetRosterChangesRequest
+	7,  // 14: tuvalo.v1.ScheduleService.GetAssignment:input_type -> tuvalo.v1.GetAssignmentRequest
+	10, // 15: tuvalo.v1.RoundService.GetRound:input_type -> tuvalo.v1.GetRoundRequest
+	12, // 16: tuvalo.v1.RoundService.WatchRounds:input_type -> tuvalo.v1.WatchRoundsRequest
+	1,  // 17: tuvalo.v1.NodeService.GetStatus:output_type -> tuvalo.v1.GetStatusResponse
+	6,  // 18: tuvalo.v1.ScheduleService.GetRosterChanges:output_type -> tuvalo.v1.GetRosterChangesResponse
+	8,  // 19: tuvalo.v1.ScheduleService.GetAssignment:output_type -> tuvalo.v1.GetAssignmentResponse
+	11, // 20: tuvalo.v1.RoundService.GetRound:output_type -> tuvalo.v1.GetRoundResponse
+	13, // 21: tuvalo.v1.RoundService.WatchRounds:output_type -> tuvalo.v1.WatchRoundsResponse
+	17, // [17:22] is the sub-list for method output_type
+	12, // [12:17] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_node_proto_init() }
@@ -1188,7 +1269,7 @@ func file_tuvalo_v1_node_proto_init() {
 	file_tuvalo_v1_network_proto_init()
 	file_tuvalo_v1_recovery_proto_init()
 	file_tuvalo_v1_node_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tuvalo_v1_node_proto_msgTypes[9].OneofWrappers = []any{
+	file_tuvalo_v1_node_proto_msgTypes[10].OneofWrappers = []any{
 		(*GetRoundRequest_Round)(nil),
 		(*GetRoundRequest_Latest)(nil),
 	}
@@ -1198,7 +1279,7 @@ func file_tuvalo_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_node_proto_rawDesc), len(file_tuvalo_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

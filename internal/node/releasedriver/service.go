@@ -107,7 +107,11 @@ func (s *roundService) GetRound(
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&tuvalov1.GetRoundResponse{Release: convert.EncodeRelease(releases[0])}), nil
+	response := &tuvalov1.GetRoundResponse{Release: convert.EncodeRelease(releases[0])}
+	if !request.Msg.GetOmitSchedule() {
+		response.Schedule = s.releaser.follower.FetchScheduleRecords(ctx, request, releases[0].Round, releases[0].Round)
+	}
+	return connect.NewResponse(response), nil
 }
 
 func (s *roundService) WatchRounds(

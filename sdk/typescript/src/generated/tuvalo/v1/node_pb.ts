@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/node.proto.
  */
 export const file_tuvalo_v1_node: GenFile = /*@__PURE__*/
-  fileDesc("ChR0dXZhbG8vdjEvbm9kZS5wcm90bxIJdHV2YWxvLnYxIhIKEEdldFN0YXR1c1JlcXVlc3QiOgoRR2V0U3RhdHVzUmVzcG9uc2USJQoGc3RhdHVzGAEgASgLMhUudHV2YWxvLnYxLk5vZGVTdGF0dXMikAgKCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEhAKCGlkZW50aXR5GAMgASgMEhIKCm5ldHdvcmtfaWQYBCABKAwSDwoHdmVyc2lvbhgFIAEoCRIOCgZtYXJrZXQYMiABKAkSEQoJbWFya2V0X2lkGDMgASgMEhsKDmxhc3RfYmlkX3JvdW5kGDQgASgESACIAQESEAoIcHJvYmxlbXMYBiADKAkSFwoPdHJpZ2dlcmVkX3JvdW5kGAcgASgEEhsKDnRyaWdnZXJfYWdlX21zGFogASgESAGIAQESFgoOcmVsZWFzZWRfcm91bmQYCCABKAQSDQoFZXBvY2gYCSABKAQSHQoVZmlyc3Rfc2NoZWR1bGVkX3JvdW5kGAogASgEEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAsgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAwgASgEEh8KEnNwYXJlX2tleXBlcl9jb3VudBgNIAEoBUgCiAEBEiEKA2RrZxgOIAEoCzIULnR1dmFsby52MS5Ea2dTdGF0dXMSEgoKcmFmdF9zdGF0ZRgPIAEoCRIRCglyYWZ0X3Rlcm0YUCABKAQSGwoTbWlzc2luZ19yb3VuZF9jb3VudBgQIAEoBBIVCg1hY3RpdmVfZm9ybWF0GBkgASgNEh0KEGhpc3RvcnlfY29tcGxldGUYESABKAhIA4gBARIWCg5uZWVkc19yZWNvdmVyeRgUIAEoCBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgVIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzEiIKFW9sZGVzdF9yb3N0ZXJfdmVyc2lvbhgWIAEoBEgEiAEBEhgKEGN1dG9mZl9tYXJnaW5fbXMYHyABKA0SFAoMY3V0b2ZmX3JvdW5kGCAgASgEEigKB2FuY2hvcnMYUSABKAsyFy50dXZhbG8udjEuQW5jaG9yU3RhdHVzEhwKFHVuY2xvc2VkX3JvdW5kX2NvdW50GFIgASgEEhYKDnBhaXJpbmdfa2VybmVsGCogASgJEhAKCHdhcm5pbmdzGCsgAygJEhsKE2ludGFrZV93aW5kb3dfYnl0ZXMYPCABKAQSFgoOaW50YWtlX2xpbWl0ZWQYPSABKAgSHAoUaW50YWtlX2xpbWl0aW5nX3BlZXIYPiABKAkSGAoQbmVlZGVkX21hcmdpbl9tcxg/IAEoDUIRCg9fbGFzdF9iaWRfcm91bmRCEQoPX3RyaWdnZXJfYWdlX21zQhUKE19zcGFyZV9rZXlwZXJfY291bnRCEwoRX2hpc3RvcnlfY29tcGxldGVCGAoWX29sZGVzdF9yb3N0ZXJfdmVyc2lvbiJ7CgxBbmNob3JTdGF0dXMSEwoLcm91bmRfY291bnQYASABKA0SFgoOYW5jaG9yZWRfY291bnQYAiABKA0SFAoMc2lnbmVyX2NvdW50GAMgASgNEhEKCXRocmVzaG9sZBgEIAEoDRIVCg1mYWlsdXJlX2NhdXNlGAUgASgJInQKCURrZ1N0YXR1cxINCgVlcG9jaBgBIAEoBBINCgVwaGFzZRgCIAEoCRIVCg1kZWFsaW5nX2NvdW50GAMgASgNEhcKD2NvbXBsYWludF9jb3VudBgEIAEoDRIZChFlbmRvcnNlbWVudF9jb3VudBgFIAEoDSJJChdHZXRSb3N0ZXJDaGFuZ2VzUmVxdWVzdBIVCg1hZnRlcl92ZXJzaW9uGAEgASgEEhcKD3JlcXVpcmVfY3VycmVudBgCIAEoCCJEChhHZXRSb3N0ZXJDaGFuZ2VzUmVzcG9uc2USKAoHY2hhbmdlcxgBIAMoCzIXLnR1dmFsby52MS5Sb3N0ZXJDaGFuZ2UiJQoUR2V0QXNzaWdubWVudFJlcXVlc3QSDQoFcm91bmQYASABKAQicQoVR2V0QXNzaWdubWVudFJlc3BvbnNlEi8KCmFzc2lnbm1lbnQYASABKAsyGy50dXZhbG8udjEuU2lnbmVkQXNzaWdubWVudBInCgVlcG9jaBgCIAEoCzIYLnR1dmFsby52MS5FbmRvcnNlZEVwb2NoIkAKD0dldFJvdW5kUmVxdWVzdBIPCgVyb3VuZBgBIAEoBEgAEhAKBmxhdGVzdBgCIAEoCEgAQgoKCHNlbGVjdG9yIjcKEEdldFJvdW5kUmVzcG9uc2USIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlIikKEldhdGNoUm91bmRzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBCI7ChNXYXRjaFJvdW5kc1Jlc3BvbnNlEiQKCHJlbGVhc2VzGAEgAygLMhIudHV2YWxvLnYxLlJlbGVhc2UyWgoLTm9kZVNlcnZpY2USSwoJR2V0U3RhdHVzEhsudHV2YWxvLnYxLkdldFN0YXR1c1JlcXVlc3QaHC50dXZhbG8udjEuR2V0U3RhdHVzUmVzcG9uc2UiA5ACATLMAQoPU2NoZWR1bGVTZXJ2aWNlEmAKEEdldFJvc3RlckNoYW5nZXMSIi50dXZhbG8udjEuR2V0Um9zdGVyQ2hhbmdlc1JlcXVlc3QaIy50dXZhbG8udjEuR2V0Um9zdGVyQ2hhbmdlc1Jlc3BvbnNlIgOQAgESVwoNR2V0QXNzaWdubWVudBIfLnR1dmFsby52MS5HZXRBc3NpZ25tZW50UmVxdWVzdBogLnR1dmFsby52MS5HZXRBc3NpZ25tZW50UmVzcG9uc2UiA5ACATKoAQoMUm91bmRTZXJ2aWNlEkgKCEdldFJvdW5kEhoudHV2YWxvLnYxLkdldFJvdW5kUmVxdWVzdBobLnR1dmFsby52MS5HZXRSb3VuZFJlc3BvbnNlIgOQAgESTgoLV2F0Y2hSb3VuZHMSHS50dXZhbG8udjEuV2F0Y2hSb3VuZHNSZXF1ZXN0Gh4udHV2YWxvLnYxLldhdGNoUm91bmRzUmVzcG9uc2UwAUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network, file_tuvalo_v1_recovery]);
+  fileDesc("ChR0dXZhbG8vdjEvbm9kZS5wcm90bxIJdHV2YWxvLnYxIhIKEEdldFN0YXR1c1JlcXVlc3QiOgoRR2V0U3RhdHVzUmVzcG9uc2USJQoGc3RhdHVzGAEgASgLMhUudHV2YWxvLnYxLk5vZGVTdGF0dXMikAgKCk5vZGVTdGF0dXMSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEhAKCGlkZW50aXR5GAMgASgMEhIKCm5ldHdvcmtfaWQYBCABKAwSDwoHdmVyc2lvbhgFIAEoCRIOCgZtYXJrZXQYMiABKAkSEQoJbWFya2V0X2lkGDMgASgMEhsKDmxhc3RfYmlkX3JvdW5kGDQgASgESACIAQESEAoIcHJvYmxlbXMYBiADKAkSFwoPdHJpZ2dlcmVkX3JvdW5kGAcgASgEEhsKDnRyaWdnZXJfYWdlX21zGFogASgESAGIAQESFgoOcmVsZWFzZWRfcm91bmQYCCABKAQSDQoFZXBvY2gYCSABKAQSHQoVZmlyc3Rfc2NoZWR1bGVkX3JvdW5kGAogASgEEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAsgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAwgASgEEh8KEnNwYXJlX2tleXBlcl9jb3VudBgNIAEoBUgCiAEBEiEKA2RrZxgOIAEoCzIULnR1dmFsby52MS5Ea2dTdGF0dXMSEgoKcmFmdF9zdGF0ZRgPIAEoCRIRCglyYWZ0X3Rlcm0YUCABKAQSGwoTbWlzc2luZ19yb3VuZF9jb3VudBgQIAEoBBIVCg1hY3RpdmVfZm9ybWF0GBkgASgNEh0KEGhpc3RvcnlfY29tcGxldGUYESABKAhIA4gBARIWCg5uZWVkc19yZWNvdmVyeRgUIAEoCBI2ChFpbmNvbXBsZXRlX3JvdW5kcxgVIAMoCzIbLnR1dmFsby52MS5JbmNvbXBsZXRlUm91bmRzEiIKFW9sZGVzdF9yb3N0ZXJfdmVyc2lvbhgWIAEoBEgEiAEBEhgKEGN1dG9mZl9tYXJnaW5fbXMYHyABKA0SFAoMY3V0b2ZmX3JvdW5kGCAgASgEEigKB2FuY2hvcnMYUSABKAsyFy50dXZhbG8udjEuQW5jaG9yU3RhdHVzEhwKFHVuY2xvc2VkX3JvdW5kX2NvdW50GFIgASgEEhYKDnBhaXJpbmdfa2VybmVsGCogASgJEhAKCHdhcm5pbmdzGCsgAygJEhsKE2ludGFrZV93aW5kb3dfYnl0ZXMYPCABKAQSFgoOaW50YWtlX2xpbWl0ZWQYPSABKAgSHAoUaW50YWtlX2xpbWl0aW5nX3BlZXIYPiABKAkSGAoQbmVlZGVkX21hcmdpbl9tcxg/IAEoDUIRCg9fbGFzdF9iaWRfcm91bmRCEQoPX3RyaWdnZXJfYWdlX21zQhUKE19zcGFyZV9rZXlwZXJfY291bnRCEwoRX2hpc3RvcnlfY29tcGxldGVCGAoWX29sZGVzdF9yb3N0ZXJfdmVyc2lvbiJ7CgxBbmNob3JTdGF0dXMSEwoLcm91bmRfY291bnQYASABKA0SFgoOYW5jaG9yZWRfY291bnQYAiABKA0SFAoMc2lnbmVyX2NvdW50GAMgASgNEhEKCXRocmVzaG9sZBgEIAEoDRIVCg1mYWlsdXJlX2NhdXNlGAUgASgJInQKCURrZ1N0YXR1cxINCgVlcG9jaBgBIAEoBBINCgVwaGFzZRgCIAEoCRIVCg1kZWFsaW5nX2NvdW50GAMgASgNEhcKD2NvbXBsYWludF9jb3VudBgEIAEoDRIZChFlbmRvcnNlbWVudF9jb3VudBgFIAEoDSJJChdHZXRSb3N0ZXJDaGFuZ2VzUmVxdWVzdBIVCg1hZnRlcl92ZXJzaW9uGAEgASgEEhcKD3JlcXVpcmVfY3VycmVudBgCIAEoCCJEChhHZXRSb3N0ZXJDaGFuZ2VzUmVzcG9uc2USKAoHY2hhbmdlcxgBIAMoCzIXLnR1dmFsby52MS5Sb3N0ZXJDaGFuZ2UiJQoUR2V0QXNzaWdubWVudFJlcXVlc3QSDQoFcm91bmQYASABKAQicQoVR2V0QXNzaWdubWVudFJlc3BvbnNlEi8KCmFzc2lnbm1lbnQYASABKAsyGy50dXZhbG8udjEuU2lnbmVkQXNzaWdubWVudBInCgVlcG9jaBgCIAEoCzIYLnR1dmFsby52MS5FbmRvcnNlZEVwb2NoInUKD1NjaGVkdWxlUmVjb3JkcxIvCg5yb3N0ZXJfY2hhbmdlcxgBIAMoCzIXLnR1dmFsby52MS5Sb3N0ZXJDaGFuZ2USMQoHZW50cmllcxgCIAMoCzIgLnR1dmFsby52MS5HZXRBc3NpZ25tZW50UmVzcG9uc2UiVwoPR2V0Um91bmRSZXF1ZXN0Eg8KBXJvdW5kGAEgASgESAASEAoGbGF0ZXN0GAIgASgISAASFQoNb21pdF9zY2hlZHVsZRgDIAEoCEIKCghzZWxlY3RvciJlChBHZXRSb3VuZFJlc3BvbnNlEiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIsCghzY2hlZHVsZRgCIAEoCzIaLnR1dmFsby52MS5TY2hlZHVsZVJlY29yZHMiKQoSV2F0Y2hSb3VuZHNSZXF1ZXN0EhMKC2ZpcnN0X3JvdW5kGAEgASgEIjsKE1dhdGNoUm91bmRzUmVzcG9uc2USJAoIcmVsZWFzZXMYASADKAsyEi50dXZhbG8udjEuUmVsZWFzZTJaCgtOb2RlU2VydmljZRJLCglHZXRTdGF0dXMSGy50dXZhbG8udjEuR2V0U3RhdHVzUmVxdWVzdBocLnR1dmFsby52MS5HZXRTdGF0dXNSZXNwb25zZSIDkAIBMswBCg9TY2hlZHVsZVNlcnZpY2USYAoQR2V0Um9zdGVyQ2hhbmdlcxIiLnR1dmFsby52MS5HZXRSb3N0ZXJDaGFuZ2VzUmVxdWVzdBojLnR1dmFsby52MS5HZXRSb3N0ZXJDaGFuZ2VzUmVzcG9uc2UiA5ACARJXCg1HZXRBc3NpZ25tZW50Eh8udHV2YWxvLnYxLkdldEFzc2lnbm1lbnRSZXF1ZXN0GiAudHV2YWxvLnYxLkdldEFzc2lnbm1lbnRSZXNwb25zZSIDkAIBMqgBCgxSb3VuZFNlcnZpY2USSAoIR2V0Um91bmQSGi50dXZhbG8udjEuR2V0Um91bmRSZXF1ZXN0GhsudHV2YWxvLnYxLkdldFJvdW5kUmVzcG9uc2UiA5ACARJOCgtXYXRjaFJvdW5kcxIdLnR1dmFsby52MS5XYXRjaFJvdW5kc1JlcXVlc3QaHi50dXZhbG8udjEuV2F0Y2hSb3VuZHNSZXNwb25zZTABQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_tuvalo_v1_network, file_tuvalo_v1_recovery]);
 
 /**
  * @generated from message tuvalo.v1.GetStatusRequest
@@ -459,6 +459,34 @@ export const GetAssignmentResponseSchema: GenMessage<GetAssignmentResponse> = /*
   messageDesc(file_tuvalo_v1_node, 8);
 
 /**
+ * The signed records with which `tuvalo verify` checks a response against the network file.
+ *
+ * @generated from message tuvalo.v1.ScheduleRecords
+ */
+export type ScheduleRecords = Message<"tuvalo.v1.ScheduleRecords"> & {
+  /**
+   * The first 16. For later ones, pass the output of `tuvalo committee export` as `--rosters`.
+   *
+   * @generated from field: repeated tuvalo.v1.RosterChange roster_changes = 1;
+   */
+  rosterChanges: RosterChange[];
+
+  /**
+   * Those of the response's rounds, as far as the node can read them.
+   *
+   * @generated from field: repeated tuvalo.v1.GetAssignmentResponse entries = 2;
+   */
+  entries: GetAssignmentResponse[];
+};
+
+/**
+ * Describes the message tuvalo.v1.ScheduleRecords.
+ * Use `create(ScheduleRecordsSchema)` to create a new message.
+ */
+export const ScheduleRecordsSchema: GenMessage<ScheduleRecords> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_node, 9);
+
+/**
  * @generated from message tuvalo.v1.GetRoundRequest
  */
 export type GetRoundRequest = Message<"tuvalo.v1.GetRoundRequest"> & {
@@ -478,6 +506,11 @@ export type GetRoundRequest = Message<"tuvalo.v1.GetRoundRequest"> & {
     value: boolean;
     case: "latest";
   } | { case: undefined; value?: undefined };
+
+  /**
+   * @generated from field: bool omit_schedule = 3;
+   */
+  omitSchedule: boolean;
 };
 
 /**
@@ -485,7 +518,7 @@ export type GetRoundRequest = Message<"tuvalo.v1.GetRoundRequest"> & {
  * Use `create(GetRoundRequestSchema)` to create a new message.
  */
 export const GetRoundRequestSchema: GenMessage<GetRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 9);
+  messageDesc(file_tuvalo_v1_node, 10);
 
 /**
  * @generated from message tuvalo.v1.GetRoundResponse
@@ -495,6 +528,13 @@ export type GetRoundResponse = Message<"tuvalo.v1.GetRoundResponse"> & {
    * @generated from field: tuvalo.v1.Release release = 1;
    */
   release?: Release | undefined;
+
+  /**
+   * Set only in JSON, and not with `omit_schedule`.
+   *
+   * @generated from field: tuvalo.v1.ScheduleRecords schedule = 2;
+   */
+  schedule?: ScheduleRecords | undefined;
 };
 
 /**
@@ -502,7 +542,7 @@ export type GetRoundResponse = Message<"tuvalo.v1.GetRoundResponse"> & {
  * Use `create(GetRoundResponseSchema)` to create a new message.
  */
 export const GetRoundResponseSchema: GenMessage<GetRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 10);
+  messageDesc(file_tuvalo_v1_node, 11);
 
 /**
  * @generated from message tuvalo.v1.WatchRoundsRequest
@@ -521,7 +561,7 @@ export type WatchRoundsRequest = Message<"tuvalo.v1.WatchRoundsRequest"> & {
  * Use `create(WatchRoundsRequestSchema)` to create a new message.
  */
 export const WatchRoundsRequestSchema: GenMessage<WatchRoundsRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 11);
+  messageDesc(file_tuvalo_v1_node, 12);
 
 /**
  * @generated from message tuvalo.v1.WatchRoundsResponse
@@ -538,7 +578,7 @@ export type WatchRoundsResponse = Message<"tuvalo.v1.WatchRoundsResponse"> & {
  * Use `create(WatchRoundsResponseSchema)` to create a new message.
  */
 export const WatchRoundsResponseSchema: GenMessage<WatchRoundsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_node, 12);
+  messageDesc(file_tuvalo_v1_node, 13);
 
 /**
  * Served by every node.
