@@ -74,7 +74,10 @@ func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 func (g *gateway) findOpenedThrough() network.Round {
 	progress := g.log.GetProgress()
 	firstScheduled, _ := g.follower.GetScheduledRange()
-	// An erasure proves that its rounds were released.
-	known := max(progress.OpenedThrough, max(firstScheduled, 1)-1, g.follower.GetErasure().LastRound)
+	known := max(progress.OpenedThrough, max(firstScheduled, 1)-1)
+	// An erasure proves that its rounds were released, and the next release that this gateway has reached nodes that hold them.
+	if erased := g.follower.GetErasure().LastRound; g.releaser.FindServedThrough(erased) > erased {
+		known = max(known, erased)
+	}
 	return min(progress.ClosedThrough, g.releaser.FindServedThrough(known))
 }

@@ -47,11 +47,16 @@ func requireValue[T any](value T, err error) func(testing.TB) T {
 }
 
 func startNetwork(t testing.TB, retention time.Duration) *fixture {
+	return startNetworkWithEpochs(t, retention, devnet.DefaultEpochDuration)
+}
+
+func startNetworkWithEpochs(t testing.TB, retention, epochDuration time.Duration) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
 		KeyperCount: 4, RegistryCount: 1, GatewayCount: 3, NonVotingGatewayCount: 1, Period: 100 * time.Millisecond,
-		Configure: func(_ string, _ network.Role, config *node.Config) { config.Gateway.BidRetention.Duration = retention },
+		EpochDuration: epochDuration,
+		Configure:     func(_ string, _ network.Role, config *node.Config) { config.Gateway.BidRetention.Duration = retention },
 	})
 	cluster.StartNodes()
 	n := &fixture{InProcessCluster: cluster, t: t, ctx: ctx, gateways: cluster.GetNodes(network.RoleGateway)}

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -137,4 +138,31 @@ func TestLongestRetentionOfTheRosterApplies(t *testing.T) {
 			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, sealed.Round))(t).Bids, 1)
 		})
 	}
+}
+
+// An erasure shows that a round was released, but not that the gateways can get its key.
+func TestBidsDoNotExpireWhileTheGatewaysReachNoKeyper(t *testing.T) {
+	t.Parallel()
+	const epochRoundCount, epochCount = 10, 12
+	n := startNetworkWithEpochs(t, 100*time.Millisecond, epochRoundCount*100*time.Millisecond)
+	roles := map[string]network.Role{}
+	for _, member := range n.GetNodes() {
+		roles[member.PeerAddress] = member.Role
+	}
+	token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+	n.Links.Block(func(from, to string) bool {
+		return roles[from] == network.RoleGateway && roles[to] == network.RoleKeyper
+	})
+	round := n.storeBid(nil).Round
+	wait.UntilEvery(t, 50*time.Millisecond, wait.NewCheck("the cut's last round", func() bool {
+		return n.getCurrentRound() >= round+epochCount*epochRoundCount
+	}))
+	ctx, cancel := context.WithTimeout(n.ctx, time.Second)
+	defer cancel()
+	_, err := (&fixture{ctx: ctx}).openRound(n.gateways[0], round, token)
+	require.Error(t, err)
+	require.NotEqual(t, connect.CodeFailedPrecondition, connect.CodeOf(err), "%v", err)
+
+	n.Links.Block(func(string, string) bool { return false })
+	n.waitForExpiry(round)
 }

@@ -23,6 +23,9 @@ Commands are applied as before, so there is no new format. A leader of the previ
 
 A peer's expiry now carries its fork ID, and that of an earlier generation is ignored. Sending the ID in the request was dropped, because the previous version limits that request to 0 bytes.
 
+A later tester found one more trigger: the gateways took the registry's erasure of an epoch for the opening of its rounds, also while they reached no keyper.
+Each erased epoch counted as one round, so it needed a short retention. An erasure now counts only once the gateway holds the release that follows it.
+
 ## Cost
 
 Every outage lengthens the retention of all stored bids by its duration. That includes an outage of the keypers, during which older rounds are readable: the state does not tell the two apart.
@@ -30,5 +33,5 @@ A new leader scans the opening keys once, which is one per retained round with a
 
 ## Tests
 
-`TestOutageDoesNotCountTowardTheRetention`, `TestRoundsExpireAfterTheirRetentionInServiceUnderRandomOutages`, `TestServedRoundsEndAtTheFirstGap`
-and `TestGatewayWithAFullDiskIgnoresTheExpiryOfAnEarlierGeneration`.
+`TestOutageDoesNotCountTowardTheRetention`, `TestRoundsExpireAfterTheirRetentionInServiceUnderRandomOutages`, `TestServedRoundsEndAtTheFirstGap`,
+`TestBidsDoNotExpireWhileTheGatewaysReachNoKeyper` and `TestGatewayWithAFullDiskIgnoresTheExpiryOfAnEarlierGeneration`.
