@@ -14,7 +14,8 @@ newer generation, and at each start. A rebuild from nothing moves all of a disk'
 **Cost.** A gateway that returns to its files verifies its whole history again. One that has missed several recoveries fetches the marked rounds again.
 
 **The first fix left a case.** After a rebuild from nothing, and until its log is first compacted, a second recovery also needs no snapshot. A gateway that was ahead of that second source set nothing aside, as a test with real processes showed.
-It now copies each unsettled round whose file is longer than the group's. If that copy fails, it logs an error and goes on, because it could otherwise never apply the log.
+It now copies each unsettled round whose file is longer than the group's. At first it only logged a failure of that copy, and the next append then overwrote the extra bids.
+Now it renames such a file, which needs no read, and takes the group's part from what is readable of it and from the peers.
 
 **Tests.** `TestSurvivorKeepsItsReplicaIfTheSourceIsLostBeforeTheSnapshot`, `TestGatewayThatWasAheadKeepsItsExtraBidsAfterARebuildFromNothing`, and three in `bidstore/fork_test.go`.
-Those three were written after the fix. Each fails if its part of the fix is taken out.
+Those three were written after the fix. Each fails if its part of the fix is taken out. `TestExtraBidsAreKeptIfTheirRoundCannotBeCopied` has the failed copy.

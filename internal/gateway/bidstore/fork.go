@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -121,11 +122,7 @@ func (s *Store) QuarantineUnnamedRounds(generation uint64) error {
 		return nil
 	}
 	if view.Sequence > 0 {
-		// An error here would stop every attempt to apply the log, for bids that the group has given up.
-		if err := s.copyLongerRounds(generationForkBit | generation); err != nil {
-			s.log.Error("cannot copy the bids that the rebuilt group lacks", "error", err)
-		}
-		return nil
+		return s.copyLongerRounds(generationForkBit | generation)
 	}
 	return s.QuarantineDivergedRounds(View{ExpiredThrough: view.ExpiredThrough, Fork: Fork{ID: generationForkBit | generation, PreviousID: view.Fork.ID}})
 }
@@ -141,20 +138,55 @@ func (s *Store) copyLongerRounds(forkID uint64) error {
 	}
 	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
 	rounds, err := s.listRounds(bidsDirectory)
-	for _, round := range rounds {
-		if round <= settledThrough {
+	for i := 0; i < len(rounds) && err == nil; i++ {
+		id := GetBidsID(rounds[i])
+		if id.Round <= settledThrough {
 			continue
 		}
-		id := GetBidsID(round)
 		source, target := directory.Join(id.String()), directory.Join(name, path.Base(id.String()))
-		if info, statErr := directory.FS.Stat(source); statErr != nil || uint64(info.Size()) <= s.GetExtent(id).Size {
-			err = errors.Join(err, statErr)
+		if info, err := directory.FS.Stat(source); errors.Is(err, datadir.ErrNotFound) || err == nil && uint64(info.Size()) <= s.GetExtent(id).Size {
 			continue
 		}
 		s.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
-		err = errors.Join(err, directory.MakeDirectory(name), vfs.Copy(directory.FS, source, target), directory.SyncDirectory(name))
+		if err = directory.MakeDirectory(name); err != nil {
+			break
+		}
+		if copyErr := vfs.Copy(directory.FS, source, target); copyErr != nil {
+			err = s.moveRound(id, name, copyErr)
+		}
+		err = errors.Join(err, directory.SyncDirectory(name))
 	}
 	return err
+}
+
+// moveRound keeps a file that cannot be copied, and that the next append would overwrite, in subdirectory. It writes
+// the readable part of the applied records to a new file, and leaves the rest to the backfill.
+func (s *Store) moveRound(id SegmentID, subdirectory string, copyErr error) error {
+	directory, target := s.directory, s.directory.Join(subdirectory, path.Base(id.String()))
+	// After the Sync, neither a buffer nor an open file refers to the original.
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	if err := directory.FS.Rename(directory.Join(id.String()), target); err != nil {
+		return s.recordFailure(id, err)
+	}
+	defer func() { _ = s.markDamaged(id, copyErr) }() // It may have expired.
+	if err := directory.SyncDirectory(subdirectory); err != nil {
+		return err
+	}
+	original, err := directory.FS.Open(target)
+	if err != nil {
+		return nil //nolint:nilerr // The backfill fetches the whole round.
+	}
+	defer original.Close()
+	block := make([]byte, datadir.BlockSize)
+	for offset, size := uint64(0), s.GetExtent(id).Size; offset < size; offset += datadir.BlockSize {
+		count, _ := original.ReadAt(block[:min(datadir.BlockSize, size-offset)], int64(offset)) // An unreadable block becomes a hole.
+		if err := s.writeRange(id, offset, block[:count]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // formatForkSuffix ends the name of a directory with the quarantined rounds of a fork.

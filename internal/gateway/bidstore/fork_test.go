@@ -1,10 +1,14 @@
 package bidstore
 
 import (
+	"errors"
 	"path"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -56,4 +60,33 @@ func TestRoundsAreQuarantinedIfTheGroupIsRebuiltWithoutHistory(t *testing.T) {
 	require.NoError(t, s.Load(View{}))
 	require.NoError(t, s.QuarantineUnnamedRounds(1))
 	require.True(t, isQuarantined(t, s))
+}
+
+// The group has kept two of the three bids, and will overwrite the third.
+func TestExtraBidsAreKeptIfTheirRoundCannotBeCopied(t *testing.T) {
+	var isFailing atomic.Bool
+	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt; isRead && isFailing.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	require.NoError(t, appendBids(s, 0, 2))
+	view := View{Sequence: s.GetSequence(), Extents: map[SegmentID]Extent{testID: s.GetExtent(testID)}}
+	require.NoError(t, errors.Join(appendBids(s, 2, 3), s.Sync(), s.Load(view)))
+	expected, err := s.directory.ReadRawFile(testID.String())
+	require.NoError(t, err)
+
+	isFailing.Store(true)
+	require.NoError(t, s.QuarantineUnnamedRounds(1))
+	s.StartFork(1, 0)
+	require.NoError(t, errors.Join(appendBids(s, 10, 11), s.Sync()))
+	names, err := s.directory.ListFiles(rootName)
+	require.NoError(t, err)
+	actual, err := s.directory.ReadRawFile(path.Join(rootName, names[len(names)-1], path.Base(testID.String())))
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	hashes, err := s.ReadBidHashes(t.Context(), testRound, 0)
+	require.NoError(t, err)
+	require.Len(t, hashes, 3)
 }
