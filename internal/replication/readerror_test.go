@@ -155,3 +155,52 @@ func TestFilesAreReadAgainBeforeTheyAreGivenUp(t *testing.T) {
 		require.Zero(c.t, c.countRejoins(0))
 	})
 }
+
+// startSurvivorWithUnreadableEnd leaves the only copy of the last commands in a segment whose reads fail while isFailing is set.
+func (c *cluster) startSurvivorWithUnreadableEnd(isFailing *atomic.Bool) (lastIndex uint64) {
+	c.propose(c.waitHealthy(), 10)
+	<-time.After(2 * flushInterval)
+	c.propose(c.waitHealthy(), 100)
+	c.checkConverged()
+	lastIndex = c.getStatus(0).AppliedIndex
+	c.kill(0, 1, 2)
+	c.wipeAndStart(1, 2)
+	lastSegment := slices.Max(c.listFilesWithSuffix(0, ".segment"))
+	isFailing.Store(true)
+	c.failReads(func(path string, _ int64) bool { return path == lastSegment && isFailing.Load() })
+	c.start(0)
+	<-time.After(3 * lossTimeout)
+	require.Zero(c.t, c.countRejoins(0))
+	require.True(c.t, c.surveyReplicas(1).IsPending)
+	return lastIndex
+}
+
+func TestSoleSurvivorKeepsAnUnreadableEndUntilItsReadsSucceed(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		var isFailing atomic.Bool
+		lastIndex := c.startSurvivorWithUnreadableEnd(&isFailing)
+		isFailing.Store(false)
+		c.WaitUntil("the survivor's replica", func() bool { return !c.surveyReplicas(1).IsPending })
+		require.GreaterOrEqual(c.t, c.surveyReplicas(1).NewestIndex, lastIndex)
+	})
+}
+
+func TestOperatorDiscardsAnUnreadableEndAndTheFilesStay(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		var isFailing atomic.Bool
+		c.startSurvivorWithUnreadableEnd(&isFailing)
+		require.Contains(c.t, c.getStatus(0).Waiting, "--discard-lost-rounds")
+		segmentCount := len(c.listFilesWithSuffix(0, ".segment"))
+		require.NoError(c.t, c.getGroup(0).DiscardUnreadableLog(c.t.Context()))
+		c.WaitUntil("the survivor's replica", func() bool { return !c.surveyReplicas(1).IsPending })
+		require.Equal(c.t, getTestIdentity(0), c.surveyReplicas(1).Newest)
+
+		require.NoError(c.t, c.getGroup(0).Rebuild(c.t.Context(), NewGeneration(0), nil, func(Survey) error { return nil }))
+		c.waitHealthy()
+		c.WaitUntil("the removal of the damaged files", func() bool { return !c.hasDamagedFiles(0) })
+		kept := slices.DeleteFunc(listFiles(c.t, c.nodes[0].disk, "/data/replication"), func(path string) bool {
+			return !strings.Contains(path, supersededPrefix) || !strings.HasSuffix(path, ".segment")
+		})
+		require.Len(c.t, kept, segmentCount)
+	})
+}

@@ -23,7 +23,7 @@ import (
 // Invariant: a replica gives up a Raft ID or a state that it can partly read only if the
 // repair has failed and either a majority of the voters runs without it, which holds every
 // committed entry, or all other voters run, so that no further copy can appear.
-// The same holds for files whose reads fail, because they may be intact. Each attempt reads those again.
+// Files whose reads fail may be intact, so each attempt reads them again, and without that majority only an operator gives them up.
 
 const (
 	repairCallTimeout = pinTimeout + 3*time.Second
@@ -53,6 +53,7 @@ type repairedGroup interface {
 	ListReplicas() []network.Identity
 	getDesiredMembers() (members []Member, rosterVersion uint64)
 	observeVoters(ctx context.Context) (hasMajority, areAllUp bool)
+	publishStatus(Status, route)
 }
 
 // repairer finds and repairs the damage in a store. Like the store, it outlives the replicas.
@@ -75,6 +76,9 @@ type repairer struct {
 	// hasFailedFetch is true if the last attempt to replace a damaged state has failed.
 	hasFailedFetch  atomic.Bool
 	salvageRequests chan *salvageRequest
+	// isLogUnreadable is true while only an operator can end the repair, by a send on unreadableLogDiscards.
+	isLogUnreadable       atomic.Bool
+	unreadableLogDiscards chan struct{}
 	// pendingSalvage outlasts a replica that stops during the salvage.
 	pendingSalvage *salvageRequest
 }
@@ -83,7 +87,7 @@ func newRepairer(config *Config, group repairedGroup, store *store, chunkSize in
 	return &repairer{
 		store: store, group: group, mesh: config.Mesh, self: config.Self, chunkSize: chunkSize, maxFormat: config.MaxFormat,
 		log: store.logger, metrics: store.metrics, handlers: repairServer{store, chunkSize}.listHandlers(),
-		salvageRequests: make(chan *salvageRequest),
+		salvageRequests: make(chan *salvageRequest), unreadableLogDiscards: make(chan struct{}),
 	}
 }
 
@@ -112,6 +116,7 @@ func (r *repairer) repairStore(ctx context.Context, damage error) error {
 		return nil
 	}
 	startedAt := time.Now()
+	defer r.isLogUnreadable.Store(false)
 	for attemptCount := 1; damage == nil || isDamage(damage); attemptCount++ {
 		err := r.tryRepair(ctx, attemptCount >= minRepairAttempts, time.Since(startedAt) > lossTimeout)
 		switch {
@@ -167,8 +172,12 @@ func (r *repairer) tryRepair(ctx context.Context, mayGiveUp, isReadErrorPermanen
 		}
 		// Only a running replica can take part in the rebuild that the group then needs.
 		isLost := time.Since(r.lastAbsenceAt) > lossTimeout && areAllUp
-		if errors.Is(err, errNotRepaired) && (isDispensable || isLost) && ctx.Err() == nil {
+		switch {
+		case !errors.Is(err, errNotRepaired) || ctx.Err() != nil:
+		case isDispensable:
 			return r.store.replaceRaftID()
+		case isLost && (!s.hasReadError || r.pollLogDiscard()):
+			return r.store.replaceOnlyLog()
 		}
 		return err
 	}

@@ -81,10 +81,23 @@ func (s *store) switchToFetchedState(applied *peerpb.ReplicationAppliedState, re
 }
 
 // replaceRaftID keeps a readable state and the intact entries that follow it, which are valid but old.
-func (s *store) replaceRaftID() (err error) {
+func (s *store) replaceRaftID() error { return s.replaceLog(s.quarantineFiles) }
+
+// replaceOnlyLog is replaceRaftID for files that may be the only copy of some entries, and are therefore never deleted.
+func (s *store) replaceOnlyLog() error {
+	return s.replaceLog(func(names ...string) error {
+		// The empty directory keeps the replica from counting as empty.
+		if err := s.directory.FS.MkdirAll(s.getPath(fmt.Sprintf("%s%016x", damagedPrefix, newRandomID())), 0o700); err != nil {
+			return err
+		}
+		return s.moveFiles(supersededPrefix, names...)
+	})
+}
+
+func (s *store) replaceLog(moveFiles func(names ...string) error) (err error) {
 	applied := s.readApplied()
 	if applied == nil {
-		return s.quarantineFiles(currentName)
+		return moveFiles(currentName)
 	}
 	base := raftlog.Position{Term: applied.GetTerm(), Index: applied.GetIndex()}
 	metadata := raftlog.Metadata{Term: base.Term}
@@ -98,7 +111,7 @@ func (s *store) replaceRaftID() (err error) {
 		}
 	}
 	metadata.RaftID, metadata.StateGeneration = newRandomID(), s.state.generation
-	if err := s.quarantineFiles(currentName, logName); err != nil {
+	if err := moveFiles(currentName, logName); err != nil {
 		return err
 	}
 	if err := raftlog.Replace(s.directory.FS, s.getPath(currentName, logName), metadata, base, entries); err != nil {
@@ -109,13 +122,15 @@ func (s *store) replaceRaftID() (err error) {
 }
 
 // quarantineFiles closes the store and renames a directory of it. The maintenance worker deletes that later.
-func (s *store) quarantineFiles(names ...string) error {
+func (s *store) quarantineFiles(names ...string) error { return s.moveFiles(damagedPrefix, names...) }
+
+func (s *store) moveFiles(prefix string, names ...string) error {
 	s.logger.Error("setting damaged files aside and rejoining as a learner", "path", s.getPath(names...))
 	s.metrics.rejoins.WithLabelValues("damaged").Inc()
 	if err := s.closeFiles(); err != nil {
 		s.logger.Warn("close damaged replica", "error", err)
 	}
-	directory, path := s.directory, s.getPath(fmt.Sprintf("%s%016x", damagedPrefix, newRandomID()))
+	directory, path := s.directory, s.getPath(fmt.Sprintf("%s%016x", prefix, newRandomID()))
 	err := directory.FS.Rename(s.getPath(names...), path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = directory.FS.MkdirAll(path, 0o700) // It keeps the replica from counting as empty.

@@ -22,7 +22,9 @@ The files are now read again after the observation.
 
 **Cost.** Bad sectors in the logs of a majority are repaired after 30 s, not at once. A majority whose logs stay unreadable, wholly or at their ends, waits for an operator.
 
-**What remains.** By reading, a sole survivor whose peers all run with empty disks still gives up an unreadable end after 30 s, so that a recovery can use the rest.
+**The sole survivor.** One whose peers all ran with empty disks still gave up an unreadable end after 30 s, as a test then confirmed. The recovery needed no flag, and the
+log was deleted once the rebuilt group ran. It now keeps reading until an operator passes `--discard-lost-rounds` at that node, and the log that it gives up is kept.
 
 **Tests.** `TestTransientReadErrorsAtAStartDiscardNothing`, `TestUnreadableLogIsGivenUpWhileAMajorityRuns`, `TestTransientReadErrorChangesNoByte`, `TestFilesAreReadAgainBeforeTheyAreGivenUp`,
-`TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing`, `TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired`, `TestSalvageReportsOnlyUnreadableSectorsThatHideTheEnd`.
+`TestLongReadErrorsAtTheEndOfEveryLogDiscardNothing`, `TestUnreadableSegmentBeforeTheEndOfEveryLogIsRepaired`, `TestSalvageReportsOnlyUnreadableSectorsThatHideTheEnd`,
+`TestSoleSurvivorKeepsAnUnreadableEndUntilItsReadsSucceed`, `TestOperatorDiscardsAnUnreadableEndAndTheFilesStay`.

@@ -106,6 +106,16 @@ func (s *recoveryService) rebuildGroup(
 	if salvager, isSalvager := s.rebuilder.(Salvager); isSalvager && request.GetDiscardLostRounds() && s.group.NeedsSalvage() {
 		return generation, 0, s.salvageReplica(ctx, salvager, request.GetIgnoreUnreachable())
 	}
+	if request.GetDiscardLostRounds() && s.group.IsLogUnreadable() {
+		if err := s.group.DiscardUnreadableLog(ctx); err != nil {
+			return generation, 0, err
+		}
+		defer func() {
+			if err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+				err = unfinishedRecoveryError("this node has given up the unreadable part of its log, but the recovery is not finished: " + err.Error())
+			}
+		}()
+	}
 	// The preparation can take long, so the survey is checked before it and again after it.
 	survey, err := s.waitForSurvey(ctx)
 	check := func(latest replication.Survey) error {
