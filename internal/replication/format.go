@@ -24,10 +24,12 @@ const (
 	firstFormat = 1
 	// minPeerFormat is supported by every version that can connect, so its activation waits for no absent member.
 	minPeerFormat = 2
+	// confirmingFormat changes no data. It shows that no member, even an absent one, answers without its external witness.
+	confirmingFormat = 4
 )
 
 // CurrentFormat is the highest format of the registry and of the gateways in this version.
-const CurrentFormat = 3
+const CurrentFormat = 4
 
 // FormatActivator is a StateMachine whose behaviour depends on the group's format.
 type FormatActivator interface {

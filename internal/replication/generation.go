@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -76,6 +77,7 @@ type witnessState struct {
 	Checkpoint
 	isPending         bool
 	recordedFenceTerm uint64
+	keepsFences       bool
 }
 
 // sharedWitnessState passes the state from the witness's client to the replica.
@@ -84,14 +86,15 @@ type sharedWitnessState struct {
 	// fenceReached is nil for a group without a witness.
 	fenceReached       chan struct{}
 	recordedFenceTerm  atomic.Uint64
+	keepsFences        atomic.Bool
 	committed, applied committedEntry
 }
 
 func (s *sharedWitnessState) get() witnessState {
 	// This order makes the checkpoint at least as new as the fence.
-	recordedFenceTerm := s.recordedFenceTerm.Load()
+	recordedFenceTerm, keepsFences := s.recordedFenceTerm.Load(), s.keepsFences.Load()
 	state := *cmp.Or(s.Load(), &witnessState{})
-	state.recordedFenceTerm = recordedFenceTerm
+	state.recordedFenceTerm, state.keepsFences = recordedFenceTerm, keepsFences
 	return state
 }
 
@@ -104,7 +107,11 @@ func (g *Group) RequireWitness() (fenceReached <-chan struct{}) {
 }
 
 // SetRecordedFence states that the witness has term, and that SetWitnessed has all that the witness took before it.
-func (g *Group) SetRecordedFence(term uint64) { g.witnessed.recordedFenceTerm.Store(term) }
+// isKept is false for a witness of an older version, which discards the term.
+func (g *Group) SetRecordedFence(term uint64, isKept bool) {
+	g.witnessed.keepsFences.Store(isKept)
+	g.witnessed.recordedFenceTerm.Store(term)
+}
 
 // SetWitnessed sets the newest known checkpoint.
 func (g *Group) SetWitnessed(checkpoint Checkpoint) {
@@ -178,5 +185,22 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 	}
 	return &recovery.ExternalWitness{
 		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
+		KeepsFences: r.witnessed.keepsFences, CoversEveryAnswer: r.isEveryAnswerWitnessed(),
 	}
+}
+
+// isEveryAnswerWitnessed is false while the voters differ from the roster's, because a replica
+// with an old disk may then have forgotten a membership whose majority shares no node with this one's.
+func (r *replica) isEveryAnswerWitnessed() bool {
+	membership := r.getNewestMembership()
+	if r.recovery.IsVerified() || getFormat(membership) < confirmingFormat {
+		return false
+	}
+	desired, _ := r.group.getDesiredMembers()
+	desired = slices.DeleteFunc(slices.Clone(desired), func(member Member) bool { return member.NonVoting })
+	voters := listVoters(membership)
+	return len(voters) == len(desired) && !slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+		_, isDesired := findMember(desired, getIdentity(voter))
+		return !isDesired
+	})
 }

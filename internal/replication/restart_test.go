@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
+// The registry has no external witness.
 func TestGroupResumesAfterARestartWhileTwoVotersAreDown(t *testing.T) {
 	runCluster(t, 5, func(c *cluster) {
 		c.checkConverged()
@@ -23,5 +25,92 @@ func TestGroupResumesAfterARestartWhileTwoVotersAreDown(t *testing.T) {
 		})
 		c.start(3)
 		c.waitLeader(0, 1, 2, 3)
+	})
+}
+
+// startWitnessed starts replicas that have heard of checkpoint from their external witness.
+func (c *cluster) startWitnessed(checkpoint Checkpoint, indexes ...int) {
+	c.start(indexes...)
+	for _, index := range indexes {
+		c.getGroup(index).SetWitnessed(checkpoint)
+	}
+}
+
+// runWitnessedCluster runs test on five voters that have activated format and have an external witness.
+func runWitnessedCluster(t *testing.T, format uint32, discardsFences bool, test func(*cluster)) {
+	runCluster(t, 5, func(c *cluster) {
+		c.checkConverged()
+		c.kill(0, 1, 2, 3, 4)
+		c.configure = func(_ int, config *Config) { config.MaxFormat = format }
+		c.recordFences().discardsFences = discardsFences
+		c.startWitnessed(Checkpoint{}, 0, 1, 2, 3, 4)
+		for index := range 5 {
+			c.WaitUntil("the activation", func() bool { return c.getStatus(index).ActiveFormat == format })
+		}
+		c.checkConverged()
+		test(c)
+	})
+}
+
+func TestWitnessedGroupResumesWhileTwoVotersAreDown(t *testing.T) {
+	for name, restarted := range map[string][]int{"one restart": {0}, "three restarts": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+				c.kill(3, 4)
+				leader := c.waitLeader(0, 1, 2)
+				c.propose(leader, 5)
+				checkpoint := c.getGroup(leader).GetCommitted()
+				c.kill(restarted...)
+				c.startWitnessed(checkpoint, restarted...)
+				c.WaitUntil("the verification", func() bool { return c.getStatus(0).CaughtUp })
+				c.propose(c.waitLeader(0, 1, 2), 5)
+				c.startWitnessed(checkpoint, 3, 4)
+				c.checkConverged()
+			})
+		})
+	}
+}
+
+func TestBareMajorityThatLacksAWitnessedCommandElectsNobody(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+		c.kill(0, 1, 2)
+		backup := c.backUp(0)
+		c.startWitnessed(Checkpoint{}, 0)
+		c.WaitUntil("the verification", func() bool { return c.getStatus(0).CaughtUp })
+		leader := c.waitLeader(0, 3, 4)
+		c.propose(leader, 5)
+		checkpoint := c.getGroup(leader).GetCommitted()
+		c.kill(0, 3, 4)
+		c.restore(0, backup)
+		c.startWitnessed(checkpoint, 0, 1, 2)
+		c.requireNoLeader()
+		c.startWitnessed(checkpoint, 3, 4)
+		c.checkConverged()
+	})
+}
+
+func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
+	restartWhileTwoAreDown := func(c *cluster) {
+		c.kill(0, 1, 2, 3, 4)
+		c.startWitnessed(Checkpoint{}, 0, 1, 2)
+		c.requireNoLeader()
+		c.startWitnessed(Checkpoint{}, 3)
+		c.waitLeader(0, 1, 2, 3)
+	}
+	t.Run("an absent member may be of an older version", func(t *testing.T) {
+		runWitnessedCluster(t, confirmingFormat-1, false, restartWhileTwoAreDown)
+	})
+	t.Run("a voter is being replaced", func(t *testing.T) {
+		runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+			c.kill(0, 1, 2, 3, 4)
+			c.setMembers(append(slices.Clone(c.desired[:4]), Member{Identity: getTestIdentity(5)}))
+			c.startWitnessed(Checkpoint{}, 0, 1, 2)
+			c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
+			c.startWitnessed(Checkpoint{}, 3)
+			c.waitLeader(0, 1, 2, 3)
+		})
+	})
+	t.Run("the witness is of an older version", func(t *testing.T) {
+		runWitnessedCluster(t, CurrentFormat, true, restartWhileTwoAreDown)
 	})
 }

@@ -1,11 +1,38 @@
-# A group stops if one member restarts while two are down (open)
+# A group stopped if one member restarted while two were down (open for the registry)
 
-**Found by** a model that compared the promises with each other: promise 8 needs only a majority, and the runbook says that this majority waits.
+**Found by** a model that compared the promises with each other: promise 8 needs only a majority, and the runbook said that this majority waits.
 
-**Cause.** The restarted voter cannot tell its disk from an old copy. The two running voters do not share a node with every majority that included it.
+**Cause.** The restarted voter R cannot tell its disk from an old copy. It may have committed entries with the absent X and Y, of which the running S and T know nothing.
 
-**Not fixed.** Nothing was built yet. For the gateways the [confirmation](restore-from-recent-copies.md) offers a way: every acknowledged entry is in the
-registry's record, so a majority at a recorded fence would suffice. That is safe only once no member acknowledges without a confirmation, which
-a down member can show only through a new group format. The registry has no witness outside itself.
+## Options
 
-**Test.** `replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown`, an expected failure.
+| Option | Verdict |
+|---|---|
+| Detect a restore locally, by inode numbers or a boot ID | A snapshot of the volume or of the machine restores those too. Not built |
+| While X and Y are down, R promises S and T to ignore Y | Sound for every entry. But if the partition then flips, R needs S, T or an outsider to release it, and two restarts at once still wait. Not built |
+| **Let the registry's record stand in for X and Y** | Chosen for the gateways |
+
+## The fix for the gateways
+
+R records its fence at the registry as before, but now needs only the peers that complete a majority. Nobody is elected unless a log reaches the recorded entry.
+That is safe only if nothing that a client has seen can be missing from the record. Receipts already waited for it, but
+[bid sets, anchors and proofs did not](round-served-before-the-registry-knew.md), which was a bug of its own and was fixed first.
+
+Three conditions keep the former rule of four voters:
+
+- The group has not activated format 4. An absent member could then be of a version that answers without the registry. The format changes no data.
+- The registry majority does not return the fence, because it is of that version.
+- The voters differ from the roster's. One addition and one removal give a majority that shares no node with R, S and T, and R may have forgotten both.
+
+**Cost.** A gateway waits a second for a fourth voter. Once format 4 is active, a node cannot be downgraded.
+
+## Why the registry still waits
+
+Take two histories. In the first, R restarts with its disk. In the second, R is cut off from S and T, commits with X and Y, and is then restored from a
+backup while X and Y stop. R, S and T see the same in both, so they must wait in both, or lose that commit, or R must refuse to commit with X and Y, which
+stops a connected majority too. Only a witness outside the group can tell the histories apart. The keypers could be one, but every commit of the registry would
+then wait for them, and the schedule must grow during their outage. Triggers need no leader, so rounds go on until the schedule ends.
+
+**Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
+`TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
+`replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness.

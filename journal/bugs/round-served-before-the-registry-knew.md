@@ -1,13 +1,15 @@
 # A restore from very recent copies could change a round that had been served
 
 **Found by** reading the [confirmation](restore-from-recent-copies.md) while looking for a way to [restart with two voters down](restart-while-two-are-down.md).
+A model that checked a record of clients' requests showed it on real processes at the same time.
 
 **Cause.** Only receipts and the exchange's changes waited for the registry. A close, the root behind it, its anchor and a proof left at once, and the
 leader reported them up to a second later. Gateways restored from copies of that second went on without a recovery. If a bid had been committed after the
 copies and its confirmation had not arrived, they signed the same round again without it, and without a mark. They could also choose other signers for a proof.
 
 **How it showed.** A test reads a root, an opening or a proof, kills the gateway and restores a copy from just before. The restore went undetected in 9 of 9 runs.
-The test does not produce the second root itself, which also needs the unconfirmed bid.
+The model added a bid that committed after its client's timeout: an anchored, opened round came back with one bid fewer and no anchor, in 2 of 2 runs.
+With the fix, its script finds that round marked.
 
 ## Options
 

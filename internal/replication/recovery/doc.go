@@ -36,4 +36,7 @@
 // acknowledges an entry only once that has recorded it, and has no higher fence. The replica records its fence
 // there and reads the entries back before it is admitted, so it either knows of an entry that it has forgotten, or
 // nobody will acknowledge that entry. This fence is far above H, because all of them may have forgotten terms.
+//
+// If every member is known to answer only what the external witness has, that alone is enough: the replica needs
+// only the witnesses that complete a majority. They elect nobody unless one of their logs reaches the recorded entry.
 package recovery

@@ -11,6 +11,8 @@ const (
 	fenceDelay = 300 * time.Millisecond
 	// leaderFenceDelay is how long a leader lets a replica try admission with a leader, which needs no election.
 	leaderFenceDelay = 500 * time.Millisecond
+	// majorityFenceDelay is how long a replica waits for further voters before it relies on a bare majority and its external witness.
+	majorityFenceDelay = time.Second
 	// unrecordedTermCount exceeds the elections that a group can hold while it is cut off from its external witness.
 	unrecordedTermCount = 1 << 24
 )
@@ -117,8 +119,12 @@ func (m *Machine) admitWithLeader(view *View, witnesses []Peer) uint64 {
 // admitWithFence returns the fence once enough witnesses have reached it, or 0.
 func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	hasAllAnswers := view.hasAllAnswers()
-	isSufficient := func(subset []Peer) bool {
+	needsNoExternal := func(subset []Peer) bool {
 		return hasAllAnswers && len(subset) == len(witnesses) || view.intersectsEveryMajority(subset)
+	}
+	mayRelyOnExternal := view.External != nil && view.External.CoversEveryAnswer && view.Uptime >= majorityFenceDelay
+	isSufficient := func(subset []Peer) bool {
+		return needsNoExternal(subset) || mayRelyOnExternal && view.completesMajority(subset)
 	}
 	if !isSufficient(witnesses) {
 		return 0
@@ -142,6 +148,9 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		return 0
 	}
 	if m.reachedFenceTerm = m.fenceTerm; view.External != nil && view.External.RecordedFenceTerm != m.fenceTerm {
+		return 0
+	}
+	if !needsNoExternal(fenced) && !view.External.KeepsFences {
 		return 0
 	}
 	// The floor is recomputed until the replica is verified, because the only holder of an

@@ -31,6 +31,10 @@ type ExternalWitness struct {
 	Term uint64
 	// RecordedFenceTerm is the last result of GetReachedFenceTerm that it has recorded.
 	RecordedFenceTerm uint64
+	// KeepsFences is true if it refuses to confirm an entry below that fence.
+	KeepsFences bool
+	// CoversEveryAnswer is true if no member of the group shows an entry's effect before the witness has that entry.
+	CoversEveryAnswer bool
 }
 
 // Voter is one voter of a membership.
@@ -91,6 +95,14 @@ func (v *View) intersectsEveryMajority(witnesses []Peer) bool {
 		}
 	}
 	return true
+}
+
+// completesMajority reports whether witnesses and this replica are a majority in each membership.
+func (v *View) completesMajority(witnesses []Peer) bool {
+	return !slices.ContainsFunc(v.Memberships, func(voters []Voter) bool {
+		inside := filterPeers(witnesses, func(peer Peer) bool { return hasVoter(voters, peer.RaftID) })
+		return !hasVoter(voters, v.RaftID) || len(inside)+1 <= len(voters)/2
+	})
 }
 
 // hasAllAnswers reports whether every voter has answered or is gone, and a majority is not gone.

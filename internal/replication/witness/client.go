@@ -191,7 +191,7 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
 	}
 	roster := c.follower.GetChain().GetLatestRoster()
-	answerCount, caughtUpCount, majority := 0, 0, roster.GetRegistryMajority()
+	answerCount, caughtUpCount, majority, isFenceKept := 0, 0, roster.GetRegistryMajority(), true
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
 		if answer.response != nil && !answer.GetHasAllReservations() {
 			wakeup.Signal(c.fullReportDue)
@@ -202,11 +202,12 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 		if answer.GetIsCatchingUp() {
 			continue
 		}
+		isFenceKept = isFenceKept && answer.GetRecord().GetFenceTerm() >= fenceTerm
 		if caughtUpCount++; caughtUpCount == majority {
 			c.hasHeardMajority.Store(true)
 			c.learnRecord(nil)
 			if fenceTerm != 0 {
-				c.group.SetRecordedFence(fenceTerm)
+				c.group.SetRecordedFence(fenceTerm, isFenceKept)
 			}
 			c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
 		}

@@ -2,6 +2,7 @@ package recoverytest
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,4 +69,20 @@ func TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected(t *testing.T) {
 			require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err), "a recovery ends every credential: %v", err)
 		})
 	}
+}
+
+func TestMarketResumesAfterARestartDuringTheOutageOfARegion(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, GatewayCount: 5, EpochDuration: time.Hour}), "", 1)
+	r.waitUntilCurrent(r.gateways)
+	r.submitBids()
+	region := slices.Concat(r.gateways[3:], r.GetNodes(network.RoleRegistry)[3:])
+	killNodes(region...)
+	for _, restarted := range [][]*devnet.Node{r.gateways[:1], r.gateways[:3]} {
+		r.restartNodes(restarted, keepDisk)
+		r.waitUntilCurrent(r.gateways[:3])
+		r.submitBids()
+	}
+	r.restartNodes(region, keepDisk)
+	require.Empty(t, r.checkInvariants().IncompleteRounds)
 }

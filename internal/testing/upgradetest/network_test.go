@@ -36,7 +36,7 @@ var (
 
 const (
 	// currentFormat is the group format that this version activates.
-	currentFormat = 3
+	currentFormat = 4
 	testTimeout   = 10 * time.Minute
 	// outageFileName lists the power losses for tuvalo-bench.
 	outageFileName = "outages.toml"
