@@ -135,7 +135,7 @@ func (s *anchorService) selectMarketOf(peer network.Identity) *network.Chain {
 }
 
 func (s *anchorService) loadLatest() error {
-	data, err := s.runtime.Data.ReadFile(countersignatureFile)
+	data, err := s.runtime.Data.ReadFileAtStart(countersignatureFile)
 	saved := &peerpb.Countersignatures{}
 	if err := errors.Join(err, proto.Unmarshal(data, saved)); err != nil {
 		return err

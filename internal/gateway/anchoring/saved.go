@@ -28,7 +28,7 @@ const (
 
 // loadSaved reads the anchors that an earlier process may have served. It may be called only during setup.
 func (s *Service) loadSaved() error {
-	data, err := s.runtime.Data.ReadFile(savedFileName)
+	data, err := s.runtime.Data.ReadFileAtStart(savedFileName)
 	saved := &peerpb.Countersignatures{}
 	if err := errors.Join(err, proto.Unmarshal(data, saved)); err != nil {
 		return err

@@ -76,10 +76,11 @@ func (m *Manager) eraseBoards() error {
 func (m *Manager) dropDamagedBoards() error {
 	return m.eraseBoardsIf(func(epoch network.Epoch) bool {
 		_, err := m.store.LoadBoard(epoch)
-		if datadir.IsLost(err) {
+		isDamaged := datadir.IsLost(err) && !datadir.IsUnreadable(err)
+		if isDamaged {
 			m.config.Log.Warn("the copy of a DKG board is damaged and is dropped", "epoch", epoch, "error", err)
 		}
-		return datadir.IsLost(err)
+		return isDamaged
 	})
 }
 

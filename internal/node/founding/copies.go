@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -21,7 +22,10 @@ const (
 	copiesFileName = Subdirectory + "/generation-copies"
 	// copyWriteSpacing lets the copies of all registry nodes share few writes.
 	copyWriteSpacing = time.Second
+	rereadInterval   = 200 * time.Millisecond
 )
+
+var errUnreadableCopies = errors.New("the keyper cannot read " + copiesFileName)
 
 // ServeGenerationCopies makes a keyper store each registry node's last records of the gateways, and return them to
 // that node with the last record of each gateway. A registry that is restored together with the gateways then still
@@ -29,17 +33,30 @@ const (
 func ServeGenerationCopies(
 	directory *datadir.Directory, mesh *transport.Mesh, listPeers func(...network.Role) []network.Identity,
 ) (runWriter func(context.Context) error, err error) {
-	data, err := directory.ReadFile(copiesFileName)
-	stored := &peerpb.GenerationCopies{}
-	if err == nil {
-		err = proto.Unmarshal(data, stored)
-	}
-	if err != nil && !datadir.IsLost(err) {
-		return nil, fmt.Errorf("load %s: %w", copiesFileName, err)
-	}
 	var copies sync.Map
-	for registry, table := range stored.GetTables() {
-		copies.Store(registry, table)
+	// isUnreadable keeps the keyper from answering for the file, and from replacing it, until it has been read or is obsolete.
+	var isUnreadable atomic.Bool
+	loadCopies := func() error {
+		data, err := directory.ReadFile(copiesFileName)
+		if datadir.IsUnreadable(err) {
+			isUnreadable.Store(true)
+			return nil
+		}
+		stored := &peerpb.GenerationCopies{}
+		if err == nil {
+			err = proto.Unmarshal(data, stored)
+		}
+		if err != nil && !datadir.IsLost(err) {
+			return fmt.Errorf("load %s: %w", copiesFileName, err)
+		}
+		for peer, table := range stored.GetTables() {
+			copies.LoadOrStore(peer, table)
+		}
+		isUnreadable.Store(false)
+		return nil
+	}
+	if err := loadCopies(); err != nil {
+		return nil, err
 	}
 	getCopy := func(registry network.Identity) []byte {
 		stored, _ := copies.Load(registry.String())
@@ -53,6 +70,9 @@ func ServeGenerationCopies(
 	})
 	var gatewayMutex sync.Mutex
 	mesh.HandleCall(transport.KindGatewayRecordCopy, func(_ context.Context, gateway network.Identity, request []byte) ([]byte, error) {
+		if isUnreadable.Load() {
+			return nil, errUnreadableCopies
+		}
 		gatewayMutex.Lock()
 		defer gatewayMutex.Unlock()
 		table, err := mergeGatewayCopy(getCopy(gateway), mesh.GetPeerMarket(gateway).String(), request)
@@ -63,6 +83,9 @@ func ServeGenerationCopies(
 		return nil, err
 	})
 	mesh.HandleCall(transport.KindFetchGenerationCopy, func(_ context.Context, registry network.Identity, _ []byte) ([]byte, error) {
+		if isUnreadable.Load() {
+			return nil, errUnreadableCopies
+		}
 		answer := slices.Clone(getCopy(registry))
 		// The previous version counts only answers with equal bytes.
 		if !transport.KindGatewayRecordCopy.IsKnownAt(mesh.GetWireLevel(registry)) {
@@ -78,6 +101,19 @@ func ServeGenerationCopies(
 		return proto.MarshalOptions{}.MarshalAppend(answer, &gatewayCopies)
 	})
 	return func(ctx context.Context) error {
+		for isUnreadable.Load() {
+			if !wakeup.Sleep(ctx, rereadInterval) {
+				return nil
+			} else if err := loadCopies(); err != nil {
+				return err
+			}
+			// A registry node sends its records only once they include the keypers' copies.
+			registries := listPeers(network.RoleRegistry)
+			hasNoCopy := func(registry network.Identity) bool { return getCopy(registry) == nil }
+			if len(slices.DeleteFunc(slices.Clone(registries), hasNoCopy)) > len(registries)/2 {
+				isUnreadable.Store(false)
+			}
+		}
 		// It writes once more after ctx has ended, so that a shutdown keeps the last copies.
 		for isRunning := true; isRunning; wakeup.Sleep(ctx, copyWriteSpacing) {
 			select {

@@ -85,6 +85,8 @@ func ServeRecords(directory *datadir.Directory, mesh *transport.Mesh, hasSchedul
 
 func (s *recordStore) initializeRecord(fileName string, hasSchedule bool) error {
 	switch _, err := s.directory.ReadFile(fileName); {
+	case datadir.IsUnreadable(err):
+		return nil
 	case !datadir.IsLost(err):
 		return err
 	case hasSchedule:
@@ -103,6 +105,8 @@ func (s *recordStore) recordClaim(fileName string, claim Claim) (recorded Claim,
 		recorded, err = parseClaim(data)
 	case errors.Is(err, datadir.ErrNotFound):
 		err = nil
+	case datadir.IsUnreadable(err):
+		return unknownFounder, nil
 	case datadir.IsLost(err):
 		claim, err = unknownFounder, nil
 	}

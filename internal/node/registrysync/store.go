@@ -37,6 +37,8 @@ type store struct {
 	config Config
 	// source is nil except in registry nodes.
 	source Source
+	// isRunning is set when the store's task starts. Until then a failed read is repeated.
+	isRunning atomic.Bool
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
 	storedCount atomic.Uint64
 	// unstoredRound is 0, or a round from which on no entry is in the prefix.
@@ -51,7 +53,11 @@ func formatEntryFileName(index uint64) string {
 }
 
 func (s *store) readFile(name string, message proto.Message) error {
-	data, err := s.config.Data.ReadFile(name)
+	read := s.config.Data.ReadFile
+	if !s.isRunning.Load() {
+		read = s.config.Data.ReadFileAtStart
+	}
+	data, err := read(name)
 	if err != nil {
 		return err
 	}
@@ -168,6 +174,7 @@ func (f *Follower) readView(loaded *view) (err error) {
 
 // runStore writes new entries and fills the stored prefix behind them.
 func (f *Follower) runStore(ctx context.Context) error {
+	f.store.isRunning.Store(true)
 	written := f.encodeState()
 	if f.config.Chain.GetLatestRoster().Version > 0 {
 		written = nil // The rosters that assigned a gateway to its market may not be in the file yet.

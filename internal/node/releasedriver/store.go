@@ -183,7 +183,7 @@ func (s *store) saveShares(finishedThrough network.Round) error {
 	return s.shares.Sync()
 }
 
-// runScrubber finds damage in rounds that nobody reads, and a stuck writer.
+// runScrubber finds damage in rounds that nobody reads, rounds that are readable again, and a stuck writer.
 func (r *Releaser) runScrubber(ctx context.Context) error {
 	for wakeup.Sleep(ctx, scrubInterval) {
 		if count := r.store.countUnsaved(); count > maxUnsavedRecords {
@@ -192,6 +192,10 @@ func (r *Releaser) runScrubber(ctx context.Context) error {
 		if _, err := r.store.rounds.Scrub(scrubRounds); err != nil {
 			return err
 		}
+		if err := r.store.rounds.RereadSegments(); err != nil {
+			return err
+		}
+		r.update(func(time.Time) { r.machine.HandleSaved(r.store.getDurable()) })
 		r.reportDamage()
 	}
 	return nil

@@ -234,6 +234,21 @@ func (m *Machine) HandleDamage(rounds roundset.Set) {
 	m.requestScan()
 }
 
+// HandleSaved reports the rounds whose saved releases are readable, which reverses HandleDamage.
+// A round that the machine is working on is left to that work, or to a later call.
+func (m *Machine) HandleSaved(rounds roundset.Set) {
+	rounds = rounds.Subtract(m.held)
+	for _, state := range m.rounds {
+		if rounds.Contains(state.round) {
+			rounds = rounds.Subtract(roundset.New(state.round, state.round))
+		}
+	}
+	if len(rounds) > 0 {
+		m.held = m.held.Union(rounds)
+		m.requestScan()
+	}
+}
+
 // Flush advances every round and returns the accumulated output.
 func (m *Machine) Flush(now time.Time) Output {
 	// A pass costs time for each round, so in a backlog several messages share one.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -19,6 +20,7 @@ import (
 //
 //   - If it has no records, because it is new or wiped, it has merged those of enough peers that had theirs. It can tell that from
 //     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
+//     An unreadable file counts as lost only once a complete peer of every majority has been merged.
 //   - It has the copy that it left with the keypers (keyper_copy.go), because its disk may be restored from a backup.
 
 const (
@@ -49,7 +51,9 @@ func (s *Server) waitUntilCaughtUp(ctx context.Context) error {
 
 // servePull returns the table for an empty request, and the revocations of a market for its ID.
 func (s *Server) servePull(_ context.Context, _ network.Identity, market []byte) ([]byte, error) {
-	if len(market) == 0 {
+	if s.isTableUnreadable() {
+		return nil, errors.New("the node cannot read " + fileName)
+	} else if len(market) == 0 {
 		data, _, err := s.encodeTable()
 		return data, err
 	}
@@ -94,7 +98,9 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 	if err := errors.Join(err, proto.Unmarshal(data, &pulled)); err != nil {
 		return err
 	}
-	_, _, err = s.revocations.addRevocations(market, pulled.GetRevocations())
+	if _, _, err = s.revocations.addRevocations(market, pulled.GetRevocations()); datadir.IsUnreadable(err) {
+		return nil // They are kept for the replacement of the file.
+	}
 	return err
 }
 
@@ -102,15 +108,24 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 // while the gateways are down and the registry nodes are replaced one by one.
 func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) error {
 	for interval := time.Duration(0); wakeup.Wait(ctx, connections, interval); {
-		s.pullFromAll(ctx)
-		if interval = pullInterval; !s.hasMergedPeers() || !s.hasMergedKeyperCopy() {
+		if s.isTableUnreadable() {
+			if err := s.loadTable(); err != nil {
+				return err
+			}
+		}
+		unreadable := s.revocations.rereadFiles()
+		if s.pullFromAll(ctx) {
+			s.revocations.replaceFiles(unreadable)
+		}
+		if interval = pullInterval; !s.hasMergedPeers() || !s.hasMergedKeyperCopy() || len(s.revocations.listUnreadable()) > 0 {
 			interval = reportInterval
 		}
 	}
 	return nil
 }
 
-func (s *Server) pullFromAll(ctx context.Context) {
+// pullFromAll reports whether it has pulled a complete peer of every majority, which makes this node's own files dispensable.
+func (s *Server) pullFromAll(ctx context.Context) (hasEveryMajority bool) {
 	roster, isReplicaCaughtUp := s.follower.GetChain().GetLatestRoster(), s.group.GetStatus().CaughtUp
 	pull := func(ctx context.Context, peer network.Identity) (isComplete bool, err error) {
 		if peer == s.runtime.Self {
@@ -129,14 +144,16 @@ func (s *Server) pullFromAll(ctx context.Context) {
 		if result.Value {
 			completeCount++
 		}
-		if remainingCount == 0 || len(roster.Registries)-completeCount < roster.GetRegistryMajority() {
-			s.recordMergedPeers()
+		hasEveryMajority = len(roster.Registries)-completeCount < roster.GetRegistryMajority()
+		if remainingCount == 0 || hasEveryMajority {
+			s.recordMergedPeers(hasEveryMajority)
 		}
 	}
 	// The Raft group goes on with fewer nodes than that after an operator has declared the others lost.
 	if isReplicaCaughtUp && hasPulledAllConnected {
-		s.recordMergedPeers()
+		s.recordMergedPeers(false)
 	}
+	return hasEveryMajority
 }
 
 func (s *Server) hasMergedPeers() bool {
@@ -145,10 +162,10 @@ func (s *Server) hasMergedPeers() bool {
 	return s.table.GetHasMergedPeers()
 }
 
-func (s *Server) recordMergedPeers() {
+func (s *Server) recordMergedPeers(hasEveryMajority bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.table.GetHasMergedPeers() {
+	if s.isUnreadable = s.isUnreadable && !hasEveryMajority; !s.isUnreadable && !s.table.GetHasMergedPeers() {
 		s.table.HasMergedPeers = true
 		s.recordChange()
 	}

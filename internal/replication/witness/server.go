@@ -42,6 +42,8 @@ type Server struct {
 
 	mutex sync.Mutex
 	table peerpb.GenerationTable
+	// isUnreadable is set while the file may hold what table lacks. The node then neither replaces it nor serves table to a peer.
+	isUnreadable bool
 	// changeCount counts the changes of table, and syncedCount those that are on the disk.
 	changeCount, syncedCount uint64
 	// announced holds the generation of each connected gateway.
@@ -59,13 +61,14 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		revocations: revocationFiles{directory: runtime.Data},
 	}
 	s.table.Records = map[string]*record{}
-	data, err := runtime.Data.ReadFile(fileName)
-	stored, mergeErr := s.mergeTable(data)
-	if err := cmp.Or(err, mergeErr); err != nil && !datadir.IsLost(err) {
-		return nil, fmt.Errorf("load %s: %w", fileName, err)
+	if err := s.loadTable(); err != nil {
+		return nil, err
 	}
-	s.table.HasMergedPeers = stored.GetHasMergedPeers()
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
+		if s.isTableUnreadable() || len(s.revocations.listUnreadable()) > 0 {
+			status.Problems = append(status.Problems, "a file in "+Subdirectory+"/ is unreadable, and too few registry nodes "+
+				"have supplied its contents; check the disk or, if the file is lost for good, delete it")
+		}
 		if !s.hasMergedPeers() && !status.GetNeedsRecovery() {
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
@@ -97,6 +100,26 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	runtime.Go("generation pulls", func(ctx context.Context) error { return s.runPulls(ctx, connections) })
 	runtime.Go("generation copies", s.runKeyperCopies)
 	return s, nil
+}
+
+// loadTable merges the file into the table, or sets isUnreadable.
+func (s *Server) loadTable() error {
+	data, err := s.runtime.Data.ReadFile(fileName)
+	stored, mergeErr := s.mergeTable(data)
+	if err := cmp.Or(err, mergeErr); err != nil && !datadir.IsLost(err) {
+		return fmt.Errorf("load %s: %w", fileName, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.HasMergedPeers, s.isUnreadable = stored.GetHasMergedPeers(), datadir.IsUnreadable(err)
+	wakeup.Signal(s.writeDue)
+	return nil
+}
+
+func (s *Server) isTableUnreadable() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isUnreadable
 }
 
 func (s *Server) countCompleteMarkets() (count float64) {
@@ -185,6 +208,9 @@ func (s *Server) runWriter(ctx context.Context) error {
 		case <-s.writeDue:
 		case <-ctx.Done():
 			isRunning = false
+		}
+		if s.isTableUnreadable() {
+			continue
 		}
 		data, changeCount, err := s.encodeTable()
 		if err == nil && changeCount > s.getSyncedCount() {

@@ -56,7 +56,7 @@ func extendChecksum(checksum uint32, parts ...[]byte) uint32 {
 
 // readBinding uses checksum seed 0, because any node must be able to read it.
 func (d *Directory) readBinding(name string) (Binding, error) {
-	payload, err := d.readEnvelope(name, 0)
+	payload, err := d.readEnvelopeAtStart(name, 0)
 	if err != nil {
 		return Binding{}, err
 	}

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -57,6 +58,8 @@ type Directory struct {
 	checksumSeed   uint32
 	syncCount      atomic.Uint64
 	temporaryCount atomic.Uint64
+	// firstReadErrorAt is when ReadFileAtStart first failed, or nil.
+	firstReadErrorAt atomic.Pointer[time.Time]
 
 	failOnce sync.Once
 	failure  error

@@ -91,14 +91,18 @@ func (l *Log) selectDurable(first network.Round, count int) (roundset.Set, error
 // readDurable passes the intact records of held to visit and drops the others.
 func (l *Log) readDurable(held roundset.Set, visit func(Record)) (damaged roundset.Set, err error) {
 	for len(held) > 0 {
-		segment := l.getSegment(held[0].First)
-		segmentDamage, err := l.readSegment(segment, held.IntersectRange(segment), visit)
+		segment, hasUnreadablePage := l.getSegment(held[0].First), false
+		segmentDamage, err := l.readSegment(segment, held.IntersectRange(segment), visit, &hasUnreadablePage)
 		if err != nil {
 			return nil, err
 		}
 		for _, r := range segmentDamage {
 			l.dropRounds(r)
 			damaged = damaged.Union(roundset.Set{r})
+		}
+		// This follows the drop, which would otherwise undo a concurrent RereadSegments.
+		if hasUnreadablePage {
+			l.recordUnreadable(segment)
 		}
 		if len(segmentDamage) > 0 {
 			if err := l.updateName(segment); err != nil {
@@ -110,7 +114,9 @@ func (l *Log) readDurable(held roundset.Set, visit func(Record)) (damaged rounds
 	return damaged, nil
 }
 
-func (l *Log) readSegment(segment roundset.Range, held roundset.Set, visit func(Record)) (damaged roundset.Set, err error) {
+func (l *Log) readSegment(
+	segment roundset.Range, held roundset.Set, visit func(Record), hasUnreadablePage *bool,
+) (damaged roundset.Set, err error) {
 	l.nameMutex.RLock()
 	name := l.getCurrentName(segment)
 	file, err := l.directory.FS.Open(l.directory.Join(name))
@@ -126,7 +132,7 @@ func (l *Log) readSegment(segment roundset.Range, held roundset.Set, visit func(
 	defer file.Close()
 	start := getOffset(segment, held[0].First)
 	buffer := make([]byte, getOffset(segment, held[len(held)-1].Last)+recordSize-start)
-	if err := readAt(file, buffer, start); err != nil {
+	if err := readAt(file, buffer, start, hasUnreadablePage); err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
 	var damagedRounds []network.Round
@@ -147,8 +153,8 @@ func (l *Log) readSegment(segment roundset.Range, held roundset.Set, visit func(
 }
 
 // readAt fills buffer from offset. Bytes past the end of the file, and pages
-// that the disk cannot read, become zeros.
-func readAt(file vfs.File, buffer []byte, offset int64) error {
+// that the disk cannot read, become zeros. The latter set hasUnreadablePage.
+func readAt(file vfs.File, buffer []byte, offset int64, hasUnreadablePage *bool) error {
 	byteCount, err := file.ReadAt(buffer, offset)
 	if err == nil || errors.Is(err, io.EOF) {
 		clear(buffer[byteCount:])
@@ -159,11 +165,12 @@ func readAt(file vfs.File, buffer []byte, offset int64) error {
 	}
 	if offset%pageSize+int64(len(buffer)) <= pageSize {
 		clear(buffer)
+		*hasUnreadablePage = true
 		return nil
 	}
 	for len(buffer) > 0 {
 		size := min(int64(len(buffer)), pageSize-offset%pageSize)
-		if err := readAt(file, buffer[:size], offset); err != nil {
+		if err := readAt(file, buffer[:size], offset, hasUnreadablePage); err != nil {
 			return err
 		}
 		buffer, offset = buffer[size:], offset+size

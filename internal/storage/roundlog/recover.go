@@ -53,7 +53,8 @@ func (l layout) listSegments(directory *datadir.Directory) (files, superseded []
 
 // segmentScan is the state of one segment file.
 type segmentScan struct {
-	headerError error
+	headerError       error
+	hasUnreadablePage bool
 	// synced holds the rounds, of any segment, that are known to have been synced.
 	synced roundset.Set
 	// intact, torn and damaged are disjoint.
@@ -72,10 +73,10 @@ func scanSegment(directory *datadir.Directory, source segmentFile) (*segmentScan
 	}
 	defer file.Close()
 	buffer := make([]byte, scanChunkRounds/roundsPerPage*pageSize)
-	if err := readAt(file, buffer[:headerSize], 0); err != nil {
+	scan := &segmentScan{causes: map[network.Round]error{}}
+	if err := readAt(file, buffer[:headerSize], 0, &scan.hasUnreadablePage); err != nil {
 		return nil, err
 	}
-	scan := &segmentScan{causes: map[network.Round]error{}}
 	scan.synced, scan.headerError = parseHeader(directory, buffer[:headerSize], segment)
 	if errors.Is(scan.headerError, datadir.ErrNewerFormat) {
 		return nil, scan.headerError
@@ -86,7 +87,7 @@ func scanSegment(directory *datadir.Directory, source segmentFile) (*segmentScan
 	var intact, torn, damaged []network.Round
 	for first := segment.First; first <= segment.Last; first += scanChunkRounds {
 		last, start := min(first+scanChunkRounds-1, segment.Last), getOffset(segment, first)
-		if err := readAt(file, buffer[:getOffset(segment, last+1)-start], start); err != nil {
+		if err := readAt(file, buffer[:getOffset(segment, last+1)-start], start, &scan.hasUnreadablePage); err != nil {
 			return nil, err
 		}
 		for round := first; round <= last; round++ {
@@ -150,6 +151,10 @@ func (l *Log) recoverSegments() error {
 		if errors.Is(scan.headerError, ErrCorrupt) {
 			l.recovery.Headers = append(l.recovery.Headers, datadir.NewDamage(file.getName(), scan.headerError))
 		}
+		l.recovery.Torn = l.recovery.Torn.Union(scan.torn)
+		if scan.hasUnreadablePage {
+			l.recordUnreadable(file.segment)
+		}
 		if err := l.adoptSegment(file.segment, scan); err != nil {
 			return err
 		}
@@ -163,8 +168,9 @@ func (l *Log) recoverSegments() error {
 }
 
 func (l *Log) adoptSegment(segment roundset.Range, scan *segmentScan) error {
-	l.recovery.Torn = l.recovery.Torn.Union(scan.torn)
+	l.mutex.Lock()
 	l.durable = l.durable.Union(scan.intact.Intersect(scan.synced))
+	l.mutex.Unlock()
 	if len(scan.unconfirmed) == 0 && !errors.Is(scan.headerError, ErrCorrupt) {
 		return l.updateName(segment)
 	}

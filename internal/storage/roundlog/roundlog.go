@@ -21,7 +21,8 @@
 //
 // An invalid record is a torn write outside the synced ranges, and damage inside them; EIO is damage too.
 // Either way the round becomes a hole. Open syncs a valid record outside those ranges again, because it may
-// be only in the page cache. Damage in a full segment is found by a read or by Scrub.
+// be only in the page cache. Damage in a full segment is found by a read or by Scrub. A round that was
+// only unreadable returns with RereadSegments.
 //
 // Limits:
 //   - A disk that does not write 512-byte sectors atomically can destroy the 13 other records of the page in
@@ -92,6 +93,8 @@ type Log struct {
 	durable     roundset.Set
 	pending     map[network.Round]Record
 	scrubCursor network.Round
+	// unreadable holds the segments in which a read has failed since their last RereadSegments.
+	unreadable []roundset.Range
 }
 
 // Open opens or creates the round log of directory and recovers it.

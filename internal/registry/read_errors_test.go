@@ -1,0 +1,144 @@
+package registry_test
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const witnessedNumber = 5
+
+// readFault fails the reads of a node's files whose paths contain pattern, until it is disabled or a file is replaced.
+type readFault struct {
+	isDisabled   atomic.Bool
+	failureCount atomic.Int64
+}
+
+func (n *testNode) failReads(pattern string) *readFault {
+	fault := &readFault{}
+	n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		switch {
+		case !strings.Contains(operation.Path, pattern) || fault.isDisabled.Load():
+		case operation.Kind == errorfs.OpRename:
+			fault.isDisabled.Store(true)
+		case operation.Kind == errorfs.OpFileRead:
+			fault.failureCount.Add(1)
+			return syscall.EIO
+		}
+		return nil
+	}))
+	return fault
+}
+
+func (c *fixture) callWitness(ctx context.Context, registry *testNode, kind transport.Kind, request proto.Message) *peerpb.GenerationResponse {
+	var response *peerpb.GenerationResponse
+	wait.Until(c.t, func() (err error) {
+		response, err = transport.NewCall[peerpb.GenerationResponse](c.gateways[0].runtime.Mesh, kind, request)(ctx, registry.Identity)
+		return err
+	})
+	return response
+}
+
+// startWitnesses starts a cluster whose registry nodes all hold a generation and a revocation.
+func startWitnesses(t *testing.T) *fixture {
+	c := newFixture(t, 3, 1, hourRounds)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	revocation := &peerpb.Revocation{Subject: make([]byte, len(network.Hash{})), IsCredential: true, Generation: math.MaxUint64}
+	for _, n := range c.registries {
+		c.callWitness(t.Context(), n, transport.KindGenerationClaim, &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1})
+		c.callWitness(t.Context(), n, transport.KindRevocations, &peerpb.Revocations{Revocations: []*peerpb.Revocation{revocation}})
+	}
+	return c
+}
+
+func (c *fixture) requireWitnessed(revocationCount int) {
+	for _, n := range c.registries {
+		response := c.callWitness(c.t.Context(), n, transport.KindGenerationClaim, &peerpb.GenerationRecord{})
+		require.EqualValues(c.t, witnessedNumber, response.GetRecord().GetNumber(), n.Name)
+		require.Len(c.t, response.GetRevocations(), revocationCount, n.Name)
+	}
+}
+
+// startWithReadErrors starts all nodes, and ends the read errors of nodes once each has read again or replaced its file.
+func (c *fixture) startWithReadErrors(pattern string, nodes ...*testNode) {
+	var faults []*readFault
+	for _, n := range nodes {
+		faults = append(faults, n.failReads(pattern))
+	}
+	c.startAll()
+	for _, fault := range faults {
+		c.WaitUntil("repeated reads", func() bool { return fault.failureCount.Load() >= 4 || fault.isDisabled.Load() })
+	}
+	for _, fault := range faults {
+		fault.isDisabled.Store(true)
+	}
+}
+
+func TestReadErrorsAtEveryRegistryNodeEraseNoWitnessFile(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"generations/records", "generations/traders"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			c := startWitnesses(t)
+			stopNodes(c.nodes...)
+			require.NoError(t, c.keypers[0].Environment.FS.RemoveAll("/data/founding/generation-copies"))
+			c.startWithReadErrors(pattern, c.registries...)
+			c.requireWitnessed(1)
+		})
+	}
+}
+
+func TestUnreadableWitnessFileIsReplacedFromThePeers(t *testing.T) {
+	t.Parallel()
+	c := startWitnesses(t)
+	target := c.registries[1]
+	stopNodes(target)
+	faults := []*readFault{target.failReads("generations/records"), target.failReads("generations/traders")}
+	startNodes(target)
+	c.WaitUntil("both files are replaced", func() bool {
+		return !slices.ContainsFunc(faults, func(fault *readFault) bool { return !fault.isDisabled.Load() })
+	})
+	c.requireWitnessed(1)
+}
+
+func TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations(t *testing.T) {
+	t.Parallel()
+	c := startWitnesses(t)
+	keyper := c.keypers[0]
+	c.WaitUntil("the keyper's copies", func() bool {
+		data, _ := keyper.runtime.Data.ReadFile("founding/generation-copies")
+		copies := &peerpb.GenerationCopies{}
+		require.NoError(t, proto.Unmarshal(data, copies))
+		return !slices.ContainsFunc(c.registries, func(n *testNode) bool {
+			table := &peerpb.GenerationTable{}
+			require.NoError(t, proto.Unmarshal(copies.GetTables()[n.Identity.String()], table))
+			return len(table.GetRecords()) == 0
+		})
+	})
+	stopNodes(c.nodes...)
+	for _, n := range c.registries {
+		require.NoError(t, n.Environment.FS.RemoveAll("/data/generations"))
+	}
+	c.startWithReadErrors("generation-copies", keyper)
+	c.requireWitnessed(0)
+
+	// A running registry makes a file that stays unreadable obsolete.
+	stopNodes(keyper)
+	fault := keyper.failReads("generation-copies")
+	startNodes(keyper)
+	c.WaitUntil("the file is replaced", fault.isDisabled.Load)
+}
