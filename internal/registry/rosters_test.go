@@ -4,11 +4,13 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -159,4 +161,21 @@ func TestFirstMarketWaitsForTheKeypersThatStillServe(t *testing.T) {
 	_, err := c.registries[0].newRosterClient().ApproveRoster(t.Context(),
 		connect.NewRequest(&tuvalov1.ApproveRosterRequest{RosterHash: hash[:], Approval: c.signRoster(added[1].keys, &roster)}))
 	require.ErrorContains(t, err, "needs 3 upgraded keypers of roster version 0, but 2 are connected")
+}
+
+func TestRegistryNodesChangeAgainOnlyOnceTheOldMajorityKnows(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	via, kept, removed := c.registries[0], c.registries[1], c.registries[2]
+	added := c.addNodes(network.RoleRegistry, 2)
+	stopNodes(removed)
+	startNodes(added[0])
+	c.changeRoster(via, c.keypers, []*testNode{via, kept, added[0]})
+	changedAt := time.Now()
+
+	// The removed node might be cut off, and tick until its samples expire.
+	c.changeRoster(via, c.keypers, []*testNode{via, added[1], added[0]})
+	require.Greater(t, time.Since(changedAt), trigger.SampleLifetime)
 }

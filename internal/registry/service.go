@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -58,6 +60,9 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 	if err == nil && unconfirmedErr != nil && next.Version != current.Version && !changesOnlyAddresses(current, &next) {
 		err = unconfirmedErr
 	}
+	if err == nil && next.Version == current.Version+1 && !trigger.HaveSameRegistries(current, &next) {
+		err = s.waitForLastChange(ctx, current)
+	}
 	if err != nil {
 		return err
 	}
@@ -65,6 +70,22 @@ func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb
 		return err
 	}
 	return s.waitReadIndex(ctx)
+}
+
+// waitForLastChange returns nil once the registry nodes of current may change again.
+func (s *server) waitForLastChange(ctx context.Context, current *network.Roster) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, trigger.SampleLifetime+2*trigger.SampleInterval)
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = err != nil && wakeup.Sleep(ctx, retryDelay) {
+		// A listed node leaves the Raft group only by a recovery, or because it was declared lost.
+		voters, isComplete := s.group.ListPossibleVoters()
+		isLost := func(node network.Identity) bool {
+			_, isListed := current.FindMember(network.RoleRegistry, node)
+			return isListed && isComplete && !slices.Contains(voters, node)
+		}
+		s.clock.useTicker(func(_ *network.Chain, now trigger.Reading) { err = s.clock.ticker.CheckLastChange(now.Uptime, isLost) })
+	}
+	return err
 }
 
 // checkProposal is no rule of the state machine, whose log may hold proposals from before this check.

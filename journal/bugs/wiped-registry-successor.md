@@ -14,16 +14,19 @@ An added node waits until a majority of the roster before it knows the change, a
 
 A later change of the registry nodes stands for that majority's knowledge. The node still waits until the removed node's clock samples have expired.
 
+## The second fix
+
+The first counted only an added node as a later change. A later tester replaced one of five nodes, removed two more and wiped the successor, which did not tick.
+It also relied on a rule for operators: every live node must show a roster before the next is proposed. Nothing enforced that, and two quick removals were enough for disjoint majorities.
+
+A registry node now refuses to approve a change of the registry nodes until it has itself seen both conditions of a join hold for the last change. Any later change then counts.
+Nodes that were declared lost, or dropped by a recovery, count as knowing the change. Otherwise a registry that had lost its majority could replace only one node.
+
 ## Cost
 
-Two changes in quick succession now rely on the documented rule that every live node shows a roster before the next is proposed.
-
-## What remains
-
-A later tester replaced one of five nodes, removed two more and wiped the successor. It did not tick, because only an added node counts as a later change.
-Counting a removal makes the test below tick. It was left out for now: an addition followed by a removal is an ordinary replacement, so the rule
-under "Cost" would then guard against early ticks much more often. That needs a test of disjoint majorities first.
+Within about two epochs of a change, the first approval of the next can take 3 s. A node of the previous version enforces nothing, so the operators' rule holds until all are upgraded.
 
 ## Tests
 
-`TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain`, and the expected failure `TestWipedSuccessorTicksOnceTheRegistryHasShrunk`.
+`TestWipedSuccessorTicksOnceTheRegistryHasChangedAgain` and `TestWipedSuccessorTicksOnceTheRegistryHasShrunk` failed before, and so did `registry.TestRegistryNodesChangeAgainOnlyOnceTheOldMajorityKnows`.
+`TestNoProbeMajorityIsDisjointFromATickMajority` tries random changes, and requires a violation once the check is left out.

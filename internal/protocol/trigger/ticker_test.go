@@ -9,7 +9,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -203,7 +202,5 @@ func TestWipedSuccessorTicksOnceTheRegistryHasShrunk(t *testing.T) {
 		ticker.AddSample(old[1].Member.Identity, trigger.Sample{Wall: now.Wall, Sent: uptime, Received: uptime, RosterVersion: 3})
 		ticked, _ = ticker.Advance(now)
 	}
-	knownbug.ExpectFailure(t, "a wiped successor waits for removed registry nodes", func(t require.TestingT) {
-		require.NotZero(t, ticked)
-	})
+	require.NotZero(t, ticked)
 }
