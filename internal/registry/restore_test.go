@@ -17,6 +17,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -167,41 +168,140 @@ func TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer(t *
 	c.checkTriggersAndProbes(gateway)
 }
 
-func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, 10)
+// signAfterRestore returns an extension that only the stopped gateway holds, and the restored registry's assignment of its
+// first round. The keypers are down from before duringOutage until the restore.
+func (c *fixture) signAfterRestore(duringOutage func()) (published, signed network.Assignment) {
 	registry, gateway := c.registries[0], c.gateways[0]
 	c.startAll()
 	c.waitForSecondEpoch()
-	restoreBackup := c.backUpNodes(registry)
-	startNodes(registry)
-	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
 	waitForExtensions := func(n *testNode) {
 		entryCount := n.follower.GetEntryCount() + 10
 		c.WaitUntil("extensions of the schedule", func() bool { return n.getStoredEntryCount() >= entryCount })
 	}
-	// The last DKG ends while two keypers still store its assignment.
+	// Two passive keypers end the DKGs before the backup, so that the outage interrupts none.
 	stopNodes(c.keypers[2:]...)
-	waitForExtensions(c.keypers[0])
-	waitForExtensions(c.keypers[1])
-	stopNodes(c.keypers[:2]...)
+	c.keypers[2].isPassive, c.keypers[3].isPassive = true, true
+	startNodes(c.keypers[2:]...)
 	waitForExtensions(gateway)
-	published := gateway.getLastEntry().Assignment.Assignment
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
+	stopNodes(c.keypers...)
+	duringOutage()
+	waitForExtensions(gateway)
+	published = gateway.getLastEntry().Assignment.Assignment
 	stopNodes(gateway)
 	restoreBackup()
+	c.keypers[2].isPassive, c.keypers[3].isPassive = false, false
 	startNodes(append(c.keypers, registry)...)
 	var actual *network.ScheduleEntry
 	c.WaitUntil("an assignment of the same round", func() bool {
 		actual, _ = c.keypers[0].follower.GetEntry(published.FirstRound)
 		return actual != nil
 	})
-	require.Equal(t, published, actual.Assignment.Assignment)
+	return published, actual.Assignment.Assignment
+}
+
+func TestRestoredRegistryKeepsAnAssignmentOfARosterThatOnlyAStoppedGatewayHolds(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	published, signed := c.signAfterRestore(func() { c.changeRoster(c.registries[0], c.keypers, c.registries) })
+	require.Equal(t, published.EpochHash, signed.EpochHash)
+	knownbug.ExpectFailure(t, "the registry signs the same rounds under an older roster", func(t require.TestingT) {
+		require.Equal(t, published, signed)
+	})
+}
+
+func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	gateway := c.gateways[0]
+	published, signed := c.signAfterRestore(func() {})
+	require.Equal(t, published, signed)
 
 	// The stopped gateway holds up no key change, and follows the schedule once it returns.
 	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > published.Epoch })
 	startNodes(gateway)
 	c.waitForEpochAfter(published.Epoch)
 	c.checkTriggersAndProbes(gateway)
+}
+
+func (c *fixture) requestEpochAfter(before *network.ScheduleEntry) *network.ScheduleEntry {
+	server := httptest.NewServer(c.registries[0].runtime.Admin)
+	defer server.Close()
+	wait.Until(c.t, func() error {
+		client := tuvalov1connect.NewRegistryAdminServiceClient(server.Client(), server.URL)
+		_, err := client.RequestDkg(c.t.Context(), connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
+		return err
+	})
+	return c.waitForEpochAfter(before.Assignment.Epoch)
+}
+
+// The keypers fail after they have endorsed an epoch, and before they have stored its assignment.
+func TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry, gateway := c.registries[0], c.gateways[0]
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	published := c.requestEpochAfter(before)
+	c.waitForShares(published, c.keypers...)
+	c.WaitUntil("the gateway's copy", func() bool { return gateway.getStoredEntryCount() > published.Assignment.Index })
+	stopNodes(c.nodes...)
+	restoreBackup()
+	for _, n := range c.keypers {
+		require.NoError(t, n.Environment.FS.RemoveAll("/data/schedule"))
+	}
+
+	startNodes(append(c.keypers, registry)...)
+	c.WaitUntil("the end of the survey", func() bool {
+		return registry.hasProblem("no answer from "+gateway.Name) && !registry.hasProblem("keypers supplied") || !registry.hasProblem("confirmed")
+	})
+	require.True(t, registry.hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch)))
+	startNodes(gateway)
+	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
+	c.waitForShares(published, c.keypers...)
+}
+
+// Two nodes are cut off, two are restored and the last holder of a roster is down. The first two have never restarted.
+func TestTwoRestoredRegistryNodesLoseNoRosterThatTheKeypersHold(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 5, 4, hourRounds)
+	holder, restored, lagging := c.registries[0], c.registries[1:3], c.registries[3:]
+	c.startAll()
+	c.waitForSecondEpoch()
+	restoreBackups := c.backUpNodes(restored...)
+	startNodes(restored...)
+	for _, n := range c.registries {
+		c.WaitUntil(n.Name+" is ready", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
+	}
+	c.Links.Block(func(from, _ string) bool { return from == lagging[0].PeerAddress || from == lagging[1].PeerAddress })
+	other := c.buildRoster(c.keypers, c.registries)
+	other.Threshold++
+	c.changeRoster(holder, c.keypers, c.registries)
+	expected := c.gateways[0].follower.GetChain().GetLatestRoster().ComputeHash()
+	for _, n := range c.keypers {
+		c.WaitUntil(n.Name+" has the roster", func() bool { return n.follower.GetChain().GetLatestRoster().Version == 1 })
+	}
+	stopNodes(holder, c.gateways[0])
+	restoreBackups()
+	c.restoreLinks()
+	startNodes(restored...)
+
+	client := lagging[0].newRosterClient()
+	c.WaitUntil("the roster is in the log again", func() bool {
+		response, err := client.ListRosterProposals(t.Context(), connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
+		return err == nil && response.Msg.GetRosterVersion() == 1
+	})
+	c.WaitUntil("another roster of that version is refused", func() bool {
+		request := &tuvalov1.ProposeRosterRequest{Roster: convert.EncodeRoster(other), Approval: c.signRoster(c.keypers[0].keys, &other)}
+		_, err := client.ProposeRoster(t.Context(), connect.NewRequest(request))
+		require.Error(t, err)
+		return connect.CodeOf(err) == connect.CodeInvalidArgument
+	})
+	require.Equal(t, expected, c.keypers[0].follower.GetChain().GetLatestRoster().ComputeHash())
 }
 
 func TestWipedKeypersDeriveTheSharesOfAnEpochWhoseBoardTheRegistryHasLost(t *testing.T) {
@@ -212,14 +312,7 @@ func TestWipedKeypersDeriveTheSharesOfAnEpochWhoseBoardTheRegistryHasLost(t *tes
 	before := c.waitForSecondEpoch()
 	restoreBackup := c.backUpNodes(registry)
 	startNodes(registry)
-	server := httptest.NewServer(registry.runtime.Admin)
-	defer server.Close()
-	wait.Until(t, func() error {
-		client := tuvalov1connect.NewRegistryAdminServiceClient(server.Client(), server.URL)
-		_, err := client.RequestDkg(t.Context(), connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
-		return err
-	})
-	entry := c.waitForEpochAfter(before.Assignment.Epoch)
+	entry := c.requestEpochAfter(before)
 	c.waitForShares(entry, c.keypers...)
 	restoreBackup()
 	startNodes(registry)

@@ -38,11 +38,18 @@ was due when it began, and only then a new epoch. Time only advances, so those i
 Always using fixed steps was rejected without being built: a devnet with short epochs would need one commit per step of a night's outage. One long extension is still
 allowed once every node has answered, while a threshold of keypers is connected to store it. It covers the same rounds with the same epoch as the steps would.
 
+A new epoch's first assignment cannot be derived again. It is missing from the keypers only if they fail between their endorsement and its arrival, but they have then saved their shares.
+So a keyper's answer names its highest saved epoch. If 22 name one that neither the log nor the schedule has, the registry's disks are certainly old, and it waits for every gateway.
+No power loss looks like that. A recovery with `--ignore-unreachable` ends the wait.
+
 ## What remains
 
-A roster, a new epoch's first assignment and a long extension cannot be derived again. The last two are signed just after a threshold of keypers has been seen, so
-the keypers must fail within the moment before they store it. A roster can be changed during their outage. Then the restored registry's extensions name an older roster,
-but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
+All of these need the whole registry to be restored, and to start while every holder is down:
+
+- A roster that was changed during an outage of the keypers. The restored registry's extensions name an older roster, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
+  `TestRestoredRegistryKeepsAnAssignmentOfARosterThatOnlyAStoppedGatewayHolds` is an expected failure. Its keypers see what they would if the roster had never been proposed, so only a wait for every market would help.
+- By reading, a long extension, if the keypers fail just as it is signed. The effect is the same.
+- By reading, a new epoch's assignment, if the keypers fail at the end of its DKG and the backups were also taken during that DKG. Bids for that epoch then do not open.
 
 ## Cost
 
@@ -53,6 +60,7 @@ Nodes of the previous version send no hashes and confirm no peer.
 ## Tests
 
 `TestRegistryThatStartsAloneFromABackupSignsNothing`, `TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer` and
-`TestRebuildFromCommitDropsAnUncommittedEntry` failed before, and so did `TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds`.
+`TestRebuildFromCommitDropsAnUncommittedEntry` failed before, and so did `TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds`
+and `TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks`.
 `TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.

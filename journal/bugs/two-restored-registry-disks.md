@@ -10,3 +10,24 @@ proposed. In that case the group must resume with four of five. Either that prom
 records every commit, as the registry does for the gateways. None of these was built. Published assignments and rosters are imported again from the other nodes.
 
 **Tests.** `replication.TestTwoRestoredDisksLoseNothingWhileTheLastHolderIsDown` is an expected failure. `TestTwoRestoredDisksLoseNothingWhileTheOtherVotersRun` passes.
+
+## A second model's check
+
+**The argument holds for the log.** It needs no assumption about timing: the two restored disks are states that those nodes really had, and the other two never saw the command.
+A fence in a higher term, as the gateways use, only finds a holder that runs.
+
+**The keypers do not refute it.** They could record every commit, but the registry must also commit in their outage, to extend the schedule and to replace gateways. With them and two registry nodes down, a
+commit has three holders and no witness. Using them only when they run would narrow the case and not remove it, and they already serve that way for everything that is published. Three of five nodes fail here, which is beyond the tolerated minority.
+
+**What a user can lose.** The registry's log holds no bid, key or proof, and the gateways' generations are in other files.
+
+| Lost command | Effect |
+|---|---|
+| An assignment | A new signature needs a restored node, which first fetches the copies of a threshold of keypers. An extension is [signed again unchanged](schedule-forks.md) |
+| A roster that a running node holds | It is imported again. `registry.TestTwoRestoredRegistryNodesLoseNoRosterThatTheKeypersHold` shows that |
+| A roster that no running node holds | It returns with its holder, unless another was committed meanwhile. Then it is lost, although its command had reported success |
+| A DKG's entries | An unfinished DKG is repeated. The keypers [keep copies](lost-boards.md) of a finished one |
+| An approval of a pending roster, or a request for a DKG | The operator must repeat it |
+| An erasure vote | The erasure waits for the votes on the next epoch |
+
+Only the second row was tested; the others are by reading.

@@ -35,6 +35,8 @@ type heads struct {
 	// isConfirmed is set by ConfirmSchedule. Until then surveyError says what it waits for.
 	isConfirmed atomic.Bool
 	surveyError atomic.Pointer[error]
+	// savedEpoch is the argument of SetSavedEpoch.
+	savedEpoch atomic.Uint64
 
 	mutex  sync.Mutex
 	claims map[network.Identity]*peerpb.ScheduleHead

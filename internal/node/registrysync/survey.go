@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -95,17 +96,50 @@ func (f *Follower) isVouchedFor(answers survey) bool {
 	return otherCount < roster.GetRegistryMajority()
 }
 
+// SetSavedEpoch sets the highest epoch of which this keyper has saved a secret share.
+func (f *Follower) SetSavedEpoch(epoch network.Epoch) { f.heads.savedEpoch.Store(uint64(epoch)) }
+
+// checkLostEpoch fails while a silent gateway may hold the first assignment of an epoch, which cannot be signed again.
+// That needs an epoch that more keypers have saved than may lie, and that neither the schedule nor the log has.
+// The log has every such epoch unless it is an old copy, so no mere restart waits for a gateway.
+func (f *Follower) checkLostEpoch(answers survey, isInLog func(network.Epoch) bool) error {
+	current := f.view.Load()
+	roster, silentNames := current.chain.GetLatestRoster(), []string{}
+	for _, member := range f.listPeerMembers(roster, network.RoleGateway) {
+		if answers[member.Identity] == nil {
+			silentNames = append(silentNames, member.Name)
+		}
+	}
+	var scheduled network.Epoch
+	if len(current.recent) > 0 {
+		scheduled = current.recent[len(current.recent)-1].Assignment.Epoch
+	}
+	for _, committee := range []*network.Roster{f.GetNewestCommittee(), roster} {
+		epochs := convert.Map(committee.Keypers, func(member network.Member) uint64 { return answers[member.Identity].GetSavedEpoch() })
+		slices.Sort(epochs)
+		if epoch := network.Epoch(epochs[committee.Threshold-1]); len(silentNames) > 0 && epoch > scheduled && !isInLog(epoch) {
+			return fmt.Errorf("keypers hold shares of epoch %d, which the registry has lost; no answer from %s, which may hold "+
+				"its assignment; see docs/design/registry.md#conflicting-copies", epoch, strings.Join(silentNames, ", "))
+		}
+	}
+	return nil
+}
+
 // ConfirmSchedule returns once this registry node holds what the registry has published before the node's start,
 // or when ctx ends. It needs a threshold of the keypers, or enough registry nodes that are confirmed themselves.
 // So a registry that keeps running extends the schedule in an outage of the keypers, and one that has restarted waits.
-func (f *Follower) ConfirmSchedule(ctx context.Context) {
+// isInLog reports whether the registry's log accounts for the DKG of an epoch.
+func (f *Follower) ConfirmSchedule(ctx context.Context, isInLog func(network.Epoch) bool) {
 	for answers, startedAt := (survey{}), time.Now(); ; {
 		isAfterDelay := time.Since(startedAt) >= connectDelay
 		passContext, cancel := context.WithTimeout(ctx, SurveyTimeout)
 		f.extendSurvey(passContext, answers)
 		cancel()
-		// What was signed in an outage of the keypers may exist only at gateways. But no release may depend on one.
+		// Extensions from an outage of the keypers may exist only at silent gateways, but the planner signs them again.
 		silentNames, err := f.checkAnswers(answers)
+		if err == nil {
+			err = f.checkLostEpoch(answers, isInLog)
+		}
 		if f.isVouchedFor(answers) || err == nil && (len(silentNames) == 0 || isAfterDelay) {
 			f.heads.isConfirmed.Store(true)
 			return
