@@ -11,6 +11,8 @@ round, and a year has 8,760 hourly epochs. `/{hash}/public/{round}` has no such 
 | Grind `groupHash` until the chain hash encodes the epoch number | No index, but 65,536 hashes per epoch for 16 bits, and `groupHash` is no longer the epoch hash | Not built |
 | Read the stored entries without verifying, on demand, newest first (chosen) | 541, 582 and 557 ms for all of them, once (files in memory, busy machine); 837 kB | |
 
+A gateway with `serve_drand` now also [completes that index in the background](bugs/unknown-drand-chain.md).
+
 The index is only a hint from hash to round. The answer is built from that round's verified entry, so reading unverified
 entries cannot produce a wrong key.
 

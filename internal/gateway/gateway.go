@@ -131,9 +131,10 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
 	nodeRuntime.Public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{g}, node.HandlerOptions))
 	if config.ServeDrand {
-		drandapi.Register(nodeRuntime.Public, drandapi.Config{
+		buildIndex := drandapi.Register(nodeRuntime.Public, drandapi.Config{
 			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,
 		})
+		nodeRuntime.Go("drand chain index", buildIndex)
 	} else {
 		drandapi.RegisterRefusal(nodeRuntime.Public)
 	}

@@ -76,8 +76,9 @@ type server struct {
 	slots   *semaphore.Weighted
 }
 
-// Register adds the routes under /drand to mux.
-func Register(mux *http.ServeMux, config Config) {
+// Register adds the routes under /drand to mux. The caller runs buildIndex, so that
+// a request for an unknown or old chain does not have to search the schedule.
+func Register(mux *http.ServeMux, config Config) (buildIndex func(context.Context) error) {
 	genesis := config.Schedule.GetChain().Genesis
 	s := &server{Config: config, genesis: genesis, index: newChainIndex(genesis, config.Schedule), slots: semaphore.NewWeighted(maxOpenRequests)}
 	// ServeMux refuses /rounds/{round}/chain beside /{hash}/public/{round}, since one path matches both.
@@ -91,6 +92,7 @@ func Register(mux *http.ServeMux, config Config) {
 	chains.Handle("/drand/", s.newHandler(cacheNever, func(*http.Request) (any, error) {
 		return nil, fmt.Errorf("%w: each epoch is its own chain; GET /drand/rounds/{round}/chain returns the URL of a round's chain", errNotFound)
 	}))
+	return s.index.indexAll
 }
 
 // RegisterRefusal answers every route with the reason why the API is not served.

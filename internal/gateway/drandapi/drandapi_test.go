@@ -32,6 +32,7 @@ type testGateway struct {
 	due                                              network.Round
 	clockOffset                                      time.Duration
 	released                                         atomic.Uint64
+	buildIndex                                       func(context.Context) error
 	readCount                                        int
 }
 
@@ -39,7 +40,7 @@ func newTestGateway(t testing.TB, options networktest.Options, entryCount uint64
 	fixture := networktest.New(t, options)
 	g := &testGateway{chain: fixture.Chain, mux: http.NewServeMux(), entryCount: entryCount, registryEntryCount: entryCount, due: released}
 	g.released.Store(uint64(released))
-	Register(g.mux, Config{
+	g.buildIndex = Register(g.mux, Config{
 		Self: fixture.Gateways[0].Member.Identity, Schedule: g, Releases: g,
 		Now: func() time.Time { return fixture.Genesis.GetTriggerTime(g.due).Add(g.clockOffset) },
 	})

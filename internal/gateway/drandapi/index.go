@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -18,7 +20,8 @@ const (
 	// maxListedChains bounds the answer to /chains.
 	maxListedChains = 1024
 	// scanStep is the number of older entries that one step of a search reads.
-	scanStep = 16
+	scanStep        = 16
+	indexRetryDelay = time.Second
 )
 
 var errUnknownChain = errors.New("unknown chain")
@@ -26,8 +29,8 @@ var errUnknownChain = errors.New("unknown chain")
 // chainIndex maps a chain hash to its epoch's last scheduled round. It is only a
 // hint: every answer is built from the verified entry of that round.
 //
-// It reads nothing until it is asked, and then from the newest entry backwards,
-// only as far as the request needs. It never reads an indexed entry again.
+// It reads from the newest entry backwards: all of them in indexAll, and before
+// that has ended as far as a request needs. It never reads an indexed entry again.
 type chainIndex struct {
 	genesis  *network.Genesis
 	schedule Schedule
@@ -114,6 +117,16 @@ func (x *chainIndex) scanUntil(ctx context.Context, isDone func() bool) error {
 			return err
 		}
 	}
+}
+
+// indexAll returns once every entry is indexed, or when ctx ends. A new gateway has to fetch its entries first.
+func (x *chainIndex) indexAll(ctx context.Context) error {
+	for x.schedule.GetEntryCount() == 0 || x.scanUntil(ctx, func() bool { return false }) != nil {
+		if !wakeup.Sleep(ctx, indexRetryDelay) {
+			break
+		}
+	}
+	return nil
 }
 
 func (x *chainIndex) findLastRound(ctx context.Context, hash network.Hash) (lastRound network.Round, err error) {
