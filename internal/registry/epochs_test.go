@@ -152,6 +152,33 @@ func TestKeyperCannotPostTheLeadersCommands(t *testing.T) {
 	}
 }
 
+// To a node that is still in the dealing phase, an endorsement is in the wrong phase, like one that comes too late.
+func TestLaggingNodeDoesNotCallAPostRedundant(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	for _, n := range c.keypers {
+		n.isPassive = true
+	}
+	c.startAll()
+	keyper, lagging := c.keypers[0].runtime, c.registries[2]
+	c.WaitUntil("a DKG", func() bool { return lagging.runtime.GetStatus().GetDkg().GetPhase() == dkg.PhaseDealing.String() })
+	c.blockLinks(lagging, c.registries[:2]...)
+	epoch := network.Epoch(lagging.runtime.GetStatus().GetDkg().GetEpoch())
+	header := slices.Clone(dkg.NewSession(keyper.Chain.ID, epoch, &c.Genesis.Roster).NewLeaderEntry(dkg.KindAbort).Bytes())
+	header[1] = byte(dkg.KindEndorsement)
+	const authorSize = 2
+	body := make([]byte, authorSize+len(network.Hash{})+2*len(network.Signature{}))
+	encoded, err := proto.Marshal(&peerpb.RegistryCommand{Kind: &peerpb.RegistryCommand_BoardEntry{BoardEntry: append(header, body...)}})
+	require.NoError(t, err)
+	post := func(target *testNode) error {
+		_, err := keyper.Mesh.Call(t.Context(), target.Identity, transport.KindBoardPost, encoded)
+		return err
+	}
+	c.WaitUntil("a current node drops the post", func() bool { return post(c.registries[0]) == nil })
+	c.WaitUntil("the keyper is connected", func() bool { return keyper.Mesh.IsConnected(lagging.Identity) })
+	require.Error(t, post(lagging))
+}
+
 // The threshold equals the committee size, so no DKG completes without the keyper whose disk fails.
 func TestDiskFailureAtEveryWriteOfAKeyperEndsWithAUsableEpoch(t *testing.T) {
 	t.Parallel()

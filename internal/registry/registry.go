@@ -150,7 +150,15 @@ func (s *server) propose(ctx context.Context, command *peerpb.RegistryCommand) e
 // submit proposes a command from outside the registry, unless the local state
 // already refuses it. That keeps invalid and repeated requests out of the log.
 func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, verify func() error) error {
-	err := readState(s.machine, func(state *schedule.State) error { return state.Check(command) })
+	check := func(state *schedule.State) error { return state.Check(command) }
+	err := readState(s.machine, check)
+	// A command for a phase that this node has not reached looks redundant too, and its sender would not repeat it.
+	if errors.Is(err, schedule.ErrRedundant) {
+		if err := s.waitReadIndex(ctx); err != nil {
+			return err
+		}
+		err = readState(s.machine, check)
+	}
 	if err == nil && verify != nil {
 		err = verify()
 	}
