@@ -51,7 +51,11 @@ func (g rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
 ) ([][]byte, error) {
 	g.anchors.ScrubLastAnchors(g.survivor)
-	lost, err := g.history.FindLost(ctx, request.GetIgnoreUnreachable())
+	findLost := g.history.FindLost
+	if request.GetDiscardLostRounds() {
+		findLost = g.history.FindLostOrUnreadable
+	}
+	lost, err := findLost(ctx, request.GetIgnoreUnreachable())
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +130,7 @@ func (g rebuilder) fetchScheduledRange(ctx context.Context) (roundset.Range, err
 // become complete and no later round can be settled, although the group may have a leader.
 func (g rebuilder) DiscardLost(ctx context.Context, ignoreUnreachable bool) error {
 	wasDamaged := len(g.store.GetMissing().Archive) > 0
-	lost, err := g.history.FindLost(ctx, ignoreUnreachable)
+	lost, err := g.history.FindLostOrUnreadable(ctx, ignoreUnreachable)
 	if err != nil || wasDamaged && lost.IsEmpty() { // A salvage may have kept every round.
 		return err
 	}

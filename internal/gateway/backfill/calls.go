@@ -56,10 +56,12 @@ type chunkRequest struct {
 	MaxBytes uint32
 }
 
-// A marker follows a chunkRequest that is answered with the result of Store.ReadRaw or Store.ReadKeptSet. Earlier versions refuse such a request.
+// A marker follows a chunkRequest that is answered with the result of Store.ReadRaw, Store.ReadKeptSet or Store.ReadRawStrictly.
+// Earlier versions refuse such a request.
 const (
 	rawMarker = iota + 1
 	keptSetMarker
+	strictMarker
 )
 
 func (s *Service) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
@@ -81,7 +83,7 @@ func (s *Service) serveInventory([]byte) ([]byte, error) {
 func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	var request chunkRequest
 	var marker byte
-	if size := binary.Size(request); len(data) == size+1 && (data[size] == rawMarker || data[size] == keptSetMarker) {
+	if size := binary.Size(request); len(data) == size+1 && rawMarker <= data[size] && data[size] <= strictMarker {
 		data, marker = data[:size], data[size]
 	}
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
@@ -89,7 +91,9 @@ func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	}
 	switch marker {
 	case rawMarker:
-		return s.serveRaw(request)
+		return s.serveRaw(request, s.store.ReadRaw)
+	case strictMarker:
+		return s.serveRaw(request, s.store.ReadRawStrictly)
 	case keptSetMarker:
 		return s.store.ReadKeptSet(context.Background(), request.ID.Round)
 	}

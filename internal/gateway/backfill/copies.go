@@ -9,19 +9,27 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func (s *Service) serveRaw(request chunkRequest) ([]byte, error) {
+func (s *Service) serveRaw(request chunkRequest, read bidstore.RawReader) ([]byte, error) {
 	if request.MaxBytes == 0 || request.MaxBytes > bidstore.MaxChunkSize {
 		return nil, fmt.Errorf("raw request has MaxBytes %d, expected 1 to %d", request.MaxBytes, bidstore.MaxChunkSize)
 	}
 	if last := request.Offset + uint64(request.MaxBytes) - 1; !s.store.IsApplied(request.ID, last) && s.group.HasUnappliedEntries() {
 		return nil, fmt.Errorf("%s: offset %d may be in log entries that are not applied yet", request.ID, last)
 	}
-	return s.store.ReadRaw(context.Background(), request.ID, request.Offset, int(request.MaxBytes))
+	return read(context.Background(), request.ID, request.Offset, int(request.MaxBytes))
 }
 
 func (s *Service) newRawReader(peer network.Identity) bidstore.RawReader {
+	return s.newMarkedReader(peer, rawMarker)
+}
+
+func (s *Service) newStrictReader(peer network.Identity) bidstore.RawReader {
+	return s.newMarkedReader(peer, strictMarker)
+}
+
+func (s *Service) newMarkedReader(peer network.Identity, marker byte) bidstore.RawReader {
 	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
-		data, err := s.callSource(ctx, peer, chunkRequest{id, offset, uint32(maxBytes)}, rawMarker)
+		data, err := s.callSource(ctx, peer, chunkRequest{id, offset, uint32(maxBytes)}, marker)
 		if err != nil {
 			return nil, fmt.Errorf("read %s at the gateway %s: %w", id, peer, err)
 		}
@@ -32,7 +40,7 @@ func (s *Service) newRawReader(peer network.Identity) bidstore.RawReader {
 // listCopies returns the peers for a salvage of id. Unless ignoreUnreachable is set, it fails if one cannot take part.
 func (s *Service) listCopies(ctx context.Context, id bidstore.SegmentID, ignoreUnreachable bool) (copies []bidstore.Copy, err error) {
 	fetchCopy := func(ctx context.Context, peer network.Identity) (source bidstore.Copy, err error) {
-		source.Read = s.newRawReader(peer)
+		source.Read, source.ReadStrictly = s.newRawReader(peer), s.newStrictReader(peer)
 		if _, err := source.Read(ctx, id, 0, 1); err != nil {
 			return source, err
 		}

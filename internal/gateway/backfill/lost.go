@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -31,7 +32,7 @@ func (s *Service) GetLostRounds() roundset.Set {
 // indexLostRounds lets this gateway admit bids beside the rounds of GetLostRounds.
 func (s *Service) indexLostRounds(ctx context.Context) {
 	if lost := s.GetLostRounds(); len(lost) > 0 {
-		if err := s.store.IndexLostRounds(ctx, lost, convert.Map(s.listPeers(), s.newRawReader)); err != nil {
+		if err := s.store.IndexLostRounds(ctx, lost, convert.Map(s.listPeers(), s.newStrictReader)); err != nil {
 			s.config.Log.Debug("lost rounds not indexed", "error", err)
 		}
 	}
@@ -41,7 +42,20 @@ func (s *Service) indexLostRounds(ctx context.Context) {
 // It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
 // A damaged archive segment is salvaged, so that only the rounds whose settlement may be lost count.
 // Unless ignoreUnreachable is set, it fails if a member does not answer for such a segment.
-func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bidstore.Rounds, err error) {
+// It also fails if a read error may hide an archive record that the salvage would give up.
+func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (bidstore.Rounds, error) {
+	return s.findLost(ctx, salvageOptions{isForced: true, ignoreUnreachable: ignoreUnreachable})
+}
+
+// FindLostOrUnreadable is FindLost for an operator who accepts the loss of data whose reads fail.
+func (s *Service) FindLostOrUnreadable(ctx context.Context, ignoreUnreachable bool) (bidstore.Rounds, error) {
+	return s.findLost(ctx, salvageOptions{isForced: true, ignoreUnreachable: ignoreUnreachable, ignoreReadErrors: true})
+}
+
+// salvageOptions is zero for a salvage without an operator.
+type salvageOptions struct{ isForced, ignoreUnreachable, ignoreReadErrors bool }
+
+func (s *Service) findLost(ctx context.Context, options salvageOptions) (lost bidstore.Rounds, err error) {
 	// After a rebuild, no member could repair damage that is found in these rounds.
 	if err := s.store.ScrubUnsettledRounds(ctx); err != nil {
 		return lost, err
@@ -59,7 +73,7 @@ func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bi
 		return lost, err
 	}
 	unclaimed := s.findScarce(ctx, view, missing, s.group.ListReplicas()[1:], 1)
-	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, ignoreUnreachable)
+	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, options)
 	if err != nil {
 		return lost, err
 	}
@@ -69,13 +83,13 @@ func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (lost bi
 	// A member that joins the next generation sets its unsettled rounds aside, so this gateway needs its own copy.
 	unclaimed.Bids = unclaimed.Bids.Union(missing.Bids.Subtract(roundset.New(1, view.SettledThrough)))
 	withoutExtent := lost.Archive.Intersect(roundset.New(1, view.SettledThrough))
-	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)}, ignoreUnreachable)
+	lost.Bids, err = s.findIrreparable(ctx, bidstore.Rounds{Bids: unclaimed.Bids.Subtract(withoutExtent)}, options)
 	return lost, err
 }
 
 // findIrreparable returns the rounds of those segments for which no member supplies some record.
 func (s *Service) findIrreparable(
-	ctx context.Context, segments bidstore.Rounds, ignoreUnreachable bool,
+	ctx context.Context, segments bidstore.Rounds, options salvageOptions,
 ) (roundset.Set, error) {
 	var mutex sync.Mutex
 	var rounds roundset.Set
@@ -85,11 +99,11 @@ func (s *Service) findIrreparable(
 		workers.Go(func() error {
 			err := s.repairSegment(ctx, id, s.newFetch(id))
 			noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
-			if !hasNoCopy || len(noCopy.unreachable) > 0 && !ignoreUnreachable {
+			if !hasNoCopy || len(noCopy.unreachable) > 0 && !options.ignoreUnreachable {
 				return err
 			}
 			defer s.keepBidSets(ctx, id)
-			if err := s.salvageSegment(ctx, id, true, ignoreUnreachable); !errors.Is(err, bidstore.ErrNotSalvaged) {
+			if err := s.salvageSegment(ctx, id, options); !errors.Is(err, bidstore.ErrNotSalvaged) {
 				return err
 			}
 			mutex.Lock()
@@ -107,22 +121,26 @@ func (s *Service) repairOrSalvage(ctx context.Context, id bidstore.SegmentID, fe
 	defer s.keepBidSets(ctx, id)
 	err := s.repairSegment(ctx, id, fetch)
 	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
-	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, false, false) == nil {
+	if hasNoCopy && len(noCopy.unreachable) == 0 && s.salvageSegment(ctx, id, salvageOptions{}) == nil {
 		return nil
 	}
 	return err
 }
 
-func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, isForced, ignoreUnreachable bool) error {
+func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, options salvageOptions) error {
 	if id.Kind != bidstore.KindArchive {
 		return bidstore.ErrNotSalvaged
 	}
-	peers, err := s.listCopies(ctx, id, ignoreUnreachable)
+	peers, err := s.listCopies(ctx, id, options.ignoreUnreachable)
 	if err != nil {
 		return err
 	}
 	s.salvageMutex.Lock()
-	err = s.store.Salvage(ctx, id, peers, isForced)
+	if options.ignoreReadErrors {
+		err = s.store.SalvageUnreadable(ctx, id, peers)
+	} else if err = s.store.Salvage(ctx, id, peers, options.isForced); err != nil && !errors.Is(err, bidstore.ErrNotSalvaged) {
+		err = fmt.Errorf("salvage %s: %w; if a disk's read errors are permanent, pass --discard-lost-rounds", id, err)
+	}
 	s.salvageMutex.Unlock()
 	// Another salvage may have been first.
 	if repairErr := s.repairSegment(ctx, id, s.newFetch(id)); err == nil || repairErr == nil {
@@ -134,7 +152,7 @@ func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, isF
 // repeatSalvages restores the records and rounds that a gateway has which was away during a salvage.
 func (s *Service) repeatSalvages(ctx context.Context) {
 	for id := range (bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}).All() {
-		if err := s.salvageSegment(ctx, id, false, false); err != nil {
+		if err := s.salvageSegment(ctx, id, salvageOptions{}); err != nil {
 			s.config.Log.Debug("salvage not repeated", "segment", id.String(), "error", err)
 		}
 		s.keepBidSets(ctx, id)

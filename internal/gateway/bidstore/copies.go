@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 )
@@ -24,11 +25,17 @@ type RawReader = func(ctx context.Context, id SegmentID, offset uint64, maxBytes
 type Copy struct {
 	Inventory Inventory
 	Read      RawReader
+	// ReadStrictly returns the result of ReadRawStrictly.
+	ReadStrictly RawReader
 }
 
 // ReadRaw returns the unverified bytes of a segment from offset on, with zeros for holes and
 // unreadable blocks. It returns fewer than maxBytes only if the segment ends.
 func (s *Store) ReadRaw(_ context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+	return s.readRaw(id, offset, maxBytes, false)
+}
+
+func (s *Store) readRaw(id SegmentID, offset uint64, maxBytes int, isStrict bool) ([]byte, error) {
 	if maxBytes <= 0 || maxBytes > 2*MaxChunkSize || offset > math.MaxInt64-2*MaxChunkSize {
 		return nil, fmt.Errorf("read %s: offset %d or maxBytes %d is out of range", id, offset, maxBytes)
 	}
@@ -49,7 +56,9 @@ func (s *Store) ReadRaw(_ context.Context, id SegmentID, offset uint64, maxBytes
 	for start := 0; start < len(data); {
 		position := offset + uint64(start)
 		block := data[start:min(len(data), start+measureBlockRest(position))]
-		if _, err := reader.readAt(block, position); err != nil && !datadir.IsLost(err) {
+		if _, err := reader.readAt(block, position); isStrict && errors.Is(err, syscall.EIO) {
+			return nil, fmt.Errorf("%w: %s", ErrUnreadable, err.Error())
+		} else if err != nil && !datadir.IsLost(err) {
 			return nil, err
 		}
 		start += len(block)
@@ -147,8 +156,12 @@ func readBestRecords(ctx context.Context, copies []Copy, id SegmentID, offset ui
 	return combineBlocks(id, offset, damaged), len(damaged) == 0, nil
 }
 
-// hasConflict reports whether writing data at offset would change an intact record of this disk.
+// hasConflict reports whether writing data at offset would, or might, change an intact record of this disk.
 func (s *Store) hasConflict(ctx context.Context, id SegmentID, offset uint64, data []byte) (bool, error) {
+	// After a rebuild, a peer may have the records of another generation.
+	if s.GetInventory().ForkID != 0 && s.isUnreadable(id, offset, len(data)) {
+		return true, nil
+	}
 	// The records that overlap the range can start before it and end after it.
 	start := int(min(offset, maxRecordSize))
 	first, end := offset-uint64(start), start+len(data)

@@ -25,8 +25,9 @@ func (s *Store) getPartlyIndexedRounds() roundset.Set {
 }
 
 // IndexLostRounds indexes what this disk and peers have of lost. Each other gateway must be among peers, and have no whole copy.
+// peers return the result of ReadRawStrictly.
 func (s *Store) IndexLostRounds(ctx context.Context, lost roundset.Set, peers []RawReader) error {
-	generation, copies := s.getSegmentView(SegmentID{}).generation, []Copy{{Read: s.ReadRaw}}
+	generation, copies := s.getSegmentView(SegmentID{}).generation, []Copy{{Read: s.ReadRawStrictly}}
 	for _, read := range peers {
 		copies = append(copies, Copy{Read: read})
 	}

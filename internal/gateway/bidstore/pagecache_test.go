@@ -96,3 +96,26 @@ func TestWriteErasesOnlyTheUnreadableOneOfItsEdgeBlocks(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, data, 9*testRecordSize)
 }
+
+// The kernel cannot append to a block without reading it. No peer has the earlier bids of that block.
+func TestAppendDuringAReadErrorErasesNoBid(t *testing.T) {
+	s, disk := openStoreWithPageCache(t)
+	require.NoError(t, appendBids(s, 0, 10))
+	require.NoError(t, s.Sync())
+	disk.BreakBlock(int64(10 * testRecordSize))
+	require.NoError(t, appendBids(s, 10, 20))
+	require.NoError(t, s.Close())
+	require.NoError(t, s.directory.Close())
+
+	disk.HealBlocks()
+	restarted := openStore(t, disk)
+	require.NoError(t, restarted.Load(s.view))
+	require.NoError(t, restarted.RemoveExpired(t.Context()))
+	require.NoError(t, restarted.Repair(t.Context(), testID, fetchNothing))
+	requireBidCount(t, restarted, 20)
+	require.NoError(t, restarted.Sync())
+	require.NoError(t, restarted.RemoveExpired(t.Context()))
+	names, err := restarted.directory.ListFiles("history/unreadable")
+	require.NoError(t, err)
+	require.Empty(t, names)
+}

@@ -36,9 +36,15 @@ func (s *Store) newReader(id SegmentID) *segmentReader {
 
 func (r *segmentReader) close() {
 	readBuffers.Put(r.buffer)
+	r.closeFile()
+}
+
+// closeFile makes the next read open the file again.
+func (r *segmentReader) closeFile() {
 	if r.file != nil {
 		_ = r.file.Close() // The file was only read.
 	}
+	r.file = nil
 }
 
 // readAt fills data from offset on, and returns less of it if the file ends.

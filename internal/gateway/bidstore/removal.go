@@ -67,6 +67,9 @@ func (s *Store) RemoveExpired(ctx context.Context) error {
 	if through > 0 && time.Since(s.listedAt) >= listingInterval {
 		s.removeQuarantinedRounds(through)
 	}
+	if err := s.removeObsoleteOriginals(); err != nil {
+		return err
+	}
 	rounds, err := s.listRemovalCandidates(after, through)
 	for i := 0; i < len(rounds) && err == nil; i++ {
 		if err = ctx.Err(); err == nil {

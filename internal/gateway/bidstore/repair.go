@@ -135,6 +135,7 @@ func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fet
 func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) error {
 	reader := s.newReader(id)
 	defer reader.close()
+	fetch = s.addOriginals(id, fetch)
 	var verified Extent
 	var fetchedEnd uint64
 	var foundRanges []byteRange
@@ -160,6 +161,7 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 			return err
 		}
 		fetchedEnd = verified.Size + uint64(len(data))
+		reader.closeFile() // The write may have replaced the file.
 	}
 }
 
@@ -258,6 +260,11 @@ func (s *Store) writeWithoutConflict(ctx context.Context, id SegmentID, offset u
 
 // writeRepaired writes records that replace damaged or absent ones.
 func (s *Store) writeRepaired(id SegmentID, offset uint64, data []byte) error {
+	if hasSubstitute(id, offset, data) && s.isUnreadable(id, offset, len(data)) {
+		if err := s.keepOriginal(id); err != nil {
+			return s.recordFailure(id, err)
+		}
+	}
 	err := s.writeRange(id, offset, data)
 	if id.Kind == KindArchive {
 		s.tables.remove(id) // Substitutes have other boundaries than the records that they replace.

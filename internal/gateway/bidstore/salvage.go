@@ -67,11 +67,22 @@ type gap struct {
 // records and the bids that they describe are readable again after Repair. A lost settlement is measured again from
 // its round's files. A repeated salvage restores what peers have gained since, and otherwise fails with ErrNotSalvaged.
 // Unless isForced is set, a gateway that may have records of an earlier generation leaves the salvage to the others.
+// It fails with ErrUnreadable if a read error at any gateway may hide one of those records.
 func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForced bool) error {
+	return s.salvageSegment(ctx, id, peers, isForced, false)
+}
+
+// SalvageUnreadable is a forced Salvage that also gives up the records whose reads fail.
+func (s *Store) SalvageUnreadable(ctx context.Context, id SegmentID, peers []Copy) error {
+	return s.salvageSegment(ctx, id, peers, true, true)
+}
+
+func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, isForced, ignoreReadErrors bool) error {
 	view := s.getSegmentView(id)
 	s.mutex.Lock()
-	copies := []Copy{{s.held, s.ReadRaw}}
+	copies := []Copy{{s.held, s.ReadRaw, s.ReadRawStrictly}}
 	s.mutex.Unlock()
+	copies = append(copies, s.listOriginalCopies(id, copies[0].Inventory)...)
 	if !isForced && !copies[0].isOfGeneration(view.View, id) {
 		return fmt.Errorf("%w: this gateway has not verified %s since the last recovery", ErrNotSalvaged, id)
 	}
@@ -85,9 +96,16 @@ func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForce
 		return err
 	}
 	earlierHash, extents := hashIntactRecords(id, data), map[network.Round]Extent{}
-	gaps, _ := findGaps(id, data, view.SettledThrough)
-	for _, lost := range gaps {
-		if err := mergeGap(ctx, id, data, lost, copies, extents); err != nil {
+	if err := mergeGaps(ctx, id, data, copies, extents); err != nil {
+		return err
+	}
+	if !ignoreReadErrors {
+		// A read error matters only in the gaps that no other copy has filled.
+		strictCopies := slices.Clone(copies)
+		for i := range strictCopies {
+			strictCopies[i].Read = copies[i].ReadStrictly
+		}
+		if err := mergeGaps(ctx, id, data, strictCopies, extents); err != nil {
 			return err
 		}
 	}
@@ -178,6 +196,16 @@ func findGaps(id SegmentID, data []byte, settledThrough network.Round) (gaps []g
 	}
 	addGap(len(data))
 	return gaps, intactCount
+}
+
+func mergeGaps(ctx context.Context, id SegmentID, data []byte, copies []Copy, extents map[network.Round]Extent) error {
+	gaps, _ := findGaps(id, data, 0)
+	for _, lost := range gaps {
+		if err := mergeGap(ctx, id, data, lost, copies, extents); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mergeGap writes to data every original record that copies have within a gap, whole or

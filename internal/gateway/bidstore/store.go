@@ -26,6 +26,7 @@
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
 //	history/expired-*       the last round that a full disk has deleted; created again
+//	history/unreadable/     files that were replaced because of a read error; see unreadable.go
 //	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
 package bidstore
 
@@ -72,6 +73,8 @@ type Store struct {
 	partlyIndexed         partlyIndexedRounds
 	// flushedThrough is the settled round of the ID index's last checkpoint.
 	flushedThrough network.Round
+	// originals holds the names in unreadableDirectory.
+	originals map[SegmentID][]string
 	// tails holds the segments that have changed since the last Sync.
 	tails map[SegmentID]*tail
 	// bufferedBytes is the size of all tails.
@@ -91,6 +94,8 @@ type Store struct {
 	// hasExpiryMarker is true once RemoveExpired has found or written the marker.
 	hasExpiryMarker bool
 
+	// fileMutex keeps writes out while keepOriginal replaces a file.
+	fileMutex       sync.RWMutex
 	syncMutex       sync.Mutex
 	storedInventory []byte
 	flushMutex      sync.Mutex
@@ -131,6 +136,9 @@ func (s *Store) openFiles() (err error) {
 	s.knownExpiredThrough = stored.expiredThrough
 	if err == nil {
 		s.storedInventory = stored.encode()
+	}
+	if err := s.loadOriginals(); err != nil {
+		return err
 	}
 	var checkpoint []byte
 	s.ids, checkpoint, err = idindex.Open(directory)
@@ -242,9 +250,7 @@ func (s *Store) markDamaged(id SegmentID, cause error) error {
 	mayHaveExpired := id.Round <= s.knownExpiredThrough || s.directory.IsFull() && errors.Is(cause, datadir.ErrNotFound)
 	isKnown := s.held.Missing.Contains(id) || id.Kind == KindBids && mayHaveExpired
 	if err == nil {
-		for _, missing := range []*roundset.Set{s.held.Missing.getSet(id.Kind), s.synced.Missing.getSet(id.Kind)} {
-			*missing = missing.Union(roundset.Set{id.GetRounds()})
-		}
+		s.addMissing(id)
 	}
 	s.mutex.Unlock()
 	if err == nil && !isKnown {

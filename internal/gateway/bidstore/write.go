@@ -11,7 +11,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -164,15 +163,12 @@ func (s *Store) writeRange(id SegmentID, offset uint64, data []byte) error {
 	if id.Kind == KindBids && id.Round <= s.GetExpiredThrough() && s.directory.IsFull() {
 		return nil
 	}
-	file, err := s.directory.FS.OpenReadWrite(s.directory.Join(id.String()), datadir.CategoryBulk)
-	if err != nil {
-		return s.recordFailure(id, err)
+	isWritebackDue, err := s.writeFile(id, offset, data, true)
+	if errors.Is(err, ErrUnreadable) {
+		if err = s.keepOriginal(id); err == nil {
+			isWritebackDue, err = s.writeFile(id, offset, data, false)
+		}
 	}
-	hasErased, err := datadir.WriteOverDamage(file, data, int64(offset))
-	if err != nil {
-		return s.recordFailure(id, errors.Join(err, file.Close()))
-	}
-	isWritebackDue, err := s.unsynced.addFile(id, file, len(data))
 	if s.hasNewWrites.Store(true); isWritebackDue {
 		wakeup.Signal(s.writebackDue)
 	}
@@ -181,13 +177,7 @@ func (s *Store) writeRange(id SegmentID, offset uint64, data []byte) error {
 		// If the round has expired meanwhile, its file has to be removed again.
 		s.removedThrough = min(s.removedThrough, id.Round-1)
 	}
-	if hasErased {
-		s.generation++ // A repair may have read that block from the page cache.
-	}
 	s.mutex.Unlock()
-	if hasErased {
-		_ = s.markDamaged(id, fmt.Errorf("write %s: offset %d: a block is unreadable", id, offset)) // It may have expired.
-	}
 	return s.recordFailure(id, err)
 }
 

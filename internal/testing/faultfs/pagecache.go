@@ -1,6 +1,7 @@
 package faultfs
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +52,13 @@ func (p *PageCacheFS) BreakBlock(offset int64) {
 	p.blocks[offset/cacheBlockSize] = blockUnreadable
 }
 
+// HealBlocks ends the read errors. A block that a write has covered meanwhile keeps its new contents.
+func (p *PageCacheFS) HealBlocks() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.blocks, func(_ int64, state blockState) bool { return state == blockUnreadable })
+}
+
 // FailWriteback marks the dirty blocks clean without writing them. The kernel keeps the
 // error in the inode, which it may evict unless the file is open.
 func (p *PageCacheFS) FailWriteback() {
@@ -81,13 +89,24 @@ func (p *PageCacheFS) IsDurable() bool {
 }
 
 func (p *PageCacheFS) wrapFile(name string, file vfs.File, options []vfs.OpenOption, err error) (vfs.File, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	if err != nil || !strings.HasSuffix(name, p.suffix) {
 		return file, err
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	p.openCount++
 	return cachedFile{file, p, slices.Contains(options, datadir.DirectIO)}, nil
+}
+
+// Rename implements vfs.FS. The blocks stay with their file.
+func (p *PageCacheFS) Rename(oldName, newName string) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	err := p.FS.Rename(oldName, newName)
+	if err == nil && strings.HasSuffix(oldName, p.suffix) {
+		p.suffix = newName
+	}
+	return err
 }
 
 // Open implements vfs.FS.
