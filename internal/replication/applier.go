@@ -44,7 +44,10 @@ func (a *applier) run() error {
 			entries := job.message.GetEntries()
 			last := entries[len(entries)-1]
 			witnessed.raiseApplied(getGeneration(a.applied.GetMembership()), raftlog.Position{Term: last.GetTerm(), Index: last.GetIndex()})
-			results, err = a.applyAndPin(entries)
+			previousTerm := a.applied.GetTerm()
+			if results, err = a.applyAndPin(entries); err == nil {
+				a.group.termStarts.recordApplied(getGeneration(a.applied.GetMembership()), previousTerm, entries)
+			}
 		}
 		if err != nil {
 			return err

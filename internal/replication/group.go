@@ -140,6 +140,7 @@ type Group struct {
 	// mayFound is nil or the guard of SetFoundingGuard.
 	mayFound          func(raftID uint64) bool
 	witnessed         sharedWitnessState
+	termStarts        termStarts
 	oldVersionWarning rate.Sometimes
 
 	mutex   sync.Mutex

@@ -14,7 +14,7 @@ import (
 
 // An operator can rebuild a group that has lost a majority from its newest surviving replica.
 //
-// That replica commits its whole log (but see Config.RebuildsFromCommit), because it cannot know which entries were acknowledged, and
+// That replica commits its whole log (but see TermStart and Config.RebuildsFromCommit), because it cannot know which entries were acknowledged, and
 // appends changes that leave it as the only voter of a new generation. The others see its status,
 // set their own files aside and join as empty nodes do. Invariants:
 //
@@ -97,13 +97,12 @@ func (r *replica) refuseWhileRebuilding(batch []*request) []*request {
 }
 
 // readRebuildBase returns the end of the part of the log that a rebuild keeps, and the membership that results from applying it.
-func (s *storeFiles) readRebuildBase(isFromCommit bool) (lastIndex uint64, membership *peerpb.ReplicationMembership, err error) {
+// Entries after maxIndex are kept only if they are known to be committed.
+func (s *storeFiles) readRebuildBase(maxIndex uint64) (lastIndex uint64, membership *peerpb.ReplicationMembership, err error) {
 	applied, err := readAppliedState(s.state.db)
 	membership = applied.GetMembership()
 	_, last := s.log.GetBounds()
-	if isFromCommit {
-		last.Index = min(last.Index, max(applied.GetIndex(), s.log.GetMetadata().Commit))
-	}
+	last.Index = min(last.Index, max(applied.GetIndex(), s.log.GetMetadata().Commit, maxIndex))
 	for index := applied.GetIndex() + 1; index <= last.Index && err == nil; {
 		var entries []*raftpb.Entry
 		entries, err = s.log.Entries(index, last.Index+1, maxApplyBytes)
@@ -118,7 +117,15 @@ func (s *storeFiles) readRebuildBase(isFromCommit bool) (lastIndex uint64, membe
 }
 
 func (g *Group) storeRebuild(generation Generation, commands [][]byte) error {
-	lastIndex, previous, err := g.store.readRebuildBase(g.config.RebuildsFromCommit)
+	_, last := g.store.log.GetBounds()
+	lastIndex, previous, err := g.store.readRebuildBase(last.Index)
+	maxIndex := g.termStarts.findLastUnreplacedIndex(getGeneration(previous), last)
+	if g.config.RebuildsFromCommit {
+		maxIndex = 0
+	}
+	if maxIndex < last.Index {
+		lastIndex, previous, err = g.store.readRebuildBase(maxIndex)
+	}
 	if err != nil {
 		return fmt.Errorf("rebuild the group: %w", err)
 	}

@@ -13,10 +13,40 @@ The first version asked only the newest committee. A model that tested it stoppe
 **Cost.** After a restart of the whole registry, gateways wait for 43 keypers. A network that has lost its keypers could then never be read again, so
 `registry.start_without_keypers` ends the wait. Each keyper writes one small file at most once a second.
 
-**What remains.** The copy is up to 2 s old and its write follows within a second, so younger backups of both groups pass. Closing that would put 43
-keypers' disks before every receipt. If the keypers' disks are restored too, every disk is in a state in which the bid never arrived. The same model showed that this also holds if 43
-keypers have been down since the backups. The only cure would be to refuse all bids during such an outage.
+## Backups of the last seconds
 
-**Tests.** `recoverytest.TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate`, `witness.TestKeypersCopiesNeedNotBeEqualAndLiarsRaiseNothing`, and for the
+The registry's copy is up to 2 s old, so younger backups of both groups passed. Now each confirmation also goes from the gateway to the keypers, and waits until a threshold has
+it in memory. Any threshold that a starting registry node reads shares 22 keypers with that one. The call runs beside the one to the registry, so it adds no round trip.
+A keyper that is down or has been silent for 2 s is not awaited.
+
+**Cost,** with 16 keypers, five gateways and 1,000 bids/s on four busy cores, in three alternating runs each:
+
+| | Before | After |
+|---|---|---|
+| Receipt, p50 | 32, 32, 37 ms | 39, 52, 52 ms |
+| Receipt, p99 | 145, 132, 149 ms | 147, 219, 201 ms |
+| CPU of one keyper per second | 19 to 21 ms | 39 to 41 ms |
+
+It was not measured with 64 keypers. When more than 21 of them stop answering without closing their connections, receipts pause once for 2 s.
+
+## What remains: no keyper remembers
+
+That is, most keypers have been down since the backups, were restored too, or crashed within the second before their write.
+
+**No fix keeps the other promises.** Let the keypers be down from time T. In run A both groups lose power at T. In run B they acknowledge a bid, and are then restored to T.
+Every disk is the same in both, so the network does the same in both. A mark in B is one in A, where it would be on every scheduled round, and would end all
+credentials, after a plain power loss. Promise 4 says that a bid survives a power loss, without a mark. So B must not happen: no receipt without the keypers.
+
+**That was tried.** A confirmation failed without a threshold of keypers. In a run of 25 s with an outage of 18 s, 34% of the bids were acknowledged instead of all, and the
+others were too late. The rounds of an outage would be released afterwards, as promise 3 says, but without the bids that traders sent during it. That turns a
+fault of the keypers alone into lost auctions, to guard against a restore of both groups during it. It was not kept. It would not help either if the keypers' disks are restored too.
+
+Waiting for the keypers' disks would close the last second. It was not built: it means a sync at 43 keypers for each confirmation, up to 100 a second per gateway, on the
+disks that a key change needs.
+
+## Tests
+
+`recoverytest.TestRestoreOfBothGroupsIsDetectedByKeypersThatAnswerLate`, `TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected`,
+`witness.TestKeypersCopiesNeedNotBeEqualAndLiarsRaiseNothing`, and for the
 cost `recoverytest.TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry` and `TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost`.
 What remains is the expected failure `TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers`.

@@ -3,6 +3,7 @@ package registrysync
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -56,6 +57,7 @@ type voterTracker struct {
 	follower *Follower
 	// listOwnVoters is nil unless the node is a gateway with a replica.
 	listOwnVoters func() (voters []network.Identity, isComplete bool)
+	hasLeader     func() bool
 	// changed is signalled when a mayVote has changed.
 	changed chan struct{}
 
@@ -93,8 +95,8 @@ func newVoterTracker(f *Follower) (*voterTracker, error) {
 }
 
 // ReportVoters makes a gateway tell its peers the voters of its group. It may be called only during setup.
-func (f *Follower) ReportVoters(listVoters func() (voters []network.Identity, isComplete bool)) {
-	f.voters.listOwnVoters = listVoters
+func (f *Follower) ReportVoters(listVoters func() (voters []network.Identity, isComplete bool), hasLeader func() bool) {
+	f.voters.listOwnVoters, f.voters.hasLeader = listVoters, hasLeader
 	f.config.Public.Handle(peerpbconnect.NewVoterServiceHandler(f.voters, node.HandlerOptions))
 }
 
@@ -140,6 +142,22 @@ func (t *voterTracker) mayVote(identity network.Identity) bool {
 	return t.removed[identity].mayVote
 }
 
+// CheckGateway fails for a removed gateway whose group works without it. Its key may be stolen.
+// While the group has no leader it passes, because it may hold the data for a recovery.
+func (f *Follower) CheckGateway(identity network.Identity) error {
+	t := f.voters
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.followChain()
+	gateway := t.removed[identity]
+	for _, reporter := range gateway.market.Gateways {
+		if t.reports[reporter.Identity].GetHasLeader() && !gateway.mayVote {
+			return fmt.Errorf("gateway %s is removed, and its group has a leader", gateway.member.Name)
+		}
+	}
+	return nil
+}
+
 // listVoterRosters returns a partial roster for each possible voter that no roster from oldestVersion on lists.
 func (t *voterTracker) listVoterRosters(oldestVersion uint64) (rosters []*network.Roster) {
 	t.mutex.Lock()
@@ -162,8 +180,9 @@ func (t *voterTracker) listVoterRosters(oldestVersion uint64) (rosters []*networ
 
 func (t *voterTracker) buildReport() *peerpb.VoterReport {
 	chain := t.follower.GetChain()
+	hasLeader := t.hasLeader()
 	voters, isComplete := t.listOwnVoters()
-	report := &peerpb.VoterReport{RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete}
+	report := &peerpb.VoterReport{RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete, HasLeader: hasLeader}
 	for _, voter := range voters {
 		_, isListed := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, voter)
 		if !isListed && !containsIdentity(report.RemovedVoters, voter) {

@@ -48,7 +48,10 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 		return 1
 	})
 	if runtime.Role == network.RoleGateway {
-		source.ReportVoters(group.ListPossibleVoters)
+		source.ReportVoters(group.ListPossibleVoters, func() bool {
+			status := group.GetStatus()
+			return status.CaughtUp && status.Leader != network.Identity{}
+		})
 	}
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
 	setMembers := func() {

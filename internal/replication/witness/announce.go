@@ -29,9 +29,7 @@ func (c *Client) ReadPosition(read func()) Position {
 		closedRound, after := c.log.GetClosedRound(), c.group.GetApplied()
 		// An entry of a later term does not stand for earlier ones that a rollback may have removed in between.
 		if before.Generation == after.Generation && before.Committed.Term == after.Committed.Term {
-			own := newRecord(after)
-			own.ClosedRound = uint64(closedRound)
-			return Position{own}
+			return Position{c.newOwnRecord(after, uint64(closedRound))}
 		}
 	}
 }
@@ -74,6 +72,9 @@ func (s *Server) MergePrefix(gateway network.Identity, payload []byte) ([]byte, 
 	position, message, err := parsePrefix(payload)
 	if err != nil || market == (network.Hash{}) {
 		return nil, errors.Join(fmt.Errorf("%s sent no position of a market's log", gateway), err)
+	}
+	if err := s.follower.CheckGateway(gateway); err != nil {
+		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -53,6 +53,9 @@ func handleCall[R any, P interface {
 		if market == (network.Hash{}) {
 			return nil, fmt.Errorf("%s is not a gateway of any market", gateway)
 		}
+		if err := s.follower.CheckGateway(gateway); err != nil {
+			return nil, err
+		}
 		// Unknown fields would be stored, and escape the bounds on what is known.
 		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, request); err != nil {
 			return nil, err

@@ -80,6 +80,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 		return grant, err
 	}
 	grant.revocations, grant.known = gathered.revocations, c.getRecord()
+	c.group.SetWitnessedTermStarts(getTermStarts(grant.known))
 	roster := c.follower.GetChain().GetLatestRoster()
 	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
 	if !isKnown {

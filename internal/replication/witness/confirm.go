@@ -103,9 +103,7 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	defer close(sent.done)
 	closedRound := c.log.GetClosedRound()
 	sent.committed = c.group.GetCommitted()
-	own := newRecord(sent.committed)
-	own.ClosedRound = uint64(closedRound)
-	c.learnRecord(own)
+	c.learnRecord(c.newOwnRecord(sent.committed, uint64(closedRound)))
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	var keyperCopy sync.WaitGroup
 	defer keyperCopy.Wait()

@@ -39,7 +39,7 @@ func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) 
 	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
 	defer cancel()
 	copied := mergeRecords(c.getRecord(), nil)
-	copied.Synced = nil
+	copied.Synced, copied.TermStarts = nil, nil
 	committees, remainingCounts := listCommittees(c.follower), map[*network.Roster]int{}
 	for _, committee := range committees {
 		remainingCounts[committee] = committee.Threshold

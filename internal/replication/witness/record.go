@@ -107,6 +107,7 @@ func mergeRecords(own, other *record) *record {
 	merged.ClosedRound = max(own.GetClosedRound(), other.GetClosedRound())
 	merged.TraderRevision, merged.OmitsRevocations = max(own.GetTraderRevision(), other.GetTraderRevision()), false
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
+	merged.TermStarts = mergeTermStarts(own, other)
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
 		// Only a leader knows the voters' progress, but any gateway reports entries.

@@ -44,8 +44,10 @@ type GenerationRecord struct {
 	OmitsRevocations bool `protobuf:"varint,10,opt,name=omits_revocations,json=omitsRevocations,proto3" json:"omits_revocations,omitempty"`
 	// The highest revision of a trader's revocation that a registry majority has stored.
 	RevocationRevision uint64 `protobuf:"varint,11,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last few, of this generation and earlier ones, in order of `number` and `term`.
+	TermStarts    []*TermStart `protobuf:"bytes,12,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -155,6 +157,82 @@ func (x *GenerationRecord) GetRevocationRevision() uint64 {
 	return 0
 }
 
+func (x *GenerationRecord) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// The first entry of a term that the generation with `number` and `group_id` has committed.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	GroupId       uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TermStart) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *TermStart) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type LogPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the entry is compacted.
@@ -166,7 +244,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +256,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +269,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -219,7 +297,7 @@ type GenerationStart struct {
 
 func (x *GenerationStart) Reset() {
 	*x = GenerationStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +309,7 @@ func (x *GenerationStart) String() string {
 func (*GenerationStart) ProtoMessage() {}
 
 func (x *GenerationStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +322,7 @@ func (x *GenerationStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStart.ProtoReflect.Descriptor instead.
 func (*GenerationStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GenerationStart) GetNumber() uint64 {
@@ -280,7 +358,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +370,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +383,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenerationRequest) GetRecord() *GenerationRecord {
@@ -372,7 +450,7 @@ type GenerationResponse struct {
 
 func (x *GenerationResponse) Reset() {
 	*x = GenerationResponse{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +462,7 @@ func (x *GenerationResponse) String() string {
 func (*GenerationResponse) ProtoMessage() {}
 
 func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +475,7 @@ func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationResponse.ProtoReflect.Descriptor instead.
 func (*GenerationResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GenerationResponse) GetRecord() *GenerationRecord {
@@ -470,7 +548,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +560,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +573,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetSubject() []byte {
@@ -536,7 +614,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +626,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +639,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocations) GetRevocations() []*Revocation {
@@ -588,7 +666,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +678,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +691,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -655,7 +733,7 @@ type GenerationCopies struct {
 
 func (x *GenerationCopies) Reset() {
 	*x = GenerationCopies{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +745,7 @@ func (x *GenerationCopies) String() string {
 func (*GenerationCopies) ProtoMessage() {}
 
 func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +758,7 @@ func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
 func (*GenerationCopies) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GenerationCopies) GetTables() map[string][]byte {
@@ -694,7 +772,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8f\x04\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xcb\x04\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -708,10 +786,17 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0ftrader_revision\x18\t \x01(\x04R\x0etraderRevision\x12+\n" +
 	"\x11omits_revocations\x18\n" +
 	" \x01(\bR\x10omitsRevocations\x12/\n" +
-	"\x13revocation_revision\x18\v \x01(\x04R\x12revocationRevision\x1aV\n" +
+	"\x13revocation_revision\x18\v \x01(\x04R\x12revocationRevision\x12:\n" +
+	"\vterm_starts\x18\f \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
+	"termStarts\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"h\n" +
+	"\tTermStart\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"J\n" +
@@ -772,38 +857,40 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
-	(*LogPosition)(nil),        // 1: tuvalo.peer.v1.LogPosition
-	(*GenerationStart)(nil),    // 2: tuvalo.peer.v1.GenerationStart
-	(*GenerationRequest)(nil),  // 3: tuvalo.peer.v1.GenerationRequest
-	(*GenerationResponse)(nil), // 4: tuvalo.peer.v1.GenerationResponse
-	(*Revocation)(nil),         // 5: tuvalo.peer.v1.Revocation
-	(*Revocations)(nil),        // 6: tuvalo.peer.v1.Revocations
-	(*GenerationTable)(nil),    // 7: tuvalo.peer.v1.GenerationTable
-	(*GenerationCopies)(nil),   // 8: tuvalo.peer.v1.GenerationCopies
-	nil,                        // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 11: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	(*TermStart)(nil),          // 1: tuvalo.peer.v1.TermStart
+	(*LogPosition)(nil),        // 2: tuvalo.peer.v1.LogPosition
+	(*GenerationStart)(nil),    // 3: tuvalo.peer.v1.GenerationStart
+	(*GenerationRequest)(nil),  // 4: tuvalo.peer.v1.GenerationRequest
+	(*GenerationResponse)(nil), // 5: tuvalo.peer.v1.GenerationResponse
+	(*Revocation)(nil),         // 6: tuvalo.peer.v1.Revocation
+	(*Revocations)(nil),        // 7: tuvalo.peer.v1.Revocations
+	(*GenerationTable)(nil),    // 8: tuvalo.peer.v1.GenerationTable
+	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 12: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	2,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	9,  // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	0,  // 2: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0,  // 3: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	5,  // 4: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	5,  // 5: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	10, // 6: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	7,  // 7: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	11, // 8: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	1,  // 9: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 10: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	10, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	1,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
+	0,  // 3: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 4: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	6,  // 5: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	6,  // 6: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	11, // 7: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	8,  // 8: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	12, // 9: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	2,  // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -817,7 +904,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

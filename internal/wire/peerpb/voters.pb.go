@@ -67,7 +67,9 @@ type VoterReport struct {
 	// The identities of the possible voters that this roster does not list.
 	RemovedVoters [][]byte `protobuf:"bytes,2,rep,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
 	// No other gateway that this roster has removed is a voter.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The sender has caught up with a leader, so its group needs no recovery.
+	HasLeader     bool `protobuf:"varint,4,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +125,13 @@ func (x *VoterReport) GetIsComplete() bool {
 	return false
 }
 
+func (x *VoterReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
 // The file schedule/voters.
 type VoterFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,12 +183,14 @@ var File_tuvalo_peer_v1_voters_proto protoreflect.FileDescriptor
 const file_tuvalo_peer_v1_voters_proto_rawDesc = "" +
 	"\n" +
 	"\x1btuvalo/peer/v1/voters.proto\x12\x0etuvalo.peer.v1\"\x17\n" +
-	"\x15GetVoterReportRequest\"|\n" +
+	"\x15GetVoterReportRequest\"\x9b\x01\n" +
 	"\vVoterReport\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12%\n" +
 	"\x0eremoved_voters\x18\x02 \x03(\fR\rremovedVoters\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete\"2\n" +
+	"isComplete\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\x04 \x01(\bR\thasLeader\"2\n" +
 	"\tVoterFile\x12%\n" +
 	"\x0eremoved_voters\x18\x01 \x03(\fR\rremovedVoters2d\n" +
 	"\fVoterService\x12T\n" +
