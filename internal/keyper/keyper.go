@@ -27,7 +27,7 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, source.ListPeers)
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, source.ListPeers, source.CheckGateway)
 	if err != nil {
 		return err
 	}

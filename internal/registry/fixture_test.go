@@ -119,7 +119,7 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil || n.Role == network.RoleGateway {
 		return err
 	}
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, n.follower.ListPeers)
+	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, n.follower.ListPeers, n.follower.CheckGateway)
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,7 @@ const (
 	firstFormat = 1
 	// minPeerFormat is supported by every version that can connect, so its activation waits for no absent member.
 	minPeerFormat = 2
-	// confirmingFormat changes no data. It shows that no member, even an absent one, answers without its external witness.
+	// confirmingFormat changes no stored data. It shows that no member, even an absent one, answers without its external witness.
 	confirmingFormat = 4
 )
 

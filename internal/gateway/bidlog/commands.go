@@ -44,6 +44,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandEnroll:           handleItems((*Machine).applyEnroll),
 	commandRevoke:           handleItems((*Machine).applyRevoke),
 	commandChangeTraders:    (*Machine).applyTraderChange,
+	commandRaiseRevision:    handleItems((*Machine).applyRaiseRevision),
 	commandAttest:           (*Machine).applyAttest,
 	commandAdvance:          handleItems((*Machine).applyAdvance),
 	commandExpire:           handleItems((*Machine).applyExpire),

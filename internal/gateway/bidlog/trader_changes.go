@@ -27,14 +27,15 @@ const (
 	prefixChangeResult = 'x'
 	// commandChangeTraders is a changeHeader followed by Trader items.
 	commandChangeTraders byte = 25
+	// commandRaiseRevision is a uint64. Only a rebuild, which activates format 4 first, appends it.
+	commandRaiseRevision byte = 48
 	// rememberedChangeCount changes return their first result when they are repeated. An older one is a conflict.
 	rememberedChangeCount = 1024
 
 	// lostEnrolmentCount is a margin for changes that the previous version made without telling the registry their revision.
 	lostEnrolmentCount = 1024
-	// These bound the log append with which a recovery starts, and each of its commands.
-	maxEmptyChangeCount = 200_000
-	maxRepeatedTraders  = 10_000
+	// maxRepeatedTraders bounds each command with which a recovery starts.
+	maxRepeatedTraders = 10_000
 )
 
 // TraderChange enrols or revokes traders, all of them or none.
@@ -76,20 +77,25 @@ func NewUnguardedChangeID() (id [16]byte) {
 // EncodeLostChanges returns the commands that repeat the revocations which a recovery of state has lost.
 //
 // A late copy of an enrolment may know any revision of the lost log, and must conflict with these and all later
-// revocations. So empty changes first advance the revision beyond that log's. lostRevision is the highest known one.
+// revocations. So the first command raises the revision beyond that log's. lostRevision is the highest known one.
 func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevision uint64) (commands [][]byte, err error) {
 	revision, err := readUint64(state, []byte{prefixRevision})
-	addRevocation := func(traders []Trader) {
+	// The bound keeps a false record from making the revision wrap around.
+	commands = [][]byte{appendUint64([]byte{commandRaiseRevision}, max(min(lostRevision, math.MaxInt64), revision)+lostEnrolmentCount)}
+	for chunk := range slices.Chunk(revoked, maxRepeatedTraders) {
+		traders := convert.Map(chunk, func(identity network.Identity) Trader { return Trader{Identity: identity} })
 		command, encodeErr := TraderChange{NewUnguardedChangeID(), math.MaxUint64, true, traders}.encode()
 		commands, err = append(commands, command), errors.Join(err, encodeErr)
 	}
-	for range min(max(lostRevision, revision)-revision+lostEnrolmentCount, maxEmptyChangeCount) {
-		addRevocation(nil)
-	}
-	for chunk := range slices.Chunk(revoked, maxRepeatedTraders) {
-		addRevocation(convert.Map(chunk, func(identity network.Identity) Trader { return Trader{Identity: identity} }))
-	}
 	return commands, err
+}
+
+func (*Machine) applyRaiseRevision(batch *pebble.Batch, minimum uint64) error {
+	revision, err := readUint64(batch, []byte{prefixRevision})
+	if err != nil {
+		return err
+	}
+	return batch.Set([]byte{prefixRevision}, appendUint64(nil, max(revision, minimum)), nil)
 }
 
 // ErrTraderRevoked refuses an enrolment that cannot show that it was sent after the trader's revocation.

@@ -32,6 +32,7 @@ var errUnreadableCopies = errors.New("the keyper cannot read " + copiesFileName)
 // knows that they are old. The caller must call runWriter, which keeps the copies of the nodes that listPeers returns.
 func ServeGenerationCopies(
 	directory *datadir.Directory, mesh *transport.Mesh, listPeers func(...network.Role) []network.Identity,
+	checkGateway func(network.Identity) error,
 ) (runWriter func(context.Context) error, err error) {
 	var copies sync.Map
 	// isUnreadable keeps the keyper from answering for the file, and from replacing it, until it has been read or is obsolete.
@@ -72,6 +73,9 @@ func ServeGenerationCopies(
 	mesh.HandleCall(transport.KindGatewayRecordCopy, func(_ context.Context, gateway network.Identity, request []byte) ([]byte, error) {
 		if isUnreadable.Load() {
 			return nil, errUnreadableCopies
+		}
+		if err := checkGateway(gateway); err != nil {
+			return nil, err
 		}
 		gatewayMutex.Lock()
 		defer gatewayMutex.Unlock()
