@@ -36,6 +36,7 @@ var errRequestTooLarge = errors.New("a proxy refused the request as too large (H
 type schemeTransport struct {
 	secure, plain    *http.Transport
 	acceptIncomplete bool
+	backlog          *uplinkBacklog
 	// usesHTTP1 is set by the first such response. discards limits discardUncheckedConnections.
 	usesHTTP1 atomic.Bool
 	discards  rate.Sometimes
@@ -70,7 +71,7 @@ func newHTTPClient(options Options) *http.Client {
 			HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: maxPingTimeout},
 		}
 	}
-	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete}
+	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete, backlog: backlog}
 	transport.discards.Interval = discardInterval
 	transport.plain.Protocols.SetUnencryptedHTTP2(true)
 	transport.secure.Protocols.SetHTTP2(true)
@@ -92,7 +93,11 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	}
 	request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: watchConnection}))
 	applyUploadGate(request)
+	startedAt := time.Now()
 	response, err := transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusOK {
+		t.backlog.addAnsweredRequest(startedAt, max(request.ContentLength, 0))
+	}
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)
 	}

@@ -71,6 +71,41 @@ func TestCallLeavesSilentlyDroppedConnections(t *testing.T) {
 	}
 }
 
+func TestBusyClientLeavesASilentlyDroppedConnection(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	var generation atomic.Int32
+	httpClient := newHTTPClient(Options{
+		TLS: server.Client().Transport.(*http.Transport).TLSClientConfig,
+		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return droppableConn{conn, generation.Load(), &generation}, err
+		},
+	})
+	defer httpClient.CloseIdleConnections()
+	upload := func() error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, bytes.NewReader(make([]byte, 4<<10)))
+		require.NoError(t, err)
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	for start := time.Now(); time.Since(start) < 1500*time.Millisecond; {
+		require.NoError(t, upload())
+	}
+	generation.Add(1)
+	droppedAt := time.Now()
+	require.Error(t, upload())
+	require.Less(t, time.Since(droppedAt), 8*time.Second, "the limit allows for a loaded machine, and is below maxPingTimeout")
+}
+
 // delayedConn delays its next write by delay, as the queue of a slow uplink does.
 type delayedConn struct {
 	net.Conn

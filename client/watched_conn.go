@@ -16,6 +16,10 @@ const (
 	minUplinkRate = 16_000
 	// maxIgnoredBacklog fits into minPingTimeout. Small writes must not postpone the timeout of a dead connection.
 	maxIgnoredBacklog = time.Second
+	// The requests that begin and are answered within rateSampleDuration have met no long queue. The
+	// uplink is assumed to carry rateHeadroom times their rate, which covers their headers and hedges.
+	rateSampleDuration = time.Second
+	rateHeadroom       = 4
 )
 
 // uplinkBacklog estimates how long written bytes can delay a ping. Connections share the uplink's queue.
@@ -24,12 +28,43 @@ type uplinkBacklog struct {
 	drainedAt time.Time
 	// congestedUntil is the latest drainedAt of a backlog above maxIgnoredBacklog.
 	congestedUntil time.Time
+	// rate, in bytes per second, is from the latest complete sample.
+	rate            float64
+	sampleStart     time.Time
+	sampleByteCount int64
+}
+
+// addAnsweredRequest notes that a node has received the byteCount bytes of a request that began at startedAt.
+func (b *uplinkBacklog) addAnsweredRequest(startedAt time.Time, byteCount int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	elapsed := time.Since(b.sampleStart)
+	if elapsed < rateSampleDuration {
+		if !startedAt.Before(b.sampleStart) {
+			b.sampleByteCount += byteCount
+		}
+		return
+	}
+	rate := rateHeadroom * float64(b.sampleByteCount) / elapsed.Seconds()
+	if rate > max(b.rate, minUplinkRate) && b.drainedAt.After(time.Now()) {
+		// The backlog was estimated with a rate that was too low.
+		b.drainedAt = time.Now().Add(time.Duration(float64(time.Until(b.drainedAt)) * max(b.rate, minUplinkRate) / rate))
+		b.congestedUntil = b.drainedAt
+	}
+	b.rate, b.sampleStart, b.sampleByteCount = rate, time.Now(), 0
+}
+
+// resetRate assumes the slowest uplink again, because a sudden drop of its rate looks like a dead connection.
+func (b *uplinkBacklog) resetRate() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.rate, b.sampleByteCount = 0, 0
 }
 
 func (b *uplinkBacklog) addBytes(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	delay := max(time.Until(b.drainedAt), 0) + time.Duration(byteCount)*time.Second/minUplinkRate
+	delay := max(time.Until(b.drainedAt), 0) + time.Duration(float64(byteCount)/max(b.rate, minUplinkRate)*float64(time.Second))
 	b.drainedAt = time.Now().Add(min(delay, maxPingTimeout))
 	if delay > maxIgnoredBacklog {
 		b.congestedUntil = b.drainedAt
@@ -85,6 +120,7 @@ func (c *watchedConn) checkSilence() {
 		delay = time.Until(pingedAt) + max(minPingTimeout, 3*handshake) + c.backlog.getDelay(pingedAt)
 	}
 	if delay <= 0 {
+		c.backlog.resetRate()
 		_ = c.Close() // The pending read reports the failure.
 		return
 	}

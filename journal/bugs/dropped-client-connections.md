@@ -18,7 +18,10 @@ Behind nginx, `round stream` stalled for 150 s over HTTP/1.1, which has no ping.
 The first attempt had a fixed 1.5 s. A model that tested it on a shaped link found that the ping queued behind the client's own bids. The connection was closed and
 the request started again, so 1 of 6 large bids was stored in 20 s at 256 kbit/s. With a round trip of 2.6 s none was.
 
-A later model found that the duplicates counted from the trigger time by the local clock. With a clock 60 s slow, rounds were up to 61 s late again.
+A later model found that a trader at 100 bids/s still stalled for 10 s, because its bytes exceeded the assumed 128 kbit/s. The assumed rate is now four times that of the
+requests that were answered within the last sample of a second. It returns to the minimum when a connection is closed for its silence.
+
+It also found that the duplicates counted from the trigger time by the local clock. With a clock 60 s slow, rounds were up to 61 s late again.
 The latest verified release and the latest reported trigger now bound that wait. A client's first round has neither if its clock is slow by under 30 s and it has made no other call.
 
 The TypeScript SDK cannot choose or ping the connections of `fetch`. With four dropped idle connections to each gateway, a query, a long poll and a submission all got no answer in 9 s.
@@ -36,9 +39,9 @@ While all nodes are silent, a TypeScript call holds a second connection to each.
 
 Over HTTP/2, Chromium sends the repetitions on the dropped connection too, and a page has no means to close it. `browser/connections.test.js` expects that failure.
 In Go, a submission that a proxy has lost at every gateway waits for the 10 s of an attempt.
-A Go client that sends more than 16 kB/s cannot tell a dead connection from a queue, and closes it only after 11 s.
+After a burst far above its recent rate, or while its answers take over a second, a Go client cannot tell a dead connection from a queue for up to 11 s.
 
 ## Tests
 
-`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`, `client.TestOpeningRepeatsLostRequestsDespiteASlowClock`,
+`client.TestCallLeavesSilentlyDroppedConnections`, `client.TestBusyClientLeavesASilentlyDroppedConnection`, `client.TestPingTimeoutAllowsForASlowLink` and `client.TestOpeningRepeatsRequestsThatAProxyHasLost`, `client.TestOpeningRepeatsLostRequestsDespiteASlowClock`,
 and the TypeScript SDK's `dropped-connections.test.js` and `browser/connections.test.js`.
