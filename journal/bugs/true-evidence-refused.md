@@ -9,6 +9,7 @@ Found by models that tested the evidence, roster changes and the clients.
 | `round audit --receipt` with a receipt signed after the export's rosters | The receipt was verified a second time without its own file's rosters | It is verified once, with the rosters of all receipt files |
 | Every receipt after a torn line of `bid stream` | The next run continued that line, and the reader stopped at it | The stream ends the line. The reader checks the later lines, and then fails for the torn one |
 | A valid receipt at a live page whose gateway had missed a roster change | An unknown roster counted as the viewer's mistake | The answer is 503, which the page retries |
+| At the live page, a receipt with a kept bid of 5,000 bytes | The page read at most 16 KiB | It reads 256 KiB |
 | TypeScript's `lookupBid` as the first call in a created market | It signed before the market's name was resolved | It signs afterwards |
 
 TypeScript's `verifyReceipt` also reported a changed roster version as a timeout, and other changes as `RangeError` or `TypeError`. Each is now a
@@ -21,4 +22,4 @@ The TypeScript SDK and the live page verify only receipts and what was saved wit
 
 Tests: `TestVerifyReadsRawResponsesAboutRounds`, `TestGetProofsResponseVerifies`, `TestFalseResponseAboutARoundIsRefused`,
 `TestProofFileOfACreatedMarketVerifies`, `TestResponseForAMarkedRoundVerifies`, `TestAuditAcceptsAReceiptWithItsOwnRosters`, `TestReceiptsAfterATornLineAreVerified`,
-`TestReceiptOfAnUnknownRosterIsWorthARetry`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.
+`TestReceiptOfAnUnknownRosterIsWorthARetry`, `TestLargeEvidenceOfOneBidIsRead`, and the TypeScript SDK's `evidence.test.js` and `markets.test.js`.

@@ -25,7 +25,8 @@ const (
 	// A lookup verifies a proof, which takes a few milliseconds of a core that also opens rounds.
 	maxLookupsPerSecond = 20
 	lookupTimeout       = 2 * time.Second
-	maxReceiptSize      = 16 << 10
+	// maxReceiptSize allows for the output of "bid check" with the largest bid, and some rosters of 64 keypers.
+	maxReceiptSize = 256 << 10
 )
 
 // History is what any client may learn about a past round. Each call waits until its answer exists.

@@ -22,3 +22,12 @@ func TestReceiptOfAnUnknownRosterIsWorthARetry(t *testing.T) {
 	g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/live/receipt", bytes.NewReader(body)))
 	require.Equal(t, http.StatusServiceUnavailable, recorder.Code, recorder.Body.String())
 }
+
+// The output of "bid check" holds the largest bid and its payload in hexadecimal, and the schedule records.
+func TestLargeEvidenceOfOneBidIsRead(t *testing.T) {
+	g := newTestGateway(t)
+	recorder := httptest.NewRecorder()
+	body := append(bytes.Repeat([]byte(" "), 128<<10), `{"verdicts":[]}`...)
+	g.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/live/receipt", bytes.NewReader(body)))
+	require.Contains(t, recorder.Body.String(), "found 0 receipts")
+}
