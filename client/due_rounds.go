@@ -20,6 +20,9 @@ const (
 	firstProgressTimeout = time.Second
 	// fastClockLifetime is how long the local clock counts as fast.
 	fastClockLifetime = 10 * time.Second
+	// smallLeadLifetime is how long a clock that is ahead by less than maxTriggerDelay and one period counts as fast
+	// for a bid that has passed a query. The node may have understated its trigger's age instead.
+	smallLeadLifetime = 2 * time.Second
 	// observationLifetime keeps the drift of an unsynchronized clock far below clockTolerance.
 	observationLifetime = 10 * time.Minute
 	// maxTriggerDelay, plus one period, is how old the trigger of a ready node can be. A local clock that is
@@ -64,6 +67,8 @@ func newTriggerObservation(genesis *network.Genesis, status *tuvalov1.NodeStatus
 		o.round, o.clockOffset = genesis.GetDueRound(networkTime), networkTime.Sub(now)
 		if o.clockOffset < 0 && o.clockOffset > -clockTolerance-now.Sub(sentAt) {
 			o.clockOffset = 0
+		} else if o.clockOffset.Abs() > clockTolerance {
+			o.clockOffset += now.Sub(sentAt) // The node may have answered as soon as the query left.
 		}
 		return o
 	}
@@ -137,7 +142,14 @@ func (t *triggerTracker) isDueNow(genesis *network.Genesis, round network.Round)
 		return true
 	}
 	o := t.latest.Load()
-	return o != nil && (round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(time.Now().Add(o.clockOffset))))
+	if o == nil {
+		return false
+	}
+	offset := o.clockOffset
+	if offset > -maxTriggerDelay-genesis.GetPeriod() && time.Since(o.receivedAt) > smallLeadLifetime {
+		offset = max(offset, 0)
+	}
+	return round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(time.Now().Add(offset)))
 }
 
 // decideDue reports whether round is due, if the observation and the local clock agree on it.

@@ -44,6 +44,13 @@ Two cases stayed open at first, and are fixed now:
 - A browser, or a caller's `fetch`, cannot run a check between the dial and the upload, and a caller's function may not accept a stream. Such a copy now counts as sent
   only once a gateway has answered. Until then the request is aborted when a round of its bids becomes due, and the inclusion proof gives the outcome.
 
+Another model found that one bad time sample let bids pass for up to ten minutes, each time for under a second after the key:
+
+- After a pause, a gateway gave a queued trigger the age 0, so a correct clock looked fast. A trigger that arrives within half a period of its predecessor now adds its delay.
+  In both SDKs, a lead of under 4 s also counts for only 2 s after its query.
+- With a slow clock, an answer that was 0.7 s late understated the network's time by that much. A wrong clock is now corrected from the time of the request.
+  A clock that agrees with the answer within the query's duration still counts as correct.
+
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
@@ -59,5 +66,5 @@ Bytes that were written to an established connection before the trigger count as
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
 `TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`, `TestBidIsNotSentOverAConnectionThatOpensAfterItsKey`,
 `TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger`, `TestSavedBidIsNotRetriedAfterItsKey`, `TestSavedBidOfAnotherMarketIsNotCalledAbsent`, `TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger`,
-`TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
+`TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
 and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.

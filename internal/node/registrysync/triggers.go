@@ -30,7 +30,8 @@ func (r *receivedTrigger) getAge() time.Duration { return r.delay + time.Since(r
 func (t *triggers) estimateDelay(round network.Round) time.Duration {
 	config, previous := &t.follower.config, t.latest.Load()
 	period := config.Chain.Genesis.GetPeriod()
-	if round == previous.trigger.GetRound()+1 && time.Since(previous.receivedAt) < period+relayAfter {
+	// After a pause, the queued triggers arrive together, so a short interval says nothing.
+	if interval := time.Since(previous.receivedAt); round == previous.trigger.GetRound()+1 && interval >= period/2 && interval < period+relayAfter {
 		return 0
 	}
 	// A current trigger is less than one period late, so any other value comes from a wrong clock or a paused registry.

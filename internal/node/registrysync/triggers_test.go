@@ -33,6 +33,7 @@ func TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger(t *testing.T) {
 			{"after a start", 5, 0, 5 * time.Second, 5 * time.Second},
 			{"on time, with a fast wall clock", 6, 5 * time.Second, 3 * time.Second, 0},
 			{"after a short partition", 7, 14 * time.Second, 4 * time.Second, 4 * time.Second},
+			{"queued behind its predecessor", 8, 0, 3 * time.Second, 3 * time.Second},
 			{"skipped rounds, with a slow wall clock", 20, time.Second, -time.Hour, 0},
 			{"skipped rounds, with a fast wall clock", 30, time.Second, time.Hour, 0},
 		} {

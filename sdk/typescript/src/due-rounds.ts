@@ -15,6 +15,8 @@ const FAST_CLOCK_LIFETIME_MS = 10_000;
  * may be correct, so it counts as fast only for the call that has asked the nodes.
  */
 const MAX_TRIGGER_DELAY_MS = 3000;
+/** How long such a smaller lead counts for a bid that has passed a query. The node may have understated its trigger's age instead. */
+const SMALL_LEAD_LIFETIME_MS = 2000;
 /** How far, beyond the query's duration, a correct clock may be ahead of a node's estimate. */
 const CLOCK_TOLERANCE_MS = 200;
 /** Keeps the drift of an unsynchronized clock far below CLOCK_TOLERANCE_MS. */
@@ -110,7 +112,9 @@ export class TriggerTracker {
       const isStale = Number(triggerAgeMs) > this.genesis.periodMs + CLOCK_TOLERANCE_MS;
       const isClockCorrect = offsetMs < 0 && (isStale || -offsetMs < CLOCK_TOLERANCE_MS + latencyMs);
       const dueRound = this.genesis.getDueRound(isStale ? Math.max(networkTimeMs, Date.now()) : networkTimeMs);
-      this.#latest = { round: dueRound, receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs };
+      // The node may have answered as soon as the query left.
+      const answerDelayMs = Math.abs(offsetMs) > CLOCK_TOLERANCE_MS ? latencyMs : 0;
+      this.#latest = { round: dueRound, receivedAtMs, clockOffsetMs: isClockCorrect ? 0 : offsetMs + answerDelayMs };
     } else if (problems.length > 0 && round < this.genesis.getDueRound(Date.now())) {
       // The node may be stale, and its version does not say.
       this.#latest = { round: this.genesis.getDueRound(Date.now()), receivedAtMs, clockOffsetMs: 0 };
@@ -125,7 +129,10 @@ export class TriggerTracker {
   /** Reports whether `round` is due by what the client knows without a query. */
   isDueNow(round: number): boolean {
     if (round <= Math.max(this.#releasedRound, this.#latest?.round ?? 0)) return true;
-    return this.#latest !== undefined && !this.#latest.isOffsetApproximate && round <= this.genesis.getDueRound(Date.now() + this.#latest.clockOffsetMs);
+    if (!this.#latest || this.#latest.isOffsetApproximate) return false;
+    const { receivedAtMs, clockOffsetMs } = this.#latest;
+    const isLeadTrusted = -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs || performance.now() - receivedAtMs <= SMALL_LEAD_LIFETIME_MS;
+    return round <= this.genesis.getDueRound(Date.now() + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
   }
 
   /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. */

@@ -73,13 +73,14 @@ export class Schedule {
     const registries = this.nodes.listCandidates(["registries"]);
     const isBehind = Number(status.triggeredRound) < this.nodes.chain.genesis.getDueRound(Date.now() - answer.latencyMs);
     if (!isBehind || performance.now() < this.#nextConfirmationMs) return answer;
+    const startMs = performance.now();
     const other = await new Scope(scope.signal)
       .setTimeout(CONFIRMATION_TIMEOUT_MS)
       .run((query) => Promise.any(registries.map((registry) => this.#fetchReadyStatus(registry, query.signal))))
       .catch(() => undefined);
     scope.signal.throwIfAborted();
     if (!other) this.#nextConfirmationMs = performance.now() + CONFIRMATION_RETRY_MS;
-    if (!other || other.status.triggeredRound <= status.triggeredRound) return answer;
+    if (!other || other.status.triggeredRound <= status.triggeredRound) return { status, latencyMs: answer.latencyMs + performance.now() - startMs };
     return { ...other, status: { ...status, triggeredRound: other.status.triggeredRound, triggerAgeMs: other.status.triggerAgeMs } };
   }
 

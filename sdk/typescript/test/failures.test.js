@@ -303,6 +303,30 @@ test("a stale trigger far behind the local clock decides nothing", async (contex
   assert.equal(await round, 7);
 });
 
+test("one understated trigger age is not remembered as a fast clock", async (context) => {
+  const [parsed, clock] = [new Genesis(genesis), { elapsedMs: 0 }];
+  const { client } = createTradingClient(context, 5, { triggeredRound: 5n, triggerAgeMs: 100n });
+  Date.now.mock.mockImplementation(() => parsed.getTriggerTimeMs(5) + 800 + clock.elapsedMs);
+  context.mock.method(performance, "now", () => 1 + clock.elapsedMs);
+  const sealed = await client.seal(lateTrader, 9, "1");
+  clock.elapsedMs = 3300;
+  assert.throws(() => checkSecrecy(sealed), NOT_SENT);
+});
+
+test("a slow clock is corrected from the time of the request", async (context) => {
+  const [parsed, clock] = [new Genesis(genesis), { elapsedMs: 0 }];
+  const getDelayedStatus = () => {
+    clock.elapsedMs += 700;
+    return { status: { networkId: parsed.networkId, triggeredRound: 5n, triggerAgeMs: 0n } };
+  };
+  const { client } = createTradingClient(context, 5, {}, { getStatus: [getDelayedStatus] });
+  Date.now.mock.mockImplementation(() => parsed.getTriggerTimeMs(5) - 30_000 + clock.elapsedMs);
+  context.mock.method(performance, "now", () => 1 + clock.elapsedMs);
+  const sealed = await client.seal(lateTrader, 7, "1");
+  clock.elapsedMs = 2100;
+  assert.throws(() => checkSecrecy(sealed), NOT_SENT);
+});
+
 test("a lagging gateway does not overrule the local clock", async (context) => {
   const { networkId } = new Genesis(genesis);
   const getStatus = [5n, 7n].map((triggeredRound) => () => ({ status: { networkId, triggeredRound, triggerAgeMs: 0n } }));

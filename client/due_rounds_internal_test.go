@@ -1,0 +1,36 @@
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Each node answers at the trigger time of round 100, and round 104 is due 4 s later.
+func TestBadTimeSampleDoesNotHideALaterDueRound(t *testing.T) {
+	for name, sample := range map[string]struct {
+		clockError, answerDelay time.Duration
+		round, ageMs            uint64
+	}{
+		"an understated age":           {0, 0, 99, 300},
+		"a slow clock and late answer": {-30 * time.Second, 700 * time.Millisecond, 100, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				sentAt := time.Now()
+				genesis := &network.Genesis{Time: sentAt.Add(-99*time.Second - sample.clockError), PeriodMillis: 1000}
+				var tracker triggerTracker
+				time.Sleep(sample.answerDelay) // In virtual time.
+				tracker.recordObservation(genesis, newTriggerObservation(genesis, &tuvalov1.NodeStatus{TriggeredRound: sample.round, TriggerAgeMs: &sample.ageMs}, sentAt))
+				time.Sleep(4*time.Second - sample.answerDelay)
+				require.True(t, tracker.isDueNow(genesis, 104))
+				require.False(t, tracker.isDueNow(genesis, 105))
+			})
+		})
+	}
+}
