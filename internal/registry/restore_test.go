@@ -324,7 +324,7 @@ func TestWipedKeypersDeriveTheSharesOfAnEpochWhoseBoardTheRegistryHasLost(t *tes
 		startNodes(n)
 		c.waitForShares(entry, n)
 		c.WaitUntil(n.Name+" has a copy of the board", func() bool {
-			_, err := n.runtime.Data.ReadFile(fmt.Sprintf("boards/%d.board", entry.Assignment.Epoch))
+			_, err := n.runtime.Data.ReadFile(fmt.Sprintf("boards/%d", entry.Assignment.Epoch))
 			return err == nil
 		})
 	}
@@ -335,7 +335,7 @@ func TestKeypersEraseTheirCopiesOfABoard(t *testing.T) {
 	c := newFixture(t, 1, 4, 10)
 	c.holdErasure()
 	c.startAll()
-	name := fmt.Sprintf("boards/%d.board", c.waitForEpochAfter(0).Assignment.Epoch)
+	name := fmt.Sprintf("boards/%d", c.waitForEpochAfter(0).Assignment.Epoch)
 	hasCopy := func(n *testNode) bool {
 		_, err := n.runtime.Data.ReadFile(name)
 		return err == nil

@@ -91,7 +91,7 @@ func (s *SecretStore) decryptSecret(epoch network.Epoch, payload []byte) (networ
 }
 
 func getBoardName(epoch network.Epoch) string {
-	return fmt.Sprintf("%s/%d.board", boardSubdirectory, epoch)
+	return fmt.Sprintf("%s/%d", boardSubdirectory, epoch)
 }
 
 // SaveBoard syncs the DKG entries of epoch. They are encrypted to each keyper, and are erased with the secret share.
