@@ -16,10 +16,13 @@ import (
 // checkAnchors checks that an anchored round has exactly one bid set, fixed before its trigger time (promise 7).
 func (c *checker) checkAnchors() {
 	sets := map[network.Round]proof.BidSet{}
-	add := func(source string, round network.Round, anchor *proof.Anchor) {
+	// servedAt holds the last time that a round's anchor was returned.
+	servedAt := map[network.Round]Instant{}
+	add := func(source string, round network.Round, anchor *proof.Anchor, seenAt Instant) {
 		if anchor == nil {
 			return
 		}
+		servedAt[round] = max(servedAt[round], seenAt)
 		if anchor.Round != round || !c.verifyAnchor(anchor) {
 			c.report("invalid_anchor", "round %d: %s returned an anchor without enough valid signatures for that round", round, source)
 		} else if first, seen := sets[round]; seen && first != anchor.BidSet {
@@ -29,25 +32,26 @@ func (c *checker) checkAnchors() {
 		}
 	}
 	for _, opening := range c.Openings {
-		add("the exchange", opening.Release.Round, opening.Anchor)
+		add("the exchange", opening.Release.Round, opening.Anchor, opening.ReceivedAt)
 	}
 	for _, proof := range c.Proofs {
-		add(proof.Node, proof.Release.Round, proof.Anchor)
+		add(proof.Node, proof.Release.Round, proof.Anchor, proof.ReceivedAt)
 	}
 	for _, followUp := range c.FollowUps {
 		if followUp.Inclusion != nil {
-			add(followUp.Node, followUp.Bid.Round, followUp.Inclusion.Anchor)
+			add(followUp.Node, followUp.Bid.Round, followUp.Inclusion.Anchor, followUp.AnsweredAt)
 		}
 	}
 	for _, proof := range c.Proofs {
-		if _, isAnchored := sets[proof.Release.Round]; isAnchored && proof.Final && proof.Anchor == nil {
-			c.report("lost_anchor", "round %d had an anchor, but its final proof at %s has none", proof.Release.Round, proof.Node)
+		round := proof.Release.Round
+		if _, isAnchored := sets[round]; isAnchored && proof.Final && proof.Anchor == nil && !c.mayHaveChanged(round, servedAt[round], proof.ReceivedAt) {
+			c.report("lost_anchor", "round %d had an anchor, but its final proof at %s has none", round, proof.Node)
 		}
 	}
-	c.checkAnchoredBids(sets)
+	c.checkAnchoredBids(sets, servedAt)
 }
 
-func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet) {
+func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedAt map[network.Round]Instant) {
 	isLate := map[bidKey]bool{}
 	for index := range c.Bids {
 		if bid := &c.Bids[index]; bid.SentAt >= c.GetTriggerTime(bid.Round).Add(c.ClockTolerance) {
@@ -55,12 +59,17 @@ func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet) {
 		}
 	}
 	for round, set := range sets {
-		opened, isOpened := c.openedBids[round]
-		if isOpened && computeBidSet(round, opened) != set {
-			c.report("anchor_mismatch", "round %d opened to %d bids that are not its anchor's %d, in order", round, len(opened), set.BidCount)
-		}
-		if slices.ContainsFunc(opened, func(bid OpenedBid) bool { return isLate[bidKey{bid.Trader, bid.ID}] }) {
-			c.report("late_anchor", "round %d is anchored, but holds a bid that was sent after its trigger time", round)
+		for _, opening := range c.openings[round] {
+			opened, isExcused := opening.Bids, c.markedOpenings[opening] && c.countRecoveries(servedAt[round]) < c.countRecoveries(opening.ReceivedAt)
+			if isExcused {
+				continue
+			}
+			if computeBidSet(round, opened) != set {
+				c.report("anchor_mismatch", "round %d opened to %d bids that are not its anchor's %d, in order", round, len(opened), set.BidCount)
+			}
+			if slices.ContainsFunc(opened, func(bid OpenedBid) bool { return isLate[bidKey{bid.Trader, bid.ID}] }) {
+				c.report("late_anchor", "round %d is anchored, but holds a bid that was sent after its trigger time", round)
+			}
 		}
 	}
 }

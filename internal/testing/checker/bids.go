@@ -45,7 +45,8 @@ func (c *checker) checkOpenings() {
 		traders[bid.Trader] = true
 	}
 	expected := c.FirstRound
-	for _, opening := range c.Openings {
+	for index := range c.Openings {
+		opening := &c.Openings[index]
 		round := opening.Release.Round
 		if opening.Live {
 			if round != expected {
@@ -53,30 +54,34 @@ func (c *checker) checkOpenings() {
 			}
 			expected = round + 1
 		}
-		if first, repeated := c.openedBids[round]; !repeated {
-			c.openedBids[round] = opening.Bids
-			c.checkOpening(round, opening.Bids, bidsByRound[round], traders)
-		} else if !slices.Equal(first, opening.Bids) {
-			c.report("opening_changed", "round %d opened to %d bids and later, at %s, to %d other bids", round, len(first), opening.Node, len(opening.Bids))
+		first := c.findOpening(round, opening.ReceivedAt)
+		if earlier := c.openings[round]; first == nil && len(earlier) > 0 && !c.markedOpenings[opening] {
+			first = earlier[0]
+		}
+		if first == nil {
+			c.openings[round] = append(c.openings[round], opening)
+			c.checkOpening(round, opening, bidsByRound[round], traders)
+		} else if !slices.Equal(first.Bids, opening.Bids) {
+			c.report("opening_changed", "round %d opened to %d bids and later, at %s, to %d other bids", round, len(first.Bids), opening.Node, len(opening.Bids))
 		}
 	}
 	if expected <= c.LastRound {
 		c.report("missing_opening", "the exchange never received rounds %d to %d", expected, c.LastRound)
 	}
 	for round, bids := range bidsByRound {
-		if _, opened := c.openedBids[round]; !opened {
-			c.checkOpening(round, nil, bids, traders)
+		if len(c.openings[round]) == 0 {
+			c.checkOpening(round, &Opening{}, bids, traders)
 		}
 	}
 }
 
 // checkOpening ignores the bids of traders that the history does not know.
-func (c *checker) checkOpening(round network.Round, opened []OpenedBid, sent []*Bid, traders map[network.Identity]bool) {
+func (c *checker) checkOpening(round network.Round, opening *Opening, sent []*Bid, traders map[network.Identity]bool) {
 	pending := make(map[bidKey]*Bid, len(sent))
 	for _, bid := range sent {
 		pending[bidKey{bid.Trader, bid.ID}] = bid
 	}
-	for _, actual := range opened {
+	for _, actual := range opening.Bids {
 		key := bidKey{actual.Trader, actual.ID}
 		switch bid := pending[key]; {
 		case !traders[actual.Trader]:
@@ -92,7 +97,8 @@ func (c *checker) checkOpening(round network.Round, opened []OpenedBid, sent []*
 		delete(pending, key)
 	}
 	for _, bid := range pending {
-		if bid.Outcome == OutcomeAcknowledged {
+		isExcused := c.markedOpenings[opening] && c.countRecoveries(bid.AnsweredAt) < c.countRecoveries(opening.ReceivedAt)
+		if bid.Outcome == OutcomeAcknowledged && !isExcused {
 			c.report("lost_bid", "acknowledged bid %x is not in round %d", bid.ID, round)
 		}
 	}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,8 +36,13 @@ type firstObservation struct {
 type checker struct {
 	*History
 	firstObservations map[network.Round]firstObservation
-	// openedBids holds the first opening of each round.
-	openedBids map[network.Round][]OpenedBid
+	// defaultMarket is nil if the run has no record of it.
+	defaultMarket *History
+	// openings holds the first opening of each round, and the first after each recovery that has marked it.
+	openings map[network.Round][]*Opening
+	// markedRounds have a valid mark in any answer. markedOpenings have one for their own bids.
+	markedRounds   map[network.Round]bool
+	markedOpenings map[*Opening]bool
 
 	mutex      sync.Mutex
 	violations []Violation
@@ -48,7 +54,11 @@ func Check(histories ...*History) (violations []Violation) {
 	observations := map[network.Round]firstObservation{}
 	var checkers []*checker
 	for _, history := range histories {
-		c := &checker{History: history, firstObservations: observations, openedBids: map[network.Round][]OpenedBid{}}
+		c := &checker{History: history, firstObservations: observations, openings: map[network.Round][]*Opening{}}
+		c.markedRounds, c.markedOpenings = map[network.Round]bool{}, map[*Opening]bool{}
+		if index := slices.IndexFunc(histories, func(other *History) bool { return other.Market == "" }); index >= 0 {
+			c.defaultMarket = histories[index]
+		}
 		c.collectFirstObservations()
 		checkers = append(checkers, c)
 	}
@@ -69,6 +79,7 @@ func (c *checker) checkMarket() {
 	c.checkQueries()
 	c.checkStreams()
 	c.checkSubmissions()
+	c.collectMarks()
 	c.checkOpenings()
 	c.checkOpeningDeadlines()
 	c.checkFollowUps()

@@ -17,18 +17,37 @@ import (
 // checkFollowUps checks that every later answer about a bid agrees with its
 // first outcome and with the opening of its round.
 func (c *checker) checkFollowUps() {
-	roots := map[network.Round]network.Hash{}
+	type rootKey struct {
+		round network.Round
+		// generation is 0 for a round that no recovery has marked.
+		generation int
+	}
+	roots := map[rootKey]network.Hash{}
 	for index := range c.FollowUps {
 		followUp := &c.FollowUps[index]
 		bid := &followUp.Bid
-		opened, isOpened := c.openedBids[bid.Round]
-		isStored := bid.Outcome == OutcomeAcknowledged || slices.ContainsFunc(opened, func(other OpenedBid) bool { return other.ID == bid.ID && other.Trader == bid.Trader })
+		var opened []OpenedBid
+		opening := c.findOpening(bid.Round, followUp.AnsweredAt)
+		isOpened := opening != nil
+		if isOpened {
+			opened = opening.Bids
+		}
+		mayBeLost := c.mayHaveChanged(bid.Round, bid.AnsweredAt, followUp.AnsweredAt)
+		isAcknowledged := bid.Outcome == OutcomeAcknowledged && !mayBeLost
+		isStored := isAcknowledged || slices.ContainsFunc(opened, func(other OpenedBid) bool { return other.ID == bid.ID && other.Trader == bid.Trader })
+		if !isOpened && c.markedRounds[bid.Round] && (mayBeLost || bid.Outcome == OutcomeUnknown) {
+			// No opening of this generation shows whether the round held the bid.
+			isStored = followUp.Receipt != nil || (followUp.Inclusion != nil &&
+				slices.ContainsFunc(followUp.Inclusion.Leaves, func(leaf proof.Leaf) bool { return leaf.BidHash == followUp.BidHash }))
+		}
 		report := func(check string, err error) {
 			if err != nil {
 				c.report(check, "%s of bid %x in round %d at %s: %v", followUp.Kind, bid.ID, bid.Round, followUp.Node, err)
 			}
 		}
 		switch {
+		case followUp.Expired && followUp.Kind == FollowUpLookup && !isAcknowledged && c.countRecoveries(followUp.AnsweredAt) > 0:
+			// A lookup denies no bid up to the highest marked round.
 		case followUp.Expired:
 			if !c.IsExpirable(bid.Round, followUp.AnsweredAt) {
 				report("early_expiry", errors.New("the round is within its retention"))
@@ -45,16 +64,21 @@ func (c *checker) checkFollowUps() {
 		case followUp.Inclusion != nil:
 			root := followUp.Inclusion.Root
 			report("wrong_inclusion", c.verifyInclusion(followUp, isStored))
-			if first, seen := roots[bid.Round]; (seen && first != root.Root) || (isOpened && root.BidCount != uint64(len(opened))) {
+			key := rootKey{round: bid.Round}
+			if c.markedRounds[bid.Round] {
+				key.generation = c.countRecoveries(followUp.AnsweredAt)
+			}
+			if first, seen := roots[key]; (seen && first != root.Root) || (isOpened && root.BidCount != uint64(len(opened))) {
 				report("root_changed", fmt.Errorf("root %s of %d bids differs from another root or from the %d opened bids", root.Root, root.BidCount, len(opened)))
 			}
-			roots[bid.Round] = root.Root
+			roots[key] = root.Root
 		case followUp.Kind == FollowUpLookup && followUp.Refusal == "":
-			if bid.Outcome == OutcomeAcknowledged || (isStored && followUp.ClosedRound >= bid.Round) {
+			if isAcknowledged || (isStored && followUp.ClosedRound >= bid.Round) {
 				report("wrong_lookup", fmt.Errorf("no receipt for a stored bid, with closed round %d", followUp.ClosedRound))
 			}
 		case followUp.Kind == FollowUpResubmission && !isStored && followUp.Refusal == RefusalTooLate:
-		case followUp.Kind == FollowUpResubmission && bid.Outcome == OutcomeAcknowledged:
+		case followUp.Kind == FollowUpResubmission && mayBeLost && followUp.Refusal == RefusalRateLimited:
+		case followUp.Kind == FollowUpResubmission && isAcknowledged:
 			report("not_idempotent", fmt.Errorf("an acknowledged bid was refused: %s", followUp.Refusal))
 		case followUp.Kind == FollowUpResubmission && followUp.Refusal == RefusalDiskSpace && c.HasFullDisks(followUp.AnsweredAt):
 		default:
@@ -106,5 +130,9 @@ func (c *checker) verifyInclusion(followUp *FollowUp, isStored bool) error {
 	if isIncluded != isStored || (!isIncluded && below != above) {
 		return fmt.Errorf("included is %t and stored is %t, with indexes %d to %d not shown", isIncluded, isStored, below, above)
 	}
-	return c.verifyGatewaySignature(followUp, root.GatewaySignature, "tuvalo/bid-root/v1", followUp.Bid.Round, root.BidCount, root.Root)
+	domain := "tuvalo/bid-root/v1"
+	if root.MayBeIncomplete {
+		domain = "tuvalo/incomplete-bid-root/v1"
+	}
+	return c.verifyGatewaySignature(followUp, root.GatewaySignature, domain, followUp.Bid.Round, root.BidCount, root.Root)
 }

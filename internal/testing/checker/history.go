@@ -14,10 +14,13 @@
 //	3  late_release, missing_release, out_of_order
 //	4  lost_bid, wrong_plaintext, phantom_bid, missing_opening, opening_changed, early_expiry,
 //	   bid_after_key, wrong_refusal, refused_bid_opened, not_idempotent, conflict_not_refused,
-//	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed
+//	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed, invalid_mark, lost_mark
 //	6  missing_proof, invalid_proof, proof_changed, missing_attestation, early_opened_at, late_opened_at
 //	7  invalid_anchor, conflicting_anchor, anchor_mismatch, late_anchor, lost_anchor
 //	8  late_opening, missing_opening, out_of_order
+//
+// A Recovery excuses only this: a round may lose what was acknowledged before it, and its anchor, if a gateway
+// signs the round as marked; a proof that no survivor held may change; and promise 8 waits for the first leader.
 package checker
 
 import (
@@ -55,6 +58,9 @@ type History struct {
 	Outages []Outage
 	// GatewayOutages lists when no majority of the gateways was up and connected, which suspends only promise 8.
 	GatewayOutages []Outage
+	// Recoveries are those of this market, in order of time. Gateways may sign their marks.
+	Recoveries []Recovery
+	Gateways   []network.Identity
 	// FullDisks lists when full disks left no majority of the gateways that could store a bid.
 	FullDisks []Outage
 	// BidRetention is how long after its trigger time a round must keep its bids. 0 means for the whole run.
@@ -139,6 +145,8 @@ const (
 const (
 	RefusalConflict = "REFUSAL_REASON_ID_CONFLICT"
 	RefusalTooLate  = "REFUSAL_REASON_TOO_LATE"
+	// RefusalRateLimited is true only for a bid that is not stored.
+	RefusalRateLimited = "REFUSAL_REASON_RATE_LIMITED"
 	// RefusalDiskSpace is the reason RATE_LIMITED with this limit.
 	RefusalDiskSpace = "LIMIT_DISK_SPACE"
 )
@@ -202,6 +210,8 @@ type Opening struct {
 	// ByteCount is the size of the payloads of a live opening.
 	ByteCount int
 	Anchor    *proof.Anchor
+	// Root is checked only if it is marked as incomplete.
+	Root *proof.BidRoot
 }
 
 // OpenedBid is one bid of an opening.
@@ -221,6 +231,9 @@ type Proof struct {
 	// Later holds the archived attestations outside the proof.
 	Later  []network.Attestation
 	Anchor *proof.Anchor
+	// IncompleteRoot is set for a marked round.
+	IncompleteRoot     *proof.BidRoot
+	SentAt, ReceivedAt Instant
 	// Final marks a proof fetched after the network had settled.
 	Final bool
 }

@@ -20,7 +20,7 @@ const (
 // their pairings and bytes add up only within a backlog. Otherwise a network that falls further
 // behind with every round would pass.
 func (c *checker) checkOpeningDeadlines() {
-	outages := slices.Concat(c.Outages, c.GatewayOutages)
+	outages := slices.Concat(c.Outages, c.GatewayOutages, c.listRecoveryOutages())
 	slices.SortFunc(outages, func(first, second Outage) int { return cmp.Compare(first.Start, second.Start) })
 	var liveDeadline, backlogDeadline, backlogEnd Instant
 	for _, opening := range c.Openings {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -28,9 +29,10 @@ func (c *checker) checkProofs() {
 		}
 		group.Go(func() error {
 			verified := map[network.Attestation]bool{}
-			for _, proof := range proofs {
-				if !slices.Equal(proof.Attestations, proofs[0].Attestations) {
-					c.report("proof_changed", "round %d: %s and %s returned different proofs", round, proof.Node, proofs[0].Node)
+			slices.SortStableFunc(proofs, func(first, second *Proof) int { return cmp.Compare(first.ReceivedAt, second.ReceivedAt) })
+			for index, proof := range proofs {
+				if previous := proofs[max(index-1, 0)]; !slices.Equal(proof.Attestations, previous.Attestations) && !c.mayProofChange(previous, proof) {
+					c.report("proof_changed", "round %d: %s and %s returned different proofs", round, proof.Node, previous.Node)
 				}
 				c.checkProof(assignment, proof, verified)
 			}

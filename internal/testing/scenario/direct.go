@@ -150,20 +150,24 @@ func (r *recorder) submitLateBids(ctx context.Context, round network.Round) {
 
 // fetchProofs returns the proofs of first and as many rounds up to last as gateway has ready.
 func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, first, last network.Round, timeout time.Duration) ([]checker.Proof, error) {
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(min(last-first+1, 256)), IncludeLaterAttestations: true}
+	return r.requestProofs(ctx, gateway, request, timeout)
+}
+
+func (r *recorder) requestProofs(ctx context.Context, gateway network.Member, request *tuvalov1.GetProofsRequest, timeout time.Duration) ([]checker.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := tuvalov1connect.NewProofServiceClient(r.http, gateway.URL).GetProofs(ctx,
-		connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: uint64(first), Count: uint32(min(last-first+1, 256)), IncludeLaterAttestations: true}))
+	sentAt := checker.Now()
+	response, err := tuvalov1connect.NewProofServiceClient(r.http, gateway.URL).GetProofs(ctx, connect.NewRequest(request))
 	if err != nil {
-		return nil, fmt.Errorf("get the proof of round %d from %s: %w", first, gateway.Name, err)
+		return nil, fmt.Errorf("get the proof of round %d from %s: %w", request.GetFirstRound(), gateway.Name, err)
 	}
 	var reader convert.Reader
 	proofs := convert.Map(response.Msg.GetProofs(), func(message *tuvalov1.Proof) checker.Proof {
+		read := reader.ReadProof(message)
 		return checker.Proof{
-			Node: gateway.Name, Release: reader.ReadRelease(message.GetRelease()),
-			Attestations: convert.Map(message.GetAttestations(), reader.ReadAttestation),
-			Later:        convert.Map(message.GetLaterAttestations(), reader.ReadAttestation),
-			Anchor:       reader.ReadAnchor(message.GetAnchor()),
+			Node: gateway.Name, Release: read.Release, Attestations: read.Attestations, Later: read.LaterAttestations,
+			Anchor: read.Anchor, IncompleteRoot: read.IncompleteRoot, SentAt: sentAt, ReceivedAt: checker.Now(),
 		}
 	})
 	return proofs, reader.Err

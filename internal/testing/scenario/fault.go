@@ -8,6 +8,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/duration"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // The actions of a fault.
@@ -56,6 +57,9 @@ type Fault struct {
 	Action  string        `toml:"action"`
 	Targets []string      `toml:"targets"`
 
+	// Recover runs "admin recover" after the targets, a majority of one market's gateways, have restarted without their data.
+	Recover bool `toml:"recover"`
+
 	Disk      string        `toml:"disk"`
 	OneWay    bool          `toml:"one_way"`
 	SyncDelay node.Duration `toml:"sync_delay"`
@@ -82,6 +86,8 @@ func (f *Fault) validate(runDuration time.Duration, size *Network) (err error) {
 		return fmt.Errorf("disk is %q, expected %q, %q or %q", f.Disk, diskEmpty, diskStale, diskDamaged)
 	case (f.Disk != "" || f.Name != "") && !slices.Contains(stoppingActions, f.Action):
 		return fmt.Errorf("disk and name need one of the actions %q", stoppingActions)
+	case f.Recover && (f.Disk != diskEmpty || f.For.Duration == 0):
+		return fmt.Errorf("recover needs for, and disk = %q", diskEmpty)
 	case len(f.Targets) == 0:
 		return fmt.Errorf(`targets is missing, for example targets = ["keyper:0-20"]`)
 	case (f.SyncDelay.Duration > 0) != (f.Action == actionSlowDisk):
@@ -105,6 +111,9 @@ func (f *Fault) validate(runDuration time.Duration, size *Network) (err error) {
 			return fmt.Errorf("target %q: an opener is selected by index, and takes only the actions %q without disk or name", text, openerActions)
 		}
 		f.targets = append(f.targets, target)
+		if f.Recover && (target.role != network.RoleGateway || !slices.Equal(target.markets, f.targets[0].markets[:1])) {
+			return fmt.Errorf("target %q: recover needs the gateways of one market", text)
+		}
 	}
 	if f.Offset != "" {
 		if f.clockOffset, err = duration.Parse(f.Offset); err != nil {

@@ -50,7 +50,8 @@ func (s *followUpSampler) sampleBid(ctx context.Context, trader ed25519.PrivateK
 		return
 	}
 	kinds := []checker.FollowUpKind{checker.FollowUpResubmission, checker.FollowUpLookup, checker.FollowUpInclusion}
-	if record.Outcome == checker.OutcomeAcknowledged {
+	// After a recovery, a lost bid's ID is free, and the other content would be admitted.
+	if record.Outcome == checker.OutcomeAcknowledged && !s.recorder.hasRecovery {
 		kinds = append(kinds, checker.FollowUpConflict)
 	}
 	for _, kind := range kinds {
@@ -87,7 +88,7 @@ func (r *recorder) sendFollowUp(ctx context.Context, trader ed25519.PrivateKey, 
 	case checker.FollowUpInclusion:
 		var response *connect.Response[tuvalov1.GetInclusionResponse]
 		request := &tuvalov1.GetInclusionRequest{Round: uint64(followUp.Bid.Round), BidHash: followUp.BidHash[:]}
-		if response, err = service.GetInclusion(ctx, connect.NewRequest(request)); err == nil {
+		if response, err = service.GetInclusion(ctx, newRoundRequest(r, request)); err == nil {
 			followUp.Inclusion = new(new(convert.Reader).ReadInclusion(response.Msg))
 		}
 	}

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // connectMarket returns the recorder of the market that has this display name.
-func connectMarket(ctx context.Context, options *Options, name string) (r *recorder, err error) {
-	r = &recorder{genesis: options.Genesis, market: name, http: newHTTPClient()}
-	clientOptions := client.Options{Market: name, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys}
+func connectMarket(ctx context.Context, options *Options, name string, hasRecovery bool) (r *recorder, err error) {
+	r = &recorder{genesis: options.Genesis, market: name, http: newHTTPClient(), hasRecovery: hasRecovery}
+	clientOptions := client.Options{Market: name, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys, AcceptIncomplete: hasRecovery}
 	if r.client, err = client.Connect(ctx, r.genesis, clientOptions); err != nil {
 		return nil, err
 	}
@@ -32,7 +35,19 @@ func connectMarket(ctx context.Context, options *Options, name string) (r *recor
 		Genesis: *r.genesis, NetworkID: chain.ID, Market: market.Name, MarketVersion: market.CreatedVersion,
 		ClockTolerance: options.ClockTolerance, BidRetention: options.BidRetention,
 	}
+	for _, gateway := range chain.GetGateways() {
+		r.history.Gateways = append(r.history.Gateways, gateway.Identity)
+	}
 	return r, nil
+}
+
+// newRoundRequest returns a request that also reads a marked round, if the scenario can mark one.
+func newRoundRequest[T any](r *recorder, message *T) *connect.Request[T] {
+	request := connect.NewRequest(message)
+	if r.hasRecovery {
+		request.Header().Set(tuvalov1.AcceptIncompleteHeader, "true")
+	}
+	return request
 }
 
 // disconnectMarket outlasts ctx, so that an interrupted run restores the cutoff margin too.

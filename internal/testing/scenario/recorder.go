@@ -28,6 +28,8 @@ type recorder struct {
 	client   *client.Client
 	exchange *client.Exchange
 	http     *http.Client
+	// hasRecovery is set if the scenario recovers any market.
+	hasRecovery bool
 	// lateTrader submits bids for rounds whose key it has seen.
 	lateTrader ed25519.PrivateKey
 	// originalMargin is set if the run has changed the cutoff margin.
@@ -110,7 +112,7 @@ func (r *recorder) openRounds(ctx context.Context) error {
 // recordOpening adds opening to the history, and returns the function that fills in its bids.
 func (r *recorder) recordOpening(opening checker.Opening, opened *client.OpenedRound) func() {
 	opening.Bids = make([]checker.OpenedBid, len(opened.Bids))
-	opening.Anchor = opened.Anchor
+	opening.Anchor, opening.Root = opened.Anchor, new(opened.Root)
 	for index := range opened.Bids {
 		opening.ByteCount += len(opened.Bids[index].Payload)
 	}

@@ -30,7 +30,7 @@ func (r *recorder) reopenRound(ctx context.Context, gateway network.Member, roun
 	if err != nil {
 		return err
 	}
-	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)})
+	request := newRoundRequest(r, &tuvalov1.OpenRoundRequest{Round: uint64(round)})
 	request.Header().Set("Authorization", "Bearer "+token)
 	stream, err := tuvalov1connect.NewExchangeServiceClient(r.http, gateway.URL).OpenRound(ctx, request)
 	if err != nil {
@@ -43,6 +43,7 @@ func (r *recorder) reopenRound(ctx context.Context, gateway network.Member, roun
 		messages = append(messages, stream.Msg().GetBids()...)
 		if summary := stream.Msg().GetSummary(); summary != nil {
 			opening.Release = new(convert.Reader).ReadRelease(summary.GetRelease())
+			opening.Root = new(new(convert.Reader).ReadBidRoot(summary.GetRoot()))
 		}
 	}
 	opening.ReceivedAt = checker.Now()
@@ -91,7 +92,11 @@ func (r *recorder) reopenRandomRounds(ctx context.Context) error {
 func (r *recorder) reopenRounds(ctx context.Context, gateway network.Member) error {
 	last := r.history.LastRound
 	first := r.findFirstRetainedRound(last)
-	for round := first; round <= last; round += (last-first)/reopenedRoundCount + 1 {
+	step := (last-first)/reopenedRoundCount + 1
+	if r.hasRecovery {
+		step = 1 // It can have changed any round.
+	}
+	for round := first; round <= last; round += step {
 		if err := r.reopenRound(ctx, gateway, round); err != nil {
 			return err
 		}

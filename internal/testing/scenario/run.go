@@ -83,7 +83,7 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 	r := &runner{scenario: scenario, options: options}
 	r.timeline = &timeline{
 		scenario: scenario, onEvent: options.OnEvent, active: map[*Fault][]*devnet.Node{}, recoveries: map[string]Recovery{},
-		outages: newOutageLog(),
+		outages: newOutageLog(), recorders: map[string]*recorder{},
 	}
 	setupContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -100,10 +100,11 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		err = errors.Join(err, r.forEachMarket(func(_ int, recorder *recorder) error { return recorder.disconnectMarket(ctx) }))
 	}()
 	for _, market := range markets {
-		recorder, err := connectMarket(setupContext, &r.options, market)
+		recorder, err := connectMarket(setupContext, &r.options, market, scenario.hasRecovery())
 		if err != nil {
 			return nil, err
 		}
+		r.timeline.recorders[market] = recorder
 		r.recorders, r.local.generators = append(r.recorders, recorder), append(r.local.generators, &generator{client: recorder.client})
 	}
 	ctx, stop := context.WithCancel(ctx)

@@ -33,8 +33,10 @@ type timeline struct {
 	scenario *Scenario
 	cluster  *devnet.Cluster
 	recorder *recorder
-	start    checker.Instant
-	onEvent  func(Event)
+	// recorders is keyed by the market's display name.
+	recorders map[string]*recorder
+	start     checker.Instant
+	onEvent   func(Event)
 
 	mutex sync.Mutex
 	// active maps each fault in force to its targets.
@@ -78,6 +80,7 @@ func (t *timeline) runFault(ctx context.Context, fault *Fault) error {
 	if err := t.apply(fault, nodes); err != nil || fault.Action == actionBackup {
 		return err
 	}
+	appliedAt := checker.Now()
 	if fault.For.Duration > 0 {
 		end = min(end, checker.Now().Add(fault.For.Duration))
 	}
@@ -88,6 +91,11 @@ func (t *timeline) runFault(ctx context.Context, fault *Fault) error {
 	restartedAt := checker.Now()
 	if err := t.undo(fault, nodes); err != nil {
 		return err
+	}
+	if fault.Recover {
+		if err := t.recoverGateways(ctx, nodes, appliedAt); err != nil {
+			return err
+		}
 	}
 	if fault.Name != "" {
 		recovery := t.measureRecovery(ctx, nodes, firstMissed, restartedAt)
