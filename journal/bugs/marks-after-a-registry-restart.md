@@ -1,4 +1,4 @@
-# A recovery after a restart of the registry marks every scheduled round (open)
+# A recovery after a simultaneous restart of the registry marks every scheduled round (open)
 
 **Found by** a model that checked records of requests. It was a documented limit.
 
@@ -16,6 +16,18 @@ misses the rounds that were reserved after those copies, where before it marked 
 - Trusting a file only if it has the newest position that any node knows. After a crash under load the nodes' files differ, so this would often fail.
 - Making a reservation wait for the disk. A hung disk would then also hold up the reports that a starting gateway needs.
 
-**Not tried.** Letting a new reservation wait until a threshold of keypers has it. That is rare, because reservations are 15 s wide, but it would refuse bids in an outage of the keypers.
+**Fixed: a rolling restart.** A restarted node now pulls the reservations from a majority of nodes that have them all, which is what a recovery reads. It waits 5 s first, the
+timeout of a report: one that its last process answered could otherwise reach the other nodes after the pull, and be confirmed.
 
-**Tests,** both expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
+**A restart of a majority at once has no safe fix** while bids are accepted during an outage of the keypers. In run A, the gateways lose their disks and the registry loses power at time T.
+In run B the keypers are cut off at T, a bid for a distant round is acknowledged, the gateways lose their disks, and the registry is restored to T. The keypers
+have heard the same in both, and all disks are equal. B must mark that round, which can be any scheduled one, so A marks them all.
+
+The only way out is to forbid B, by letting a new reservation wait for a threshold of keypers. An outage of the keypers would then stop every bid that is more than 30 s ahead. The same
+wait for all bids [was tried](restore-of-both-groups.md#what-remains-no-keyper-remembers), and not kept. Reservations on the keypers' disks would also turn a restore of the
+registry and the keypers, which marks all rounds today, into a loss without a mark.
+
+**Not tried.** If the registry outlives the gateways by some seconds, it could leave its reservations in the keypers' memory, and take none until it has withdrawn them.
+Bids would then wait whenever an outage of the keypers begins during one of the gateways.
+
+**Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
@@ -37,12 +38,26 @@ func (s *Service) newMarkedReader(peer network.Identity, marker byte) bidstore.R
 	}
 }
 
+// ignoreRefusals takes a peer's refusal for the end of its copy. Without a leader, its last log entries stay unapplied for good.
+func ignoreRefusals(read bidstore.RawReader) bidstore.RawReader {
+	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+		data, err := read(ctx, id, offset, maxBytes)
+		if _, isRefusal := errors.AsType[transport.RemoteError](err); isRefusal {
+			return nil, nil
+		}
+		return data, err
+	}
+}
+
 // listCopies returns the peers for a salvage of id. Unless ignoreUnreachable is set, it fails if one cannot take part.
 func (s *Service) listCopies(ctx context.Context, id bidstore.SegmentID, ignoreUnreachable bool) (copies []bidstore.Copy, err error) {
 	fetchCopy := func(ctx context.Context, peer network.Identity) (source bidstore.Copy, err error) {
 		source.Read, source.ReadStrictly = s.newRawReader(peer), s.newStrictReader(peer)
 		if _, err := source.Read(ctx, id, 0, 1); err != nil {
 			return source, err
+		}
+		if ignoreUnreachable {
+			source.Read = ignoreRefusals(source.Read)
 		}
 		data, err := s.config.Mesh.Call(ctx, peer, transport.KindFetchInventory, nil)
 		if err == nil {

@@ -55,35 +55,36 @@ func (s *Server) servePull(_ context.Context, _ network.Identity, market []byte)
 		return nil, errors.New("the node cannot read " + fileName)
 	} else if len(market) == 0 {
 		data, _, err := s.encodeTable()
-		return data, err
+		data, appendErr := proto.MarshalOptions{}.MarshalAppend(data, &peerpb.GenerationTable{Reservations: s.listCompleteReservations()})
+		return data, errors.Join(err, appendErr)
 	}
 	_, encoded, err := s.revocations.addRevocations(hex.EncodeToString(market), nil)
 	return encoded, err
 }
 
-// pullFrom merges all that peer has. isComplete is false for a peer that is itself new or wiped, and has not caught up.
-func (s *Server) pullFrom(ctx context.Context, peer network.Identity) (isComplete bool, err error) {
+// pullFrom merges the records and revocations of peer, and returns its table.
+func (s *Server) pullFrom(ctx context.Context, peer network.Identity) (*peerpb.GenerationTable, error) {
 	tableContext, cancel := context.WithTimeout(ctx, pullInterval)
 	defer cancel()
 	data, err := s.runtime.Mesh.Call(tableContext, peer, transport.KindPullGenerations, nil)
 	if errors.Is(err, transport.ErrUnsupportedKind) {
-		return true, nil // The previous version keeps no records.
+		return &peerpb.GenerationTable{HasMergedPeers: true}, nil // The previous version keeps no records.
 	} else if err != nil {
-		return false, err
+		return nil, err
 	}
 	table, err := s.mergeTable(data)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for market := range table.GetRecords() {
 		if err := s.pullRevocations(ctx, peer, market); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
 	if table.GetHasMergedKeyperCopy() {
 		s.vouchingPeers.Store(peer, true)
 	}
-	return table.GetHasMergedPeers(), nil
+	return table, nil
 }
 
 func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, market string) error {
@@ -107,42 +108,54 @@ func (s *Server) pullRevocations(ctx context.Context, peer network.Identity, mar
 // runPulls pulls after each new connection, which keeps the records alive
 // while the gateways are down and the registry nodes are replaced one by one.
 func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) error {
+	// Until then, a report that this node's last process has answered may still reach a peer and be confirmed.
+	handoverAt := time.Now().Add(callTimeout)
 	for interval := time.Duration(0); wakeup.Wait(ctx, connections, interval); {
+		takesReservations := time.Now().After(handoverAt)
 		if s.isTableUnreadable() {
 			if err := s.loadTable(); err != nil {
 				return err
 			}
 		}
 		unreadable := s.revocations.rereadFiles()
-		if s.pullFromAll(ctx) {
+		if s.pullFromAll(ctx, takesReservations) {
 			s.revocations.replaceFiles(unreadable)
 		}
 		if interval = pullInterval; !s.hasMergedPeers() || !s.hasMergedKeyperCopy() || len(s.revocations.listUnreadable()) > 0 {
 			interval = reportInterval
+		}
+		if !takesReservations {
+			interval = min(interval, max(0, time.Until(handoverAt)))
 		}
 	}
 	return nil
 }
 
 // pullFromAll reports whether it has pulled a complete peer of every majority, which makes this node's own files dispensable.
-func (s *Server) pullFromAll(ctx context.Context) (hasEveryMajority bool) {
+func (s *Server) pullFromAll(ctx context.Context, takesReservations bool) (hasEveryMajority bool) {
 	roster, isReplicaCaughtUp := s.follower.GetChain().GetLatestRoster(), s.group.GetStatus().CaughtUp
-	pull := func(ctx context.Context, peer network.Identity) (isComplete bool, err error) {
+	pull := func(ctx context.Context, peer network.Identity) (*peerpb.GenerationTable, error) {
 		if peer == s.runtime.Self {
-			return false, nil
+			return &peerpb.GenerationTable{}, nil
 		}
 		return s.pullFrom(ctx, peer)
 	}
 	// The nodes that are not pulled must be too few to have formed a majority with the lost disks, of which this node's is one.
 	remainingCount, completeCount, hasPulledAllConnected := len(roster.Registries), 0, true
+	reservations := map[string][]registryAnswer{}
 	for result := range transport.CallAll(ctx, listIdentities(roster.Registries), pull) {
 		if result.Err == nil {
 			remainingCount--
 		} else if !errors.Is(result.Err, transport.ErrNotConnected) {
 			hasPulledAllConnected = false
 		}
-		if result.Value {
+		if result.Value.GetHasMergedPeers() {
 			completeCount++
+		}
+		for market, reserved := range result.Value.GetReservations() {
+			if reservations[market] = append(reservations[market], registryAnswer{reserved, result.Peer}); takesReservations {
+				s.adoptReservations(market, reservations[market], roster.GetRegistryMajority())
+			}
 		}
 		hasEveryMajority = len(roster.Registries)-completeCount < roster.GetRegistryMajority()
 		if remainingCount == 0 || hasEveryMajority {

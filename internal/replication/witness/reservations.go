@@ -16,7 +16,8 @@ import (
 // gateway proposes a bid only after a registry majority has heard that its round is reserved.
 //
 // The registry nodes keep reservations in memory, so no bid waits for their disks. A node that has started
-// knows all of them only once a leader has told it the rounds of the bids that are already stored.
+// knows all of them only once a leader has told it the rounds of the bids that are already stored,
+// or once it has pulled them from a majority, as a recovery would.
 
 const (
 	// reservationUnit is the granularity of reservations, and the least by which they are ahead of a bid.
@@ -54,6 +55,29 @@ func decodeRounds(bounds []uint64) (set roundset.Set) {
 type marketReservations struct {
 	rounds     roundset.Set
 	isComplete bool
+}
+
+// listCompleteReservations omits a market with damaged revocations, because a complete node vouches for those too.
+func (s *Server) listCompleteReservations() map[string]*response {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	complete := map[string]*response{}
+	for market, reserved := range s.reservations {
+		if _, isDamaged := s.revocations.damagedMarkets.Load(market); reserved.isComplete && !isDamaged {
+			complete[market] = &response{ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: true}
+		}
+	}
+	return complete
+}
+
+// adoptReservations does nothing unless majorityCount of answers have all reservations of market.
+func (s *Server) adoptReservations(market string, answers []registryAnswer, majorityCount int) {
+	rounds, isKnown := uniteReservations(slices.Values(answers), majorityCount)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if own := s.reservations[market]; isKnown && !own.isComplete {
+		s.reservations[market] = marketReservations{uniteRounds(own.rounds, rounds), true}
+	}
 }
 
 // reserver is a gateway's side.

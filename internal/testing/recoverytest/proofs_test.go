@@ -1,13 +1,20 @@
 package recoverytest
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -41,6 +48,44 @@ func TestRecoveryKeepsEveryProofThatASurvivorHolds(t *testing.T) {
 	require.NoError(t, keypers[3].Start())
 	r.restartNodes(r.gateways[1:], r.wipeDisk)
 	r.recoverGroup(r.gateways, false)
+	for _, gateway := range r.gateways {
+		require.Equal(t, expected, r.fetchAttestations(gateway, first, last), "%s violates held_proof_survives", gateway.Name)
+	}
+}
+
+// The newest survivor has lost its archive. An older one has only the start of the same segment, and probably log entries that it cannot apply.
+func TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 4, Threshold: 3, GatewayCount: 5, EpochDuration: time.Hour}), "", 1)
+	keypers, older, newest := r.GetNodes(network.RoleKeyper), r.gateways[0], r.gateways[1]
+	keypers[3].Stop()
+	progress, err := r.client.GetProgress(r.ctx)
+	require.NoError(t, err)
+	first := max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
+	last := first + 10
+	expected := r.fetchAttestations(older, first, last)
+	// Later entries store the commit index, so that it applies the expected proofs after its restart.
+	committed := r.Genesis.GetDueRound(time.Now()) + 3
+	r.fetchAttestations(older, committed, committed)
+	older.Kill()
+	later := r.Genesis.GetDueRound(time.Now()) + 3
+	r.fetchAttestations(newest, later, later)
+
+	keypers[0].Stop()
+	newest.Stop()
+	r.restartNodes(r.gateways[2:], r.wipeDisk)
+	segments, err := filepath.Glob(filepath.Join(newest.Config.DataDirectory, bidstore.GetArchiveID(first).String()+"*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, segments)
+	for _, segment := range segments {
+		require.NoError(t, os.Remove(segment))
+	}
+	r.restartNodes([]*devnet.Node{older, newest, keypers[3]}, keepDisk)
+	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), newest.AdminURL)
+	wait.UntilEvery(t, 200*time.Millisecond, func() error {
+		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{DiscardLostRounds: true, IgnoreUnreachable: true}))
+		return err
+	})
 	for _, gateway := range r.gateways {
 		require.Equal(t, expected, r.fetchAttestations(gateway, first, last), "%s violates held_proof_survives", gateway.Name)
 	}

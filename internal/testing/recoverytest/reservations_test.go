@@ -7,6 +7,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -70,4 +71,21 @@ func TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives(t *testing.
 	knownbug.ExpectFailure(t, "the recovery marks every scheduled round", func(t require.TestingT) {
 		require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
 	})
+}
+
+func TestRollingRestartOfTheRegistryMarksNoFurtherRounds(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	lost, err := r.submitBid(r.ctx, r.TraderKey, 9000)
+	require.NoError(t, err)
+	r.waitForReport()
+	r.gateways[0].Kill()
+	for _, registry := range r.GetNodes(network.RoleRegistry)[:2] {
+		r.restartNodes([]*devnet.Node{registry}, keepDisk)
+		wait.Until(t, func() error { return r.checkMetric(registry, "tuvalo_witnessed_markets", 1) })
+	}
+	r.restartNodes(r.gateways, r.wipeDisk)
+	r.recoverGroup(r.gateways, false)
+	marked := r.checkInvariants().IncompleteRounds
+	require.True(t, marked.Contains(lost.Round) && !marked.Contains(lost.Round-3000), "the marks are %v", marked)
 }

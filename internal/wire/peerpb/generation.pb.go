@@ -660,6 +660,8 @@ type GenerationTable struct {
 	HasMergedKeyperCopy bool `protobuf:"varint,3,opt,name=has_merged_keyper_copy,json=hasMergedKeyperCopy,proto3" json:"has_merged_keyper_copy,omitempty"`
 	// Only in a keyper's response: the last record that each gateway has sent it.
 	GatewayCopies []*GenerationTable `protobuf:"bytes,4,rep,name=gateway_copies,json=gatewayCopies,proto3" json:"gateway_copies,omitempty"`
+	// Only in a registry node's response: the `reserved_rounds` of each market for which it has all, and all revocations.
+	Reservations  map[string]*GenerationResponse `protobuf:"bytes,5,rep,name=reservations,proto3" json:"reservations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +720,13 @@ func (x *GenerationTable) GetHasMergedKeyperCopy() bool {
 func (x *GenerationTable) GetGatewayCopies() []*GenerationTable {
 	if x != nil {
 		return x.GatewayCopies
+	}
+	return nil
+}
+
+func (x *GenerationTable) GetReservations() map[string]*GenerationResponse {
+	if x != nil {
+		return x.Reservations
 	}
 	return nil
 }
@@ -830,15 +839,19 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
 	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
 	"\vRevocations\x12<\n" +
-	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\xde\x02\n" +
+	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x9a\x04\n" +
 	"\x0fGenerationTable\x12F\n" +
 	"\arecords\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationTable.RecordsEntryR\arecords\x12(\n" +
 	"\x10has_merged_peers\x18\x02 \x01(\bR\x0ehasMergedPeers\x123\n" +
 	"\x16has_merged_keyper_copy\x18\x03 \x01(\bR\x13hasMergedKeyperCopy\x12F\n" +
-	"\x0egateway_copies\x18\x04 \x03(\v2\x1f.tuvalo.peer.v1.GenerationTableR\rgatewayCopies\x1a\\\n" +
+	"\x0egateway_copies\x18\x04 \x03(\v2\x1f.tuvalo.peer.v1.GenerationTableR\rgatewayCopies\x12U\n" +
+	"\freservations\x18\x05 \x03(\v21.tuvalo.peer.v1.GenerationTable.ReservationsEntryR\freservations\x1a\\\n" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x05value:\x028\x01\x1ac\n" +
+	"\x11ReservationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
+	"\x05value\x18\x02 \x01(\v2\".tuvalo.peer.v1.GenerationResponseR\x05value:\x028\x01\"\x93\x01\n" +
 	"\x10GenerationCopies\x12D\n" +
 	"\x06tables\x18\x01 \x03(\v2,.tuvalo.peer.v1.GenerationCopies.TablesEntryR\x06tables\x1a9\n" +
 	"\vTablesEntry\x12\x10\n" +
@@ -857,7 +870,7 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*TermStart)(nil),          // 1: tuvalo.peer.v1.TermStart
@@ -871,7 +884,8 @@ var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
 	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	nil,                        // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	nil,                        // 12: tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	nil,                        // 13: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	3,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
@@ -883,14 +897,16 @@ var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	6,  // 6: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
 	11, // 7: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
 	8,  // 8: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	12, // 9: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	2,  // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 9: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	13, // 10: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	2,  // 11: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	5,  // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -904,7 +920,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
