@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,14 @@ func (c *Client) collectAnchor(ctx context.Context, entry *network.ScheduleEntry
 // registry nodes delay the call by at most twice witnessTimeout, whatever the number of proofs.
 func (c *Client) addWithheldAnchors(ctx context.Context, entry *network.ScheduleEntry, proofs []VerifiedProof) error {
 	now := time.Now()
+	looksOld := func(target VerifiedProof) bool {
+		return target.Proof.Anchor == nil && target.Proof.Release.Round+registryRoundCount < c.genesis.GetDueRound(now)
+	}
+	if !c.triggers.latest.Load().isCurrent() && slices.ContainsFunc(proofs, looksOld) {
+		clockContext, cancel := context.WithTimeout(ctx, firstProgressTimeout)
+		_, _ = c.fetchProgress(clockContext, 0) // It records its answer. Without one, the local clock counts as correct.
+		cancel()
+	}
 	if observation := c.triggers.latest.Load(); observation != nil {
 		now = now.Add(observation.clockOffset)
 	}

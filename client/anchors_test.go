@@ -174,3 +174,13 @@ func TestGatewaysCannotHideARecentAnchor(t *testing.T) {
 		})
 	}
 }
+
+// By the local clock, round 2 is far older than the registry's countersignatures.
+func TestFastClockDoesNotHideARecentAnchor(t *testing.T) {
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	expected := m.signAnchor(m.getMockBids())
+	m.serveCountersignatures(expected)
+	wait.Until(t, wait.NewCheck("the anchor in the proof", func() bool {
+		return assert.ObjectsAreEqual(expected, check(m.client.GetProof(ctx, 2)).Proof.Anchor)
+	}))
+}

@@ -7,6 +7,7 @@ Found by a model that tested the clients with a clock 10 minutes fast.
 - While three of five registry nodes paused for 2.5 s, `+10` at trigger 17 selected round 629, and the bid was stored there. Both SDKs did that.
 - 45 s after the pause, a running client still refused every bid as "already due".
 - `round open +70` timed out after 60 s, and TypeScript's `checkInclusion` after 10 s, both before the round was due.
+- With a clock over 4,096 rounds fast, a proof kept a withheld anchor hidden, because its round looked too old for the registry. That was found by reading.
 
 ## Cause
 
@@ -21,6 +22,7 @@ A stale trigger that is more than 3 s and one period behind the local clock deci
 Trusting the trigger's age instead would send bids after their key wherever a gateway has restarted in a partition and been given an old trigger.
 
 A command that waits for a round asks for the progress once, and extends its limit by the clock's lead. TypeScript does so after 2.5 s of waiting.
+A client also asks before it takes an unanchored round for too old.
 
 ## Cost
 
@@ -29,5 +31,5 @@ A command's query can delay its wait by 1 s.
 
 ## Tests
 
-`client.TestStaleTriggerFarBehindTheLocalClockDecidesNothing`, `cli.TestWaitLimitAllowsForAFastClock`, and their counterparts in the TypeScript SDK's `failures.test.js`.
+`client.TestStaleTriggerFarBehindTheLocalClockDecidesNothing`, `client.TestFastClockDoesNotHideARecentAnchor`, `cli.TestWaitLimitAllowsForAFastClock`, and their counterparts in the TypeScript SDK's `failures.test.js`.
 The first has two cases of `TestStaleTriggerDoesNotOverruleTheLocalClock`, which had demanded that the clock wins.
