@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -291,6 +291,10 @@ func TestShorterRetentionFreesAMarketWhoseReserveIsUsedUp(t *testing.T) {
 }
 
 func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
+	testStoreVerifyFindsDamagedLogs(t, false)
+}
+
+func testStoreVerifyFindsDamagedLogs(t *testing.T, isCrash bool) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
 	requireValue(n.client.GetProof(n.ctx, n.storeBid(nil).Round))(t)
@@ -300,6 +304,9 @@ func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
 		network.RoleGateway: {"replication/current/log/*"}, network.RoleRegistry: {"generations/records"},
 	} {
 		directory := n.GetNodes(role)[0].Config.DataDirectory
+		if isCrash {
+			require.NoError(t, os.Remove(filepath.Join(directory, "stop-record")), "a crash leaves no record")
+		}
 		verifyStore := func() error {
 			return devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory)
 		}
@@ -307,7 +314,11 @@ func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
 			paths := requireValue(filepath.Glob(filepath.Join(directory, pattern)))(t)
 			require.NotEmpty(t, paths, pattern)
 			data := requireValue(os.ReadFile(paths[0]))(t)
-			for _, damaged := range [][]byte{data[:len(data)/2], make([]byte, len(data))} {
+			cutSize := len(data) / 2
+			if isCrash { // The zeros behind a log's records are not synced data.
+				cutSize = len(bytes.TrimRight(data, "\x00")) / 2
+			}
+			for _, damaged := range [][]byte{data[:cutSize], make([]byte, len(data))} {
 				require.NoError(t, os.WriteFile(paths[0], damaged, 0o600))
 				require.ErrorContains(t, verifyStore(), "is damaged", paths[0])
 			}
@@ -319,18 +330,4 @@ func TestStoreVerifyFindsCutZeroedAndDeletedLogsAfterACleanStop(t *testing.T) {
 	}
 }
 
-func TestStoreVerifyFindsACutLogAfterACrash(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, time.Hour)
-	requireValue(n.client.GetProof(n.ctx, n.storeBid(nil).Round))(t)
-	devnettest.StopNodes(n.GetNodes()...)
-	directory := n.GetNodes(network.RoleKeyper)[0].Config.DataDirectory
-	require.NoError(t, os.Remove(filepath.Join(directory, "stop-record")), "a crash leaves no record")
-	paths := requireValue(filepath.Glob(filepath.Join(directory, "key-shares/*.log")))(t)
-	require.NotEmpty(t, paths)
-	require.NoError(t, os.Truncate(paths[0], requireValue(os.Stat(paths[0]))(t).Size()/2))
-	err := devnettest.RunCommandInProcess(n.ctx, "", io.Discard, "store", "verify", directory)
-	knownbug.ExpectFailure(t, "after a crash, store verify takes a cut log for a torn write", func(t require.TestingT) {
-		require.ErrorContains(t, err, "is damaged")
-	})
-}
+func TestStoreVerifyFindsACutLogAfterACrash(t *testing.T) { testStoreVerifyFindsDamagedLogs(t, true) }

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -25,6 +26,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -207,6 +209,13 @@ func (r *Runtime) open() error {
 		return err
 	}
 	r.OnClose(r.recordCleanStop)
+	r.Data.StartSyncRecords()
+	r.Go("sync records", func(ctx context.Context) error {
+		for wakeup.Sleep(ctx, syncRecordInterval) {
+			r.writeSyncRecords()
+		}
+		return nil
+	})
 	r.LogDamage("a copy of the data directory's binding is damaged and was rewritten", r.Data.GetDamage()...)
 	r.registerDiskMetrics()
 	r.Go("data directory", func(ctx context.Context) error {
@@ -239,11 +248,21 @@ func (r *Runtime) open() error {
 	return r.addHTTPServers(limits)
 }
 
+// syncRecordInterval bounds the age of the data whose loss `store verify` cannot tell from a crash.
+const syncRecordInterval = time.Second
+
+func (r *Runtime) writeSyncRecords() {
+	if err := r.Data.WriteSyncRecords(); err != nil {
+		r.Log.Debug("the synced files are not recorded", "error", err)
+	}
+}
+
 // recordCleanStop never fails a stop, because only `store verify` reads the record.
 func (r *Runtime) recordCleanStop() error {
 	if r.hasFailed {
 		return nil
 	}
+	r.writeSyncRecords()
 	if err := r.Data.WriteStopRecord(); err != nil {
 		r.Log.Debug("the stop is not recorded", "error", err)
 	}

@@ -53,6 +53,7 @@ type Directory struct {
 	Binding
 
 	space          retryingFS
+	tracker        syncTracker
 	lock           io.Closer
 	bindingDamage  []Damage
 	checksumSeed   uint32
@@ -98,7 +99,8 @@ func OpenStopped(fileSystem vfs.FS, path string) (*Directory, error) {
 func newDirectory(fileSystem vfs.FS, path string) *Directory {
 	d := &Directory{Path: fileSystem.PathJoin(path), failed: make(chan struct{})}
 	d.space.FS = fileSystem
-	d.FS = &countingFS{FS: &d.space, syncCount: &d.syncCount}
+	d.tracker.FS, d.tracker.directory = &d.space, d
+	d.FS = &countingFS{FS: &d.tracker, syncCount: &d.syncCount}
 	return d
 }
 
@@ -109,10 +111,14 @@ func (d *Directory) initialize() error {
 	if err := d.createDirectories(d.Path); err != nil {
 		return err
 	}
+	d.tracker.previousLockedAt = d.readLockTime()
 	if err := d.acquireLock(true); err != nil {
 		return err
 	}
 	damagedNames, err := d.checkBinding()
+	if err == nil && len(damagedNames) == len(bindingNames) {
+		err = d.checkFileOwner()
+	}
 	if err != nil {
 		return err
 	}

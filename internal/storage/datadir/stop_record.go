@@ -121,14 +121,14 @@ func (d *Directory) computeFileChecksum(name string) (*uint32, error) {
 	return new(hash.Sum32()), ClassifyReadError(err)
 }
 
-// VerifyStopRecord reports the files that have changed since a clean stop. It finds nothing after a crash.
+// VerifyStopRecord reports the files that have changed since a clean stop. After a crash it uses the sync records.
 func VerifyStopRecord(d *Directory) (damage []Damage, err error) {
 	var record stopRecord
 	data, err := d.ReadFile(stopRecordName)
 	if errors.Is(err, ErrCorrupt) {
 		return []Damage{NewDamage(stopRecordName, err)}, nil
 	} else if errors.Is(err, ErrNotFound) {
-		return nil, nil
+		return d.verifySyncRecords()
 	} else if err != nil {
 		return nil, err
 	}
