@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
@@ -35,6 +36,9 @@ func (c Cluster) WaitHealthy() (leader int)          { return c.waitHealthy() }
 func (c Cluster) ListDesired() []int                 { return c.listDesired() }
 func (c Cluster) SetDesired(indexes ...int)          { c.setMembers(listMembers(indexes...)) }
 func (c Cluster) GetDisk(index int) *faultfs.CrashFS { return c.nodes[index].disk }
+
+// SetDiskWrapper sets the function that wraps the disk of each starting node.
+func (c Cluster) SetDiskWrapper(wrap func(index int, disk vfs.FS) vfs.FS) { c.wrapDisk = wrap }
 
 func (c Cluster) ListFiles(index int, suffix string) []string {
 	return c.listFilesWithSuffix(index, suffix)

@@ -81,26 +81,58 @@ type historyTest struct {
 	wipeCounts []int
 	// mayLackHistory holds the nodes that have received a snapshot or have been damaged.
 	mayLackHistory map[int]bool
+	// unreadableUntil is when the last read errors have ended and been repaired.
+	unreadableUntil time.Time
 }
 
 func TestHistoryUnderRandomFaults(t *testing.T) {
 	for seed := range *historySeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			voterCount := []int{5, 3}[seed%2]
-			replication.RunCluster(t, voterCount, seed, func(t *testing.T, c replication.Cluster) {
-				h := &historyTest{
-					T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t),
-					incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
-					gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS,
-						voterCount+2), wipeCounts: make([]int, voterCount+2),
-				}
-				c.SetSetup(h.setUpGateway)
-				h.runSteps(100)
+			runHistoryTest(t, seed, func(h *historyTest) {
+				h.runSteps(100, h.injectFault)
 				h.checkRecovery()
 			})
 		})
 	}
+}
+
+// Each run replaces two gateways while the backfill of the old rounds stalls, and then goes on with random faults.
+func TestHistoryWithReplacementsDuringASlowBackfill(t *testing.T) {
+	for seed := range *historySeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runHistoryTest(t, seed, func(h *historyTest) {
+				const replacementStep, stallStepCount = 20, 25
+				step := 0
+				h.runSteps(70, func() {
+					switch step++; {
+					case step == replacementStep:
+						h.stallBackfill()
+						h.replaceGateways()
+					case step > replacementStep+stallStepCount:
+						h.injectFault()
+					case step > replacementStep && h.random.IntN(6) == 0:
+						h.killGateways(h.voters[h.random.IntN(len(h.voters))])
+					}
+				})
+				h.checkRecovery()
+			})
+		})
+	}
+}
+
+func runHistoryTest(t *testing.T, seed uint64, run func(*historyTest)) {
+	t.Parallel()
+	voterCount := []int{5, 3}[seed%2]
+	replication.RunCluster(t, voterCount, seed, func(t *testing.T, c replication.Cluster) {
+		h := &historyTest{
+			T: t, Cluster: c, random: rand.New(rand.NewPCG(seed, 4)), sealing: bidlogtest.NewCluster(t),
+			incomplete: map[int]bool{}, mayLackHistory: map[int]bool{},
+			gateways: make([]*gateway, voterCount+2), disks: make([]*faultfs.CrashFS,
+				voterCount+2), wipeCounts: make([]int, voterCount+2),
+		}
+		c.SetSetup(h.setUpGateway)
+		run(h)
+	})
 }
 
 func (h *historyTest) setUpGateway(index int, config *replication.Config) replication.Services {
@@ -143,7 +175,18 @@ func getSegmentPath(id bidstore.SegmentID) string { return "/data/" + id.String(
 
 // findBid returns the offset of a bid in its round's file, or -1.
 func findBid(disk vfs.FS, sealed *bid.Sealed) int {
-	file, err := disk.Open(getSegmentPath(bidstore.GetBidsID(sealed.Round)))
+	return findInFile(disk, getSegmentPath(bidstore.GetBidsID(sealed.Round)), sealed)
+}
+
+// hasBid also searches the files that were replaced because of a read error.
+func hasBid(disk vfs.FS, sealed *bid.Sealed) bool {
+	const directory = "/data/history/unreadable/"
+	names, _ := disk.List(directory) // It may not exist.
+	return findBid(disk, sealed) >= 0 || slices.ContainsFunc(names, func(name string) bool { return findInFile(disk, directory+name, sealed) >= 0 })
+}
+
+func findInFile(disk vfs.FS, path string, sealed *bid.Sealed) int {
+	file, err := disk.Open(path)
 	if err != nil {
 		return -1
 	}
@@ -162,7 +205,7 @@ func (h *historyTest) readSyncedDisks() (isHeld func(index int, acknowledged *ac
 		}
 	}
 	return func(index int, acknowledged *acknowledgedBid) bool {
-		return acknowledged.damagedAt == index || images[index] != nil && findBid(images[index], acknowledged.Sealed) >= 0
+		return acknowledged.damagedAt == index || images[index] != nil && hasBid(images[index], acknowledged.Sealed)
 	}
 }
 
@@ -177,7 +220,7 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 	h := c.test
 	h.mutex.Lock()
 	h.mayLackHistory[c.index] = true
-	wipeCounts := slices.Clone(h.wipeCounts)
+	wipeCounts, startedAt := slices.Clone(h.wipeCounts), time.Now()
 	h.mutex.Unlock()
 	view, err := bidlog.ReadView(state)
 	if err := errors.Join(err, c.Service.PrepareSnapshot(ctx, state, voters)); err != nil {
@@ -185,6 +228,10 @@ func (c checkedHistory) PrepareSnapshot(ctx context.Context, state pebble.Reader
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	// A gateway joins without a round that no voter can read, and counts as backfilling until it has that.
+	if startedAt.Before(h.unreadableUntil) {
+		return nil
+	}
 	isHeld, snapshotIndex := h.readSyncedDisks(), replication.ReadAppliedIndex(state)
 	for _, acknowledged := range h.bids {
 		if acknowledged.maxIndex > snapshotIndex || isHeld(c.index, acknowledged) {
@@ -317,7 +364,7 @@ func (h *historyTest) runRound(leader *gateway, encapsulate func(network.Round) 
 	_, _ = bidtree.NewCache(leader.log).SettleNext(ctx)
 }
 
-func (h *historyTest) runSteps(count int) {
+func (h *historyTest) runSteps(count int, injectFault func()) {
 	h.Start(h.ListDesired()...)
 	trader := h.sealing.DeriveKey("trader")
 	_, err := h.gateways[h.WaitHealthy()].log.ChangeTraders(h.Context(),
@@ -328,7 +375,7 @@ func (h *historyTest) runSteps(count int) {
 			h.runRound(leader, func(round network.Round) *bid.Encapsulation { return h.sealing.NewSealer(round).Encapsulate(trader) })
 		}
 		h.checkDisks()
-		h.injectFault()
+		injectFault()
 		<-time.After(time.Duration(h.random.Int64N(int64(time.Millisecond) << (6 + h.random.IntN(6)))))
 		for _, index := range slices.Concat(h.ListDesired(), h.voters) {
 			if h.gateways[index] == nil && h.random.IntN(4) == 0 {
@@ -401,6 +448,28 @@ func (h *historyTest) wipeGateway(index int) {
 	}
 }
 
+func (h *historyTest) stallBackfill() {
+	// The backfill of old rounds stalls, as if they were large.
+	oldThrough := h.closedThrough / 2
+	h.HoldMessages(func(_, _ int, kind transport.Kind, request []byte) bool {
+		var id bidstore.SegmentID
+		_, err := binary.Decode(request, binary.BigEndian, &id)
+		return kind == transport.KindFetchHistory && err == nil && id.Kind == bidstore.KindBids && id.Round <= oldThrough
+	})
+}
+
+func (h *historyTest) replaceGateways() {
+	members := h.ListDesired()
+	desired := slices.Clone(members[2:])
+	for spare := range h.gateways {
+		if !slices.Contains(members, spare) {
+			h.wipeGateway(spare)
+			desired = append(desired, spare)
+		}
+	}
+	h.SetDesired(desired...)
+}
+
 // injectFault keeps within the fault model: a minority of the gateways is wiped or backfilling.
 func (h *historyTest) injectFault() {
 	members := h.ListDesired()
@@ -418,24 +487,11 @@ func (h *historyTest) injectFault() {
 			return (from == index || from == other) != (to == index || to == other)
 		})
 	case choice == 5 || choice == 6:
-		// The backfill of old rounds stalls, as if they were large.
-		oldThrough := h.closedThrough / 2
-		h.HoldMessages(func(_, _ int, kind transport.Kind, request []byte) bool {
-			var id bidstore.SegmentID
-			_, err := binary.Decode(request, binary.BigEndian, &id)
-			return kind == transport.KindFetchHistory && err == nil && id.Kind == bidstore.KindBids && id.Round <= oldThrough
-		})
+		h.stallBackfill()
 	case choice == 7:
 		h.HoldMessages(func(int, int, transport.Kind, []byte) bool { return false })
 	case choice == 8 && isMembershipSettled && len(h.incomplete) == 0:
-		desired := slices.Clone(members[2:])
-		for spare := range h.gateways {
-			if !slices.Contains(members, spare) {
-				h.wipeGateway(spare)
-				desired = append(desired, spare)
-			}
-		}
-		h.SetDesired(desired...)
+		h.replaceGateways()
 	case choice == 9 && len(h.bids) > 0 && len(members) == 5:
 		h.damageBid(index, h.bids[h.random.IntN(len(h.bids))])
 	case choice == 10 || choice == 11:

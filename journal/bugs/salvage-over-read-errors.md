@@ -25,6 +25,9 @@ A delay before the salvage was rejected, because no delay shows that an error is
 
 A really bad sector over a record that no other gateway has now needs an operator. A write that meets a bad sector copies its file once, up to 2 GiB.
 
+A gateway still accepts a snapshot without a round that no voter can read at that time, as 6 of 60 seeds of the new history test showed. It counts as backfilling until it has the round.
+Waiting would stop a rebuilt group for good if the error is permanent, because a discard needs a majority.
+
 ## Tests
 
-`internal/gateway/backfill/readerror_test.go` and `TestAppendDuringAReadErrorErasesNoBid`.
+`internal/gateway/backfill/readerror_test.go`, `TestAppendDuringAReadErrorErasesNoBid` and the seeded `TestHistoryUnderTransientReadErrors`.

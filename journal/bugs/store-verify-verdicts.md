@@ -12,9 +12,20 @@ Found by models that tested disks, the record of clients' requests and the opera
 A stop now reads up to 64 MiB of each store's directory. The record is removed at the next start, and is ignored if the lock file's time has changed, as after a run of the previous version
 or a copy that keeps no times.
 
-## Open: a cut log after a crash
+## A cut log after a crash
 
-A crash leaves no record, so a cut share log then still passes. Such a log is only appended to, and a power loss during an append can leave any prefix that includes the earlier appends.
-A file that was cut to some length therefore has the same bytes as one whose node lost power while it wrote that far, and no check of that file can refuse the one and pass the other.
-The round log finds the same cut, because its header holds the synced ranges. The appended logs would need such a record too, which changes their format or adds a write after each fsync. That was not built.
-`TestStoreVerifyFindsACutLogAfterACrash` shows it as an expected failure.
+A crash left no record, so cut, zeroed and deleted files still passed. A power loss during an append can leave any prefix that includes the earlier appends, so no check of the file alone can tell.
+
+A running node now writes a `sync-record-*` file for each subdirectory, every second: the files whose entries are durable, and where their synced data ends. A record is never synced, and claims only what was durable
+before it, so any version that survives is true. It is removed durably before one of its files is removed, renamed or shortened. The stores' formats are unchanged.
+
+A length in each log's first page was rejected, because it misses a file that is zeroed or deleted as a whole.
+
+Each removal of a recorded file costs one more fsync. A loss of only the last second's data still passes, as does any loss if a power cut takes the record too, and nothing is recorded while the disk is full.
+
+Tests: `TestStoreVerifyFindsACutLogAfterACrash`, `TestNoPowerLossMakesASyncRecordFalse`, `TestSyncRecordsOutlastARestartButNotAnotherVersion` and `TestStoreVerifyPassesKilledNodes`.
+
+## Another node's disk without its binding
+
+A node took over any directory whose two binding files were deleted, with its Raft log and history, which name no owner. The small files do: each checksum starts from a seed of the owner's binding.
+The node now computes that seed backwards from some of them, and refuses the directory if two agree on another one and none has its own. `TestDirectoryWithoutABindingIsRefusedForAnotherNode` shows it.

@@ -10,3 +10,8 @@ in the second test, and the refusals were correct. The search also found two rea
 Fixing them did not end the failures.
 
 **Fix.** `make test` runs six packages at once on 32 cores, and two on 2 cores as before. No test changed. Other load on the machine can still fail these tests.
+
+**A second search.** With five copies on four cores, 7 of 10 cases of the second test failed, each at the receipt of its 51 large bids. I suspected the threads of low priority, which can hold up Go's
+garbage collector. Without that priority 6 of 10 failed, and the pauses were the same. A profile shows the load: 60% of the CPU time goes to the releases of 18 nodes in one process,
+at ten rounds a second. Once a commit takes over 250 ms, the admission window stays at 32 KiB, as it must on a slow link. The request then needs a commit for each bid, and the rest is shed after 2 s.
+The first test passed 6 of 6 beside that load. Both demand receipts at the first attempt, which no promise gives.

@@ -122,7 +122,9 @@ func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fet
 	if archive := GetArchiveID(id.Round); view.isSettled(id) {
 		extents, err = s.readSettledExtents(archive, view.Extents[archive])
 	}
-	if err == nil {
+	// A write may replace the file, and leave holes in the part that was verified.
+	for originalCount := -1; err == nil && originalCount != len(s.listOriginals(id)); {
+		originalCount = len(s.listOriginals(id))
 		err = s.fillSegment(ctx, id, extents[id], fetch)
 	}
 	if err != nil {
