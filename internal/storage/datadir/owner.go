@@ -20,6 +20,9 @@ func (d *Directory) checkFileOwner() error {
 	fileCounts := map[uint32]int{}
 	subdirectories, _ := d.ListFiles(".") // What cannot be read proves nothing.
 	for _, subdirectory := range append(subdirectories, ".") {
+		if subdirectory == lockName {
+			continue // Closing any descriptor of that file would release the lock.
+		}
 		names, _ := d.ListFiles(subdirectory)
 		sampleCount := 0
 		for i := 0; i < len(names) && sampleCount < maxOwnerSampleCount; i++ {
