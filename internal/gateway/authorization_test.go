@@ -262,7 +262,8 @@ func TestEveryRefusedCredentialIsLoggedAndNoneAsAnAct(t *testing.T) {
 	restartWithClockOffset(member, 0)
 	requireLoggedRefusal := func(expectedCode connect.Code, expectedText string, call func() error) {
 		t.Helper()
-		wait.Until(t, wait.NewCheck(expectedCode.String(), func() bool {
+		// Each attempt may be refused for another cause, and the gateway logs only 100 refusals at once.
+		wait.UntilEvery(t, 50*time.Millisecond, wait.NewCheck(expectedCode.String(), func() bool {
 			log.takeText()
 			return connect.CodeOf(call()) == expectedCode
 		}))
