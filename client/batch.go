@@ -222,19 +222,17 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		return slices.ContainsFunc(items, func(item *submission) bool { return item.sealed.IsExposed() })
 	}
 	type answer struct {
-		gateway    *endpoint
-		verdicts   []*tuvalov1.Verdict
 		isTooLarge bool
 		// hasExposedBid is set if the request was withheld, because a round became due while its bid was waiting.
 		hasExposedBid bool
 	}
 	// The hedge delay grows with the latency, so that overload is not multiplied.
-	start := time.Now()
+	start, answers := time.Now(), &batchAnswers{items: items}
 	plan := callPlan{
 		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
 		isUpload:   true,
-		allowHedge: func() bool { return s.allowHedge(len(items), time.Since(start)) },
+		allowHedge: func() bool { return !answers.hasAnswer() && s.allowHedge(len(items), time.Since(start)) },
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
 		if hasExposedBid() {
@@ -247,8 +245,13 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			addCopies(1)
 			return true
 		}}
+		answers.startCopy()
 		verdicts, err := s.sendRequest(gate.attachTo(ctx), gateway, request)
 		gate.finishRequest()
+		if !gate.isAllowed || gate.isWithheld {
+			verdicts = nil
+		}
+		answers.finishCopy(gateway, verdicts)
 		switch {
 		case gate.isWithheld:
 			return answer{hasExposedBid: true}, nil
@@ -263,8 +266,20 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		if err != nil && ctx.Err() == nil {
 			b.lastError.Store(new(fmt.Errorf("%s: %w", gateway.member.Name, err)))
 		}
-		return answer{gateway: gateway, verdicts: verdicts}, err
+		if err == nil {
+			answers.waitForOtherCopies(ctx)
+		}
+		return answer{}, err
 	})
+	// No attempt outlives callNodes.
+	if answers.hasAnswer() {
+		b.isAnswered.Store(true)
+		for index, item := range items {
+			answers.outcomes[index].copyCount = int(item.copyCount.Load())
+			item.outcome <- answers.outcomes[index]
+		}
+		return
+	}
 	if result.hasExposedBid {
 		if items = refuseExposedBids(items); len(items) > 0 {
 			s.sendBids(b, items)
@@ -280,16 +295,8 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		halves.Wait()
 		return
 	}
-	if err == nil {
-		b.isAnswered.Store(true)
-	}
-	verifier := new(proof.ReceiptVerifier)
-	for index, item := range items {
-		outcome := batchOutcome{gateway: result.gateway, verifier: verifier, err: err, copyCount: int(item.copyCount.Load())}
-		if err == nil {
-			outcome.verdict = result.verdicts[index]
-		}
-		item.outcome <- outcome
+	for _, item := range items {
+		item.outcome <- batchOutcome{err: err, copyCount: int(item.copyCount.Load())}
 	}
 }
 
@@ -319,9 +326,7 @@ func (s *batchSender) sendRequest(ctx context.Context, gateway *endpoint, reques
 		return nil, markInvalid(fmt.Errorf("%d verdicts for %d bids", len(verdicts), len(request.Bids)))
 	}
 	s.latency.addSample(gateway, time.Since(start))
-	if slices.ContainsFunc(verdicts, func(verdict *tuvalov1.Verdict) bool {
-		return verdict.GetRefusal().GetLimit() == tuvalov1.Limit_LIMIT_GATEWAY_LOAD
-	}) {
+	if slices.ContainsFunc(verdicts, isShed) {
 		s.overloadedAt.Store(new(time.Now()))
 	}
 	return verdicts, nil

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -20,6 +21,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 )
 
@@ -32,6 +34,9 @@ func writeScriptedAnswer(writer http.ResponseWriter, request *http.Request, answ
 	switch kind, value, _ := strings.Cut(answer, " "); kind {
 	case "silence":
 		<-request.Context().Done()
+	case "slow":
+		wakeup.Sleep(request.Context(), time.Second)
+		writeScriptedAnswer(writer, request, value)
 	case "http":
 		status, _ := strconv.Atoi(value)
 		http.Error(writer, "proxy", status)
@@ -86,44 +91,61 @@ func TestRetryRulesFollowTheSharedTable(t *testing.T) {
 		require.InDelta(t, 0.75*float64(maximum), retry.drawNextDelay().Milliseconds(), 0.25*float64(maximum))
 	}
 
+	for _, test := range table.Cases {
+		t.Run(test.Name, func(t *testing.T) { requireScriptedOutcome(t, test.Answers, test.Outcome) })
+	}
+}
+
+// Repeating the bid instead would end only when an overloaded gateway happens to admit it, or with its round.
+func TestOverloadedHedgeWaitsForTheFirstCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers []string
+		outcome string
+	}{
+		"both are shed":       {[]string{"slow overloaded rate_limited", "overloaded rate_limited"}, "refusal rate_limited"},
+		"the first decides":   {[]string{"slow refusal too_late", "overloaded rate_limited"}, "refusal too_late"},
+		"the first is silent": {[]string{"silence", "overloaded rate_limited", "refusal too_late"}, "refusal too_late"},
+	} {
+		t.Run(name, func(t *testing.T) { requireScriptedOutcome(t, test.answers, test.outcome) })
+	}
+}
+
+// requireScriptedOutcome submits one bid, whose requests must get exactly answers.
+func requireScriptedOutcome(t *testing.T, answers []string, outcome string) {
 	genesis := networktest.New(t, networktest.Options{}).Genesis
 	sealed, err := bid.Parse(append([]byte{1}, make([]byte, bid.MaxSealedSize-1)...))
 	require.NoError(t, err)
 	// A bid that has been sent before needs no status, which the scripted nodes do not serve.
 	sealed = sealed.WithDueCheck(func() bool { return false })
 	sealed.AddSentCopies(1)
-	for _, test := range table.Cases {
-		t.Run(test.Name, func(t *testing.T) {
-			// The clock is virtual, so a busy machine causes no further hedge.
-			synctest.Test(t, func(t *testing.T) {
-				listener := &pipeListener{connections: make(chan net.Conn, 100), closed: make(chan struct{})}
-				var requestCount atomic.Int64
-				server := &http.Server{Protocols: new(http.Protocols)}
-				server.Protocols.SetUnencryptedHTTP2(true)
-				server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-					answer := "silence"
-					if strings.HasSuffix(request.URL.Path, "/SubmitBids") {
-						answer = append(test.Answers, "refusal malformed")[requestCount.Add(1)-1]
-					}
-					writeScriptedAnswer(writer, request, answer)
-				})
-				go server.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
-				defer server.Close()
-				connection, err := New(genesis, Options{Dial: listener.dial})
-				require.NoError(t, err)
-				defer connection.Close()
-
-				_, err = connection.Submit(t.Context(), sealed)
-				if reason, isRefusal := strings.CutPrefix(test.Outcome, "refusal "); isRefusal {
-					require.ErrorIs(t, err, refusalReasons[parseRefusalReason(reason)])
-				} else {
-					require.IsType(t, &UnknownOutcomeError{}, err)
-				}
-				require.EqualValues(t, len(test.Answers), requestCount.Load())
-				synctest.Wait()
-			})
+	// The clock is virtual, so a busy machine causes no further hedge.
+	synctest.Test(t, func(t *testing.T) {
+		listener := &pipeListener{connections: make(chan net.Conn, 100), closed: make(chan struct{})}
+		var requestCount atomic.Int64
+		server := &http.Server{Protocols: new(http.Protocols)}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			answer := "silence"
+			if strings.HasSuffix(request.URL.Path, "/SubmitBids") {
+				answer = append(answers, "refusal malformed")[requestCount.Add(1)-1]
+			}
+			writeScriptedAnswer(writer, request, answer)
 		})
-	}
+		go server.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
+		defer server.Close()
+		connection, err := New(genesis, Options{Dial: listener.dial})
+		require.NoError(t, err)
+		defer connection.Close()
+
+		_, err = connection.Submit(t.Context(), sealed)
+		if reason, isRefusal := strings.CutPrefix(outcome, "refusal "); isRefusal {
+			require.ErrorIs(t, err, refusalReasons[parseRefusalReason(reason)])
+		} else {
+			require.IsType(t, &UnknownOutcomeError{}, err)
+		}
+		require.EqualValues(t, len(answers), requestCount.Load())
+		synctest.Wait()
+	})
 }
 
 // pipeListener is an in-memory listener, which synctest can wait on.

@@ -11,12 +11,40 @@ The strict form was never committed, so another model derived one from the promi
 
 The earlier limits are speed targets, and are unchanged.
 
-**The scenario passed one of three runs** on an idle machine with 32 cores, at commit 7058a5a. The other two each missed one limit, which the runs' output did not keep.
+**At first the scenario passed one of three runs** on an idle machine with 32 cores, at commit 7058a5a. The other two each missed one limit, which the runs' output did not keep.
 In a fourth run, at 11cfd47, the slowest acknowledgement took 4.5 s, against the limit of 3.4 s. None had a violation. The first runs had only four cores:
 
 - At full size the generator ran 8.6 s behind its schedule, so the run says nothing about the limits. It had no violation.
 - With a quarter of the load and of each link's rate, the generator kept up and recorded no pause of its own. The first phase's slowest answer took 1.4 s, and its refusal p99 was 1,088 ms.
   After the drop to a twentieth, 45 KB/s, **one round opened 3.7 s after its release, which violates promise 8,** and the slowest acknowledgement took 7.7 s. That was one run.
 
-The likely cause, which was not verified: the admission window has a floor of 32 KiB per gateway, which does not shrink with the load. Five such windows take 3.6 s at 45 KB/s.
-So "a twentieth" would hold only above some load. This belongs to the open bug of late rounds after a sudden drop. No limit was changed after these runs.
+No limit was changed after these runs. The first guess was the admission window's floor of 32 KiB per gateway. It was wrong: each gateway has its own links.
+
+## Causes
+
+A trace of every proposal, with the scenario's bytes in a quarter as many bids, showed four.
+
+| Cause | Fix |
+|---|---|
+| Commits of 5 ms had proven windows of over 2 MB. The first slow commits were still below the target latency, so the window stayed, and what had waited left at once | An overdue commit sets the window to its own estimate |
+| The usual latency fell only while the log was busy. Seconds after a slow phase nothing was overdue for 500 ms, and one gateway proposed 1.2 MB after the next drop | It falls with the elapsed time |
+| A part was cut before its wait for the window, and an empty window accepts any size. One command had 600 KB | It is cut again after the wait |
+| The Go SDK cancelled a request's first copy when its hedge was shed. The outcome was then open, so it repeated the bid until a gateway admitted it. One such bid took 5 s while no commit took over 0.6 s | A shed answer waits up to 2 s for the other copies, and their verdicts are merged |
+
+## Results
+
+Five cores of a busy machine, one run each. Times are ms.
+
+| Load | Slowest acknowledgement before | After | Slowest opening before | After |
+|---|---|---|---|---|
+| The scenario | 5,637, with the generator 4 s behind | 2,675 | 2,840 | not kept |
+| Its bytes in a quarter as many bids, three drops | 6,795 | 2,801 | 957 | 357 |
+| A quarter of its bytes and rates, three drops | 5,888, with the first and third fix | 2,937 | 1,881 | 660 |
+
+The scenario then missed only its speed target for the openings, with 791 against 600. With its bytes in half as many bids, it met every limit.
+The slowest answers are now those of batches that wait their 2 s for the window, because they arrived before the gateway had shed anything.
+
+**Cost.** After one overdue commit the window must grow again, which takes a few round trips. If a gateway falls silent while another sheds part of the hedge, that hedge's receipts come 2 s later.
+The TypeScript SDK still repeats such a bid.
+
+**Tests.** `admission.TestSuddenDropWithinASiteLeavesNoLongBacklog`, `TestPartThatHasWaitedFitsTheShrunkWindow`, `client.TestOverloadedHedgeWaitsForTheFirstCopy`. The second fix has no test of its own.

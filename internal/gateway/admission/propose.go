@@ -54,6 +54,11 @@ func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
 			b.queue.shedGroup(group{outcomes: outcomes})
 			return
 		}
+		// The window may have shrunk during the wait, and an empty one accepts a part of any size.
+		if smaller, _ := splitAtBytes(part, b.window.getSize()/minProposalsPerWindow); len(smaller) < len(part) {
+			part, rest = smaller, outcomes[len(smaller):]
+			b.window.reduceCharge(&acquired, countBytes(part))
+		}
 		if len(rest) == 0 {
 			b.endPreparation()
 		}

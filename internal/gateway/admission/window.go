@@ -88,6 +88,8 @@ type window struct {
 	// startTimes has the time.Time of each charge, oldest first.
 	startTimes                list.List
 	usualLatency, lastLatency time.Duration
+	// sampledAt is when both were last updated.
+	sampledAt time.Time
 	// committedBytes only grows.
 	committedBytes int
 	// advancedAt is the time of the last release, or of the first charge since the window was empty.
@@ -197,34 +199,57 @@ func (w *window) tryCharge(byteCount int, timing Timing) (_ charge, hasRoom bool
 
 // isOldestOverdue requires the mutex and a charge.
 func (w *window) isOldestOverdue(now time.Time, timing Timing) bool {
+	return now.Sub(w.startTimes.Front().Value.(time.Time)) > w.getOverdueAge(timing)
+}
+
+// getOverdueAge requires the mutex.
+func (w *window) getOverdueAge(timing Timing) time.Duration {
 	expectedLatency := max(w.usualLatency, timing.getBaseLatency())
-	maxAge := min(max(overdueFactor*expectedLatency, minOverdueAge), 2*timing.getTargetLatency())
-	return now.Sub(w.startTimes.Front().Value.(time.Time)) > maxAge
+	return min(max(overdueFactor*expectedLatency, minOverdueAge), 2*timing.getTargetLatency())
+}
+
+// reduceCharge returns the bytes of acquired beyond byteCount to the window.
+func (w *window) reduceCharge(acquired *charge, byteCount int) {
+	defer w.released.Notify()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	excess := acquired.byteCount - byteCount
+	w.chargedBytes, acquired.aheadBytes, acquired.byteCount = w.chargedBytes-excess, acquired.aheadBytes-excess, byteCount
 }
 
 // releaseCharge adapts the size to the latency of a proposal that was committed.
 func (w *window) releaseCharge(released charge, isCommitted bool) {
 	defer w.released.Notify()
-	target := w.updateTiming().getTargetLatency()
+	timing := w.updateTiming()
+	target := timing.getTargetLatency()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	now := time.Now()
 	latency := max(now.Sub(w.startTimes.Remove(released.start).(time.Time)), time.Microsecond)
-	busyTime := min(now.Sub(w.advancedAt), usualLatencyTime)
+	sampleTime := min(now.Sub(w.advancedAt), usualLatencyTime)
 	w.chargedBytes, w.advancedAt = w.chargedBytes-released.byteCount, now
 	if !isCommitted {
 		return
 	}
+	wasOverdue := latency > w.getOverdueAge(timing)
 	w.lastLatency = latency
 	w.committedBytes += released.byteCount
-	w.usualLatency += time.Duration(float64(latency-w.usualLatency) * float64(busyTime) / float64(usualLatencyTime))
+	if latency < w.usualLatency {
+		// A fast log is mostly idle, and would recall an earlier slow phase for many times usualLatencyTime.
+		sampleTime = min(now.Sub(w.sampledAt), usualLatencyTime)
+	}
+	w.usualLatency += time.Duration(float64(latency-w.usualLatency) * float64(sampleTime) / float64(usualLatencyTime))
+	w.sampledAt = now
 	// A log that commits byteCount within latency commits the result within the target.
 	estimateSize := func(byteCount int) float64 {
 		return float64(byteCount)*float64(target)/float64(latency) + fairnessBytes
 	}
 	// Proposals may overtake each other, so only bytes that were seen to commit justify growth.
 	proven := estimateSize(min(released.aheadBytes, w.committedBytes-released.committedBytes))
-	if excess := w.size - estimateSize(released.aheadBytes); latency > target && excess > 0 {
+	if excess := w.size - estimateSize(released.aheadBytes); wasOverdue && excess > 0 {
+		// The size was proven under other conditions, and the bids that have waited meanwhile would all leave at once.
+		w.size -= excess
+	} else if latency > target && excess > 0 {
 		// Each proposal counts by its part of the bytes, so one round trip removes most of the excess.
 		// A later one counts for more: after a tenfold drop, a tenth of the excess would be a second backlog.
 		weight := float64(released.byteCount) / float64(released.aheadBytes) * float64(latency) / float64(target)

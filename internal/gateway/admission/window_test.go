@@ -306,3 +306,50 @@ func TestWindowGrowsForOneRequestOfLargeBids(t *testing.T) {
 		requireVerdicts(t, admitter, getBytes(bids...), slices.Repeat([]bidlog.Verdict{stored}, bidCount)...)
 	})
 }
+
+// A burst in one site proves a window of far more than the load needs.
+func TestSuddenDropWithinASiteLeavesNoLongBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const loadBytesPerSecond, requestInterval, bidsPerRequest = 720_000, 25 * time.Millisecond, 5
+		admitter, cluster, _ := newRegionalAdmitter(t, nil, 0)
+		admitter.GetTiming = func() Timing { return Timing{UntilCutoff: time.Second} }
+		admitter.window.size = 2 << 20
+		link, dropAt := newTestLink(loadBytesPerSecond/4), time.Now().Add(5*requestInterval)
+		cluster.Transmit = func(byteCount int) {
+			if time.Now().Before(dropAt) || byteCount == 0 {
+				time.Sleep(10 * time.Millisecond)
+			} else {
+				assert.Less(t, link.commitBytes(byteCount), time.Second, "a command of %d bytes", byteCount)
+			}
+		}
+		encapsulation := cluster.NewSealer(50).Encapsulate(cluster.DeriveKey("trader"))
+		var requests sync.WaitGroup
+		for range 60 {
+			bids := make([]*bidlog.Submission, bidsPerRequest)
+			for index := range bids {
+				bids[index] = cluster.Seal(encapsulation, bid.NewID(), make([]byte, 3<<10))
+			}
+			requests.Go(func() { _, _ = admitter.SubmitBids(t.Context(), netip.Prefix{}, getBytes(bids...)) }) // Most are shed.
+			time.Sleep(requestInterval)
+		}
+		requests.Wait()
+	})
+}
+
+func TestPartThatHasWaitedFitsTheShrunkWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, cluster, bids := newRegionalAdmitter(t, nil, 1000)
+		admitter.window.size = 1 << 20
+		earlier, err := admitter.window.acquireBytes(t.Context(), 1<<10)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		time.AfterFunc(500*time.Millisecond, func() { admitter.window.releaseCharge(earlier, true) })
+		var firstCommand sync.Once
+		cluster.Transmit = func(byteCount int) {
+			if byteCount > 0 {
+				firstCommand.Do(func() { assert.Less(t, byteCount, minWindowBytes) })
+			}
+		}
+		requireVerdicts(t, admitter, getBytes(bids...), slices.Repeat([]bidlog.Verdict{stored}, len(bids))...)
+	})
+}
