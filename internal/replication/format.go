@@ -46,6 +46,8 @@ type MemberReport struct {
 	// Settings is the member's Config.Settings: current if it is reachable, and otherwise as last
 	// committed. It is empty if the member has never reported any.
 	Settings []byte
+	// isFetchingCommands is set while the member takes no relayed commands.
+	isFetchingCommands bool
 }
 
 // GetActiveFormat returns Status.ActiveFormat.
@@ -103,6 +105,7 @@ func (r *replica) getMemberReport(member *peerpb.ReplicationMember) MemberReport
 		report.MaxFormat, report.Settings = max(firstFormat, config.MaxFormat), config.Settings
 	} else if p := r.peers.FindByIdentity(report.Identity); r.peers.IsLive(p) {
 		report.MaxFormat, report.Settings = max(firstFormat, p.Status.GetMaxFormat()), p.Status.GetSettings()
+		report.isFetchingCommands = p.Status.GetIsFetchingCommands()
 	}
 	return report
 }

@@ -63,31 +63,6 @@ func TestTwoRestoredDisksLoseNothingWhileTheLastHolderIsDown(t *testing.T) {
 	})
 }
 
-func TestLaggingFollowerCatchesUpUnderLoad(t *testing.T) {
-	runCluster(t, 5, func(c *cluster) {
-		leader := c.waitHealthy()
-		followers := c.listOthers(leader)
-		lagging := followers[0]
-		// Each link carries 40 commands a second, and each of three proposers sends 33.
-		c.network.update(func() {
-			c.network.delay, c.network.slowSenders, c.network.timePerCommand = 40*time.Millisecond, c.listDesired(), 25*time.Millisecond
-		})
-		_, stopLoad := c.startLoad(followers[1:], 10)
-		defer stopLoad()
-		isCurrent := func() bool { return c.getStatus(lagging).AppliedIndex+100 >= c.getStatus(leader).AppliedIndex }
-		<-time.After(10 * time.Second)
-		require.True(c.t, isCurrent(), c.describe())
-		c.network.isolate(dropMessage, lagging)
-		<-time.After(3 * time.Second)
-		require.False(c.t, isCurrent())
-		c.network.heal()
-		hasCaughtUp := pollCondition(20*time.Second, isCurrent)
-		knownbug.ExpectFailure(c.t, "it gets every command over its one link from the leader", func(t require.TestingT) {
-			require.True(t, hasCaughtUp, c.describe())
-		})
-	})
-}
-
 func TestControlCommandOvertakesTheBacklogOfADropToAFiftieth(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		leader := c.waitHealthy()

@@ -28,6 +28,9 @@ type statusSchedule struct {
 	tickCount      int
 	isBroadcastDue bool
 	lastSummary    statusSummary
+	// logLag is lagDetector for the log. laggingTickCount is for how many ticks it has reported a lag.
+	logLag           lagDetector
+	laggingTickCount int
 }
 
 // statusSummary holds the values whose change is sent at once.
@@ -35,6 +38,7 @@ type statusSummary struct {
 	term, durableTerm, leaderID, fenceTerm, membershipVersion uint64
 	lossyPeerCount                                            int
 	isAdmitted, isVerified, isLeaderReady, isCaughtUp         bool
+	isFetchingCommands                                        bool
 }
 
 func (g *Group) handleRaftMessage(from network.Identity, payload []byte) {
@@ -110,7 +114,7 @@ func (r *replica) sendStatuses() {
 	if r.isReplaying() {
 		return
 	}
-	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), len(r.election.ListLossyPeers()), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp}
+	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), len(r.election.ListLossyPeers()), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp, r.isFetchingCommands()}
 	if !r.isBroadcastDue && summary == r.lastSummary {
 		for p := range r.peers.All() {
 			if p.IsReplyDue() {
@@ -148,32 +152,33 @@ func (r *replica) listRecipients() map[network.Identity]bool {
 func (r *replica) sendStatus(to network.Identity) {
 	estimate := r.computeEstimate()
 	status := &peerpb.ReplicationStatus{
-		RaftId:            r.id,
-		Term:              r.term,
-		DurableTerm:       r.storage.durableTerm,
-		Horizon:           r.getHorizon(),
-		LastTerm:          r.last.Term,
-		LastIndex:         r.last.Index,
-		LeaderId:          r.leaderID,
-		IsAdmitted:        r.recovery.IsAdmitted(),
-		IsVerified:        r.recovery.IsVerified(),
-		CanCampaign:       r.canCampaign(),
-		IsCaughtUp:        r.isCaughtUp,
-		IsLowOnSpace:      r.maintainer.isLowOnSpace.Load(),
-		FenceTerm:         r.recovery.GetRequestedFenceTerm(),
-		IsEmpty:           r.isEmpty(),
-		MayBootstrap:      r.group.config.Bootstrap,
-		Membership:        r.membership,
-		PendingMembership: r.pendingMembership,
-		ProposalRate:      r.placement.GetProposalRate(),
-		LeaderLatency:     int64(estimate.Latency),
-		ReachableRate:     estimate.ReachableRate,
-		Delay:             int64(r.election.GetDelay()),
-		LossyRaftIds:      r.election.ListLossyPeers(),
-		IsDiskStalled:     r.isDiskStalled(),
-		IsCheckingState:   !r.group.repairer.isStateChecked.Load(),
-		MaxFormat:         r.group.config.MaxFormat,
-		Settings:          r.group.config.Settings,
+		RaftId:             r.id,
+		Term:               r.term,
+		DurableTerm:        r.storage.durableTerm,
+		Horizon:            r.getHorizon(),
+		LastTerm:           r.last.Term,
+		LastIndex:          r.last.Index,
+		LeaderId:           r.leaderID,
+		IsAdmitted:         r.recovery.IsAdmitted(),
+		IsVerified:         r.recovery.IsVerified(),
+		CanCampaign:        r.canCampaign(),
+		IsCaughtUp:         r.isCaughtUp,
+		IsLowOnSpace:       r.maintainer.isLowOnSpace.Load(),
+		FenceTerm:          r.recovery.GetRequestedFenceTerm(),
+		IsEmpty:            r.isEmpty(),
+		MayBootstrap:       r.group.config.Bootstrap,
+		Membership:         r.membership,
+		PendingMembership:  r.pendingMembership,
+		ProposalRate:       r.placement.GetProposalRate(),
+		LeaderLatency:      int64(estimate.Latency),
+		ReachableRate:      estimate.ReachableRate,
+		Delay:              int64(r.election.GetDelay()),
+		LossyRaftIds:       r.election.ListLossyPeers(),
+		IsFetchingCommands: r.isFetchingCommands(),
+		IsDiskStalled:      r.isDiskStalled(),
+		IsCheckingState:    !r.group.repairer.isStateChecked.Load(),
+		MaxFormat:          r.group.config.MaxFormat,
+		Settings:           r.group.config.Settings,
 	}
 	r.peers.FillStatus(to, status)
 	p := r.peers.FindByIdentity(to)

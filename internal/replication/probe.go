@@ -33,7 +33,11 @@ func (f probeFilter) recordAppend(to network.Identity, message *raftpb.Message) 
 // trimRepeatedProbe removes the entries from a large probe that has been sent already. The
 // answer to the empty append ends the probing just as well, in case the first copy was lost.
 func (r *replica) trimRepeatedProbe(to network.Identity, message *raftpb.Message) {
-	if r.probes.recordAppend(to, message) && r.getProgress()[message.GetTo()].State == tracker.StateProbe {
+	if !r.probes.recordAppend(to, message) {
+		return
+	}
+	// The answer to the first copy may have ended the probing since Raft produced message.
+	if progress := r.getProgress()[message.GetTo()]; progress.State == tracker.StateProbe || progress.Match > message.GetIndex() {
 		message.Entries = nil
 	}
 }

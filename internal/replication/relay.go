@@ -2,6 +2,7 @@ package replication
 
 import (
 	"encoding/binary"
+	"math"
 	"sync"
 	"time"
 
@@ -20,6 +21,11 @@ const (
 	// commands are most of the bytes under a full window, and the leader's links would carry those of all proposers.
 	slowCommitLatency  = 75 * time.Millisecond
 	slowCommitDuration = 5 * time.Second
+	// After its log has lagged for maxRelayedLagDuration, a follower takes no relayed commands until it is current.
+	// They would expire before their appends arrive, and fill the links that it needs for the older ones.
+	maxRelayedLagDuration = 2 * time.Second
+	// fetchWireLevel is the first wire level that understands a reference without a proposer.
+	fetchWireLevel = 4
 )
 
 // lockedAssembler is shared by the connections' read goroutines, which hash in parallel.
@@ -39,9 +45,9 @@ func (g *Group) registerRelayHandlers() {
 	g.assembler.Deliver = func(leader network.Identity, message *raftpb.Message) {
 		g.enqueueEnvelope(envelope{from: leader, raft: message})
 	}
-	g.assembler.Request = func(leader network.Identity, index uint64) {
+	g.assembler.Request = func(source network.Identity, index uint64) {
 		g.metrics.relayMisses.Inc()
-		mesh.Send(leader, transport.KindCommandRequest, binary.BigEndian.AppendUint64(nil, index))
+		mesh.Send(source, transport.KindCommandRequest, binary.BigEndian.AppendUint64(nil, index))
 	}
 	mesh.Handle(transport.KindCompactAppend, g.handleRaftMessage)
 	mesh.Handle(transport.KindCommand, g.handleCommand)
@@ -67,7 +73,7 @@ func (g *Group) isRelayed(kind transport.Kind, command []byte) bool {
 func (g *Group) relayCommand(leader network.Identity, command []byte) {
 	for _, member := range g.GetMemberReports() {
 		// A member that sends no status would only accumulate a backlog of expired commands.
-		if member.Identity != leader && member.Identity != g.config.Self && member.MaxFormat != 0 {
+		if member.Identity != leader && member.Identity != g.config.Self && member.MaxFormat != 0 && !member.isFetchingCommands {
 			g.config.Mesh.Send(member.Identity, transport.KindCommand, command)
 		}
 	}
@@ -108,14 +114,39 @@ func (r *replica) sendRequestedCommand(follower network.Identity, index uint64) 
 func (r *replica) sendAppend(p *peertable.Peer, message *raftpb.Message) bool {
 	mesh := r.group.config.Mesh
 	r.trimRepeatedProbe(p.Identity, message)
-	if compact := r.compactor.Compact(time.Now(), message); compact != nil {
+	var lastFetchedIndex uint64
+	if p.Status.GetIsFetchingCommands() {
+		lastFetchedIndex = math.MaxUint64
+	} else if mesh.GetWireLevel(p.Identity) >= fetchWireLevel {
+		lastFetchedIndex = r.commitIndex // A current follower gets an entry before its commit.
+	}
+	if compact := r.compactor.CompactForFetching(time.Now(), message, lastFetchedIndex); compact != nil {
 		return mesh.Send(p.Identity, transport.KindCompactAppend, marshalMessage(compact))
 	}
 	return mesh.Send(p.Identity, transport.KindRaftMessage, marshalMessage(message))
 }
 
+func (r *replica) isFetchingCommands() bool {
+	return time.Duration(r.laggingTickCount)*tickInterval >= maxRelayedLagDuration
+}
+
 // tickAssembler runs on every tick.
 func (r *replica) tickAssembler() {
-	roundTrip := r.getFarthestRoundTrip()
-	r.group.useAssembler(func(assembler *relay.Assembler, now time.Time) { assembler.Tick(now, roundTrip) })
+	var leaderCommitIndex uint64
+	if leader := r.peers.FindByRaftID(r.leaderID); leader != nil {
+		leaderCommitIndex = leader.Status.GetCommitIndex()
+	}
+	if r.laggingTickCount++; !r.logLag.checkLag(leaderCommitIndex, r.last.Index) {
+		r.laggingTickCount = 0
+	}
+	roundTrip, lastIndexes := r.getFarthestRoundTrip(), map[network.Identity]uint64{}
+	for _, p := range r.peers.ListLive() {
+		if p.Status.GetLastTerm() == r.term && !p.Status.GetIsDiskStalled() {
+			lastIndexes[p.Identity] = p.Status.GetLastIndex()
+		}
+	}
+	r.group.useAssembler(func(assembler *relay.Assembler, now time.Time) {
+		assembler.SetSources(lastIndexes)
+		assembler.Tick(now, roundTrip)
+	})
 }

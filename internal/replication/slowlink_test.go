@@ -97,3 +97,43 @@ func TestCommandsBypassASlowLeader(t *testing.T) {
 		require.Equal(c.t, term, c.getStatus(leader).Term)
 	})
 }
+
+func TestLaggingFollowerCatchesUpUnderLoad(t *testing.T) {
+	// The second absence is longer than any relayed command is kept.
+	for absence, timeout := range map[time.Duration]time.Duration{3 * time.Second: 20 * time.Second, 15 * time.Second: 40 * time.Second} {
+		t.Run(absence.String(), func(t *testing.T) {
+			runStoppedCluster(t, 5, 1, func(c *cluster) {
+				// Otherwise the follower would get a snapshot, which for a listMachine holds every command.
+				c.beforeRun = func(_ int, group *Group) {
+					group.limits.retainedBytes, group.limits.retainedEntries = defaultLimits.retainedBytes, defaultLimits.retainedEntries
+				}
+				c.start(c.listDesired()...)
+				c.requireCatchUpUnderLoad(absence, timeout)
+			})
+		})
+	}
+}
+
+func (c *cluster) requireCatchUpUnderLoad(absence, timeout time.Duration) {
+	leader := c.waitHealthy()
+	followers := c.listOthers(leader)
+	lagging := followers[0]
+	// Each link carries 40 commands a second, and each of three proposers sends 33.
+	c.network.update(func() {
+		c.network.delay, c.network.slowSenders, c.network.timePerCommand = 40*time.Millisecond, c.listDesired(), 25*time.Millisecond
+	})
+	_, stopLoad := c.startLoad(followers[1:], 10)
+	defer stopLoad()
+	isCurrent := func() bool { return c.getStatus(lagging).AppliedIndex+100 >= c.getStatus(leader).AppliedIndex }
+	<-time.After(10 * time.Second)
+	require.True(c.t, isCurrent(), c.describe())
+	c.network.isolate(dropMessage, lagging)
+	<-time.After(absence)
+	require.False(c.t, isCurrent())
+	c.network.heal()
+	start := time.Now()
+	require.True(c.t, pollCondition(timeout, isCurrent), c.describe())
+	c.t.Logf("caught up after %v", time.Since(start))
+	<-time.After(5 * time.Second)
+	c.requireNever("another lag", func() bool { return !isCurrent() })
+}

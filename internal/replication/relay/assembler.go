@@ -26,10 +26,11 @@ const (
 type Assembler struct {
 	// Deliver passes a complete append to Raft.
 	Deliver func(leader network.Identity, message *raftpb.Message)
-	// Request asks leader to send the command of the entry at index.
-	Request func(leader network.Identity, index uint64)
+	// Request asks source to send the command of the entry at index.
+	Request func(source network.Identity, index uint64)
 
 	senders map[network.Identity]*sender
+	fetcher fetcher
 }
 
 type sender struct {
@@ -62,6 +63,8 @@ type miss struct {
 	entry       *raftpb.Entry
 	reference   Reference
 	isRequested bool
+	// fetch is set if reference has no proposer. The fetcher then makes the requests, and isRequested is true.
+	fetch *fetch
 }
 
 func (a *Assembler) getSender(identity network.Identity) *sender {
@@ -74,12 +77,13 @@ func (a *Assembler) getSender(identity network.Identity) *sender {
 	return a.senders[identity]
 }
 
-// AddCommand handles a command from its proposer, or from the leader after a request.
+// AddCommand handles a command from its proposer, or from any replica after a request.
 // reference is NewReference(sender, command), which the caller can compute without a lock.
 func (a *Assembler) AddCommand(now time.Time, reference Reference, command []byte) {
 	source := a.getSender(reference.Proposer)
 	source.isOverdue = false
 	if a.resolveMiss(now, reference.Hash, command) {
+		a.fetcher.sendRequests(now, a.Request)
 		return
 	}
 	source.commands = append(source.commands, cachedCommand{reference.Hash, command, now})
@@ -95,6 +99,9 @@ func (a *Assembler) resolveMiss(now time.Time, hash network.Hash, command []byte
 		for _, queued := range leader.appends {
 			if offset := slices.IndexFunc(queued.misses, func(m miss) bool { return m.reference.Hash == hash }); offset >= 0 {
 				restoreEntry(queued.misses[offset].entry, command)
+				if answered := queued.misses[offset].fetch; answered != nil {
+					a.fetcher.recordAnswer(now, answered)
+				}
 				queued.misses = slices.Delete(queued.misses, offset, offset+1)
 				queued.size += len(command)
 				leader.appendBytes += len(command)
@@ -127,6 +134,12 @@ func (a *Assembler) AddAppend(now time.Time, from network.Identity, message *raf
 	}
 	leader.appends = append(leader.appends, queued)
 	leader.appendBytes += queued.size
+	for offset := range queued.misses {
+		if missing := &queued.misses[offset]; !missing.reference.hasProposer() {
+			missing.isRequested, missing.fetch = true, a.fetcher.addFetch(from, missing.entry.GetIndex())
+		}
+	}
+	a.fetcher.sendRequests(now, a.Request)
 	a.requestOverdue(from, queued)
 	a.deliverComplete(from, leader)
 }
@@ -137,7 +150,10 @@ func (a *Assembler) resolveReference(queued *queuedAppend, entry *raftpb.Entry) 
 	if !isValid {
 		return false
 	}
-	if proposer := a.senders[reference.Proposer]; proposer != nil {
+	for identity, proposer := range a.senders {
+		if reference.hasProposer() && identity != reference.Proposer {
+			continue
+		}
 		offset := slices.IndexFunc(proposer.commands, func(c cachedCommand) bool { return c.hash == reference.Hash })
 		if offset >= 0 {
 			restoreEntry(entry, proposer.takeCommand(offset))
@@ -167,6 +183,9 @@ func (a *Assembler) Tick(now time.Time, roundTrip time.Duration) {
 			a.requestOverdue(identity, source.appends...)
 		}
 	}
+	a.fetcher.roundTrip = roundTrip
+	a.fetcher.expireRequests(now)
+	a.fetcher.sendRequests(now, a.Request)
 }
 
 // requestOverdue requests the commands that appends lack from overdue proposers.
@@ -201,4 +220,13 @@ func (s *sender) takeCommand(offset int) []byte {
 	return command
 }
 
-func (s *sender) dropAppends() { s.appends, s.appendBytes = nil, 0 }
+func (s *sender) dropAppends() {
+	for _, queued := range s.appends {
+		for _, missing := range queued.misses {
+			if missing.fetch != nil {
+				missing.fetch.finish()
+			}
+		}
+	}
+	s.appends, s.appendBytes = nil, 0
+}

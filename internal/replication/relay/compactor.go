@@ -17,7 +17,12 @@ type Compactor struct {
 	entries []relayedEntry
 	// sentIndexes maps a follower's Raft ID to the highest index that it was sent.
 	sentIndexes map[uint64]uint64
+	// fetchedSpans maps a follower's Raft ID to the entries for which it was sent references without a proposer.
+	fetchedSpans map[uint64]indexSpan
 }
+
+// indexSpan is inclusive.
+type indexSpan struct{ first, last uint64 }
 
 type relayedEntry struct {
 	// replacement is the entry with a reference as its data.
@@ -30,7 +35,7 @@ type relayedEntry struct {
 // Add records the reference of a new log entry. Indexes increase within a term.
 func (c *Compactor) Add(now time.Time, term, index uint64, reference Reference) {
 	if term != c.term {
-		*c = Compactor{term: term, sentIndexes: map[uint64]uint64{}}
+		*c = Compactor{term: term, sentIndexes: map[uint64]uint64{}, fetchedSpans: map[uint64]indexSpan{}}
 	}
 	replacement := &raftpb.Entry{Term: &term, Index: &index, Type: entryReference.Enum(), Data: reference.encode()}
 	c.entries = append(c.entries, relayedEntry{replacement: replacement, addedAt: now})
@@ -39,19 +44,25 @@ func (c *Compactor) Add(now time.Time, term, index uint64, reference Reference) 
 // Compact returns an append with references in place of the commands that its
 // receiver should have, or nil if there are none. It does not modify message.
 func (c *Compactor) Compact(now time.Time, message *raftpb.Message) *raftpb.Message {
+	return c.CompactForFetching(now, message, 0)
+}
+
+// CompactForFetching is Compact for a receiver that can fetch the entries through lastFetchedIndex from other replicas.
+// It is told to only while commands are being relayed, because otherwise the leader's link carries the whole load anyway.
+func (c *Compactor) CompactForFetching(now time.Time, message *raftpb.Message, lastFetchedIndex uint64) *raftpb.Message {
 	for len(c.entries) > 0 && now.Sub(c.entries[0].addedAt) > referenceLifetime {
 		c.entries = c.entries[1:]
 	}
 	var entries []*raftpb.Entry
 	for offset, entry := range message.GetEntries() {
-		position, isRelayed := slices.BinarySearchFunc(c.entries, entry.GetIndex(), compareIndex)
-		if !isRelayed || entry.GetTerm() != c.term || entry.GetIndex() <= c.sentIndexes[message.GetTo()] {
+		replacement := c.selectReference(message.GetTo(), entry, entry.GetIndex() <= lastFetchedIndex)
+		if replacement == nil {
 			continue
 		}
 		if entries == nil {
 			entries = slices.Clone(message.GetEntries()) // The original is part of Raft's log.
 		}
-		entries[offset], c.sentIndexes[message.GetTo()] = c.entries[position].replacement, entry.GetIndex()
+		entries[offset] = replacement
 	}
 	if entries == nil {
 		return nil
@@ -60,6 +71,27 @@ func (c *Compactor) Compact(now time.Time, message *raftpb.Message) *raftpb.Mess
 		Type: message.Type, To: message.To, From: message.From, Term: message.Term,
 		LogTerm: message.LogTerm, Index: message.Index, Commit: message.Commit, Entries: entries,
 	}
+}
+
+// selectReference returns what replaces entry for the follower with raftID, or nil, and records it as sent.
+func (c *Compactor) selectReference(raftID uint64, entry *raftpb.Entry, mayFetch bool) *raftpb.Entry {
+	index, span := entry.GetIndex(), c.fetchedSpans[raftID]
+	if mayFetch && len(c.entries) > 0 && (index < span.first || index > span.last) &&
+		entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 2*referenceSize {
+		// The span starts again at a lower index, because the follower has then rejected it for a gap before it.
+		if index < span.first || span.first == 0 {
+			span.first = index
+		}
+		c.fetchedSpans[raftID], c.sentIndexes[raftID] = indexSpan{span.first, index}, max(index, c.sentIndexes[raftID])
+		reference := NewReference(network.Identity{}, entry.GetData())
+		return &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entryReference.Enum(), Data: reference.encode()}
+	}
+	position, isRelayed := slices.BinarySearchFunc(c.entries, index, compareIndex)
+	if !isRelayed || entry.GetTerm() != c.term || index <= c.sentIndexes[raftID] {
+		return nil
+	}
+	c.sentIndexes[raftID] = index
+	return c.entries[position].replacement
 }
 
 // RecordRequest reports whether follower should be sent the command at index, which it has requested.

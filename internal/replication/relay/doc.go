@@ -5,15 +5,17 @@
 //
 //	reference: SHA-256 of the command (32) | identity of the proposer (32)
 //
+// The proposer is zero in a reference for a lagging follower; see fetcher.go.
+//
 // Invariants:
 //   - Raft receives exactly the message that the leader's Raft produced, or nothing.
 //     The receiver hashes every command itself, so a proposer cannot change an entry.
 //     Raft tolerates delayed and lost messages, so its safety argument is unchanged.
 //   - The leader proposes only bytes that it holds, so it can serve any miss, and no
 //     entry depends on its proposer staying up.
-//   - A follower gets a reference to an entry at most once. Whatever made the first
-//     attempt fail cannot make the retransmission fail.
-//   - A follower requests a command at most once, and only after its appends have stopped
+//   - A follower gets each of the two kinds of reference to an entry at most once, unless
+//     Raft has since gone back further. Whatever made those attempts fail cannot make the retransmission fail.
+//   - A follower requests a relayed command at most once, and only after its appends have stopped
 //     advancing. A copy of what is merely slow would load the links just when they are full.
 //   - The appends of one leader reach Raft in order. Otherwise one late command would
 //     make Raft reject, and the leader resend, everything that follows it.
@@ -51,6 +53,8 @@ type Reference struct {
 func NewReference(proposer network.Identity, command []byte) Reference {
 	return Reference{Hash: sha256.Sum256(command), Proposer: proposer}
 }
+
+func (r Reference) hasProposer() bool { return r.Proposer != network.Identity{} }
 
 func (r Reference) encode() []byte { return slices.Concat(r.Hash[:], r.Proposer[:]) }
 

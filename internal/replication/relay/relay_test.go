@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -179,4 +180,68 @@ func FuzzAssembler(f *testing.F) {
 			}
 		}
 	})
+}
+
+// newFetchScript sends a lagging follower an append of count large commands, which a second replica has too.
+func newFetchScript(t *testing.T, count uint64) (s *script, message *raftpb.Message, requests map[network.Identity][]uint64) {
+	s, message, requests = newScript(t), newAppend(testTerm, 1), map[network.Identity][]uint64{}
+	message.Entries = nil
+	for index := uint64(1); index <= count; index++ {
+		message.Entries = append(message.Entries, &raftpb.Entry{Term: message.Term, Index: &index, Data: getLargeCommand(index)})
+	}
+	s.assembler.Request = func(source network.Identity, index uint64) { requests[source] = append(requests[source], index) }
+	s.assembler.Deliver = func(_ network.Identity, delivered *raftpb.Message) {
+		require.True(t, proto.Equal(message, delivered))
+		s.delivered = append(s.delivered, count)
+	}
+	s.assembler.SetSources(map[network.Identity]uint64{proposer: count})
+	s.sendCommand(proposer, getLargeCommand(1))
+	s.assembler.AddAppend(s.now, leader, proto.CloneOf(s.compactor.CompactForFetching(s.now, message, count)))
+	return s, message, requests
+}
+
+func getLargeCommand(index uint64) []byte { return bytes.Repeat(getCommand(index), referenceSize) }
+
+func TestFetchesOfASilentSourceGoToTheLeader(t *testing.T) {
+	const count = 1 + 2*initialFetchWindow
+	s, message, requests := newFetchScript(t, count)
+	require.Len(t, requests[leader], initialFetchWindow)
+	require.Len(t, requests[proposer], initialFetchWindow, "the cached command is not fetched")
+	answerAsLeader := func() {
+		for _, index := range requests[leader] {
+			s.sendCommand(leader, getLargeCommand(index))
+		}
+		requests[leader] = nil
+	}
+	answerAsLeader()
+	s.sendCommand(proposer, []byte("the command of a conflicting entry"))
+	require.Empty(t, s.delivered)
+	s.advanceTime(fetchTimeout)
+	require.Equal(t, requests[proposer], requests[leader])
+	answerAsLeader()
+	require.Len(t, s.delivered, 1)
+	require.Nil(t, s.compactor.CompactForFetching(s.now, message, count), "a retransmission has the commands")
+}
+
+func TestDroppedAppendsAreNotFetched(t *testing.T) {
+	s, _, requests := newFetchScript(t, 100)
+	clear(requests)
+	s.advanceTime(2 * appendTimeout)
+	require.Empty(t, requests)
+	require.Empty(t, s.assembler.fetcher.waiting)
+	require.Empty(t, s.assembler.fetcher.sources[leader].outstanding)
+}
+
+func TestEntriesBeforeARejectedAppendAreFetchedToo(t *testing.T) {
+	s := newScript(t)
+	isFetched := func(index uint64) bool {
+		message := newAppend(testTerm, index)
+		message.Entries[0].Data = getLargeCommand(index)
+		return s.compactor.CompactForFetching(s.now, message, index) != nil
+	}
+	require.True(t, isFetched(9))
+	require.True(t, isFetched(2))
+	require.True(t, isFetched(3))
+	require.False(t, isFetched(2), "retransmission")
+	require.True(t, isFetched(4))
 }

@@ -331,10 +331,12 @@ type ReplicationStatus struct {
 	// The voters whose links to the sender lose far more packets than its others.
 	LossyRaftIds []uint64 `protobuf:"varint,72,rep,packed,name=lossy_raft_ids,json=lossyRaftIds,proto3" json:"lossy_raft_ids,omitempty"`
 	// How late the receiver's recent statuses were at the sender: the mean in nanoseconds, and the number of gaps.
-	MeanLateness  int64   `protobuf:"varint,73,opt,name=mean_lateness,json=meanLateness,proto3" json:"mean_lateness,omitempty"`
-	GapCount      float64 `protobuf:"fixed64,74,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MeanLateness int64   `protobuf:"varint,73,opt,name=mean_lateness,json=meanLateness,proto3" json:"mean_lateness,omitempty"`
+	GapCount     float64 `protobuf:"fixed64,74,opt,name=gap_count,json=gapCount,proto3" json:"gap_count,omitempty"`
+	// The sender lags so far that relayed commands would expire there. It fetches them from the logs instead.
+	IsFetchingCommands bool `protobuf:"varint,75,opt,name=is_fetching_commands,json=isFetchingCommands,proto3" json:"is_fetching_commands,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicationStatus) Reset() {
@@ -619,6 +621,13 @@ func (x *ReplicationStatus) GetGapCount() float64 {
 	return 0
 }
 
+func (x *ReplicationStatus) GetIsFetchingCommands() bool {
+	if x != nil {
+		return x.IsFetchingCommands
+	}
+	return false
+}
+
 // What a snapshot's receiver holds. It is also the response to a chunk.
 type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -873,7 +882,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xff\t\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xb1\n" +
+	"\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
 	"\araft_id\x18\x02 \x01(\x04R\x06raftId\x12)\n" +
@@ -922,7 +932,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0fis_disk_stalled\x18G \x01(\bR\risDiskStalled\x12$\n" +
 	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\x12#\n" +
 	"\rmean_lateness\x18I \x01(\x03R\fmeanLateness\x12\x1b\n" +
-	"\tgap_count\x18J \x01(\x01R\bgapCount\"\xc1\x02\n" +
+	"\tgap_count\x18J \x01(\x01R\bgapCount\x120\n" +
+	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\"\xc1\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +
