@@ -221,6 +221,43 @@ func TestReplicasThatStopAtDifferentIndexesCompleteEachOther(t *testing.T) {
 	}
 }
 
+// coarseMachine lists its writes as the gateways' does: a command for a key below "r4" may write any, and the others no old record.
+type coarseMachine struct{ recordMachine }
+
+func (coarseMachine) ListLaterWrites(command []byte) []KeySpan {
+	if string(command) < "r4" {
+		return []KeySpan{{nil, []byte{0xff}}}
+	}
+	return []KeySpan{{nil, []byte("r")}, {[]byte("r4"), []byte{0xff}}}
+}
+
+func runCoarseCluster(t *testing.T, test func(c *cluster)) {
+	t.Parallel()
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		c.configure = func(_ int, config *Config) {
+			config.MaxFormat, config.Machine = CurrentFormat, coarseMachine{recordMachine{readsAtLoad: true}}
+		}
+		test(c)
+	})
+}
+
+func TestReplicasOfTheCurrentFormatCompleteEachOtherInUnwrittenKeys(t *testing.T) {
+	runCoarseCluster(t, func(c *cluster) {
+		c.requireRepair(c.damageAtDifferentIndexes([2][]string{{"r40=1"}, {"r41=1"}}), 0, 1, 2)
+	})
+}
+
+func TestReplicasOfTheCurrentFormatCopyNoKeyThatMayDiffer(t *testing.T) {
+	runCoarseCluster(t, func(c *cluster) {
+		c.damageAtDifferentIndexes([2][]string{{"r11=", "r19=1", "r27="}, {"r12=2", "r20=", "r28=2"}})
+		<-time.After(lossTimeout / 2)
+		for index := range 3 {
+			_, _, err := c.getGroup(index).ComputeStateHash()
+			require.Error(c.t, err, "node %d has combined states that differ", index)
+		}
+	})
+}
+
 // The mask is the polynomial of CRC-32C without its first bit, so it changes the checksum as that one bit would.
 func TestDamageWithoutACopyIsNeverTakenForOneFlippedBit(t *testing.T) {
 	t.Parallel()

@@ -82,6 +82,7 @@ func TestControlCommandOvertakesTheBacklogOfADropToAFiftieth(t *testing.T) {
 	})
 }
 
+// The state machine does not list the keys that its commands write, like the registry's.
 func TestReplicasOfTheCurrentFormatThatStopAtDifferentIndexesCompleteEachOther(t *testing.T) {
 	t.Parallel()
 	runStoppedCluster(t, 3, 1, func(c *cluster) {

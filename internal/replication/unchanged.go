@@ -20,32 +20,47 @@ type KeySpan struct{ Lower, Upper []byte }
 // NewKeySpan returns the span of one key.
 func NewKeySpan(key []byte) KeySpan { return KeySpan{key, slices.Concat(key, []byte{0})} }
 
+// LaterWriteLister is a StateMachine that describes its writes in the formats after the first to a repair.
+type LaterWriteLister interface {
+	// ListLaterWrites is KeyLister.ListWrites for those formats.
+	ListLaterWrites(command []byte) []KeySpan
+}
+
 // otherIndex is a pinned state that differs from the one being built at most in writes.
 type otherIndex struct {
 	*pinnedIndex
 	writes []KeySpan
 }
 
-// listWritesBetween fails unless both states have format 1, and the local log has the entries from one to the other.
+// listWritesBetween fails unless both states have the same format, the local log has the entries
+// from one to the other, and the state machine can list their writes.
 func (s *store) listWritesBetween(first, last *peerpb.ReplicationAppliedState) (writes []KeySpan, isKnown bool) {
 	if first.GetIndex() > last.GetIndex() {
 		first, last = last, first
 	}
-	if s.log == nil || getFormat(last.GetMembership()) != firstFormat ||
-		!hasEntry(s.log, first.GetIndex(), first.GetTerm()) || !hasEntry(s.log, last.GetIndex(), last.GetTerm()) {
+	var listWrites func(command []byte) []KeySpan
+	if getFormat(last.GetMembership()) == firstFormat {
+		if lister, isLister := s.machine.(KeyLister); isLister {
+			listWrites = lister.ListWrites
+		}
+	} else if first.GetIndex() <= 1 || first.GetMembership().GetVersion() != last.GetMembership().GetVersion() {
+		return nil, false // The first entry and each membership change run activateFormat, whose writes are unknown.
+	} else if lister, isLister := s.machine.(LaterWriteLister); isLister {
+		listWrites = lister.ListLaterWrites
+	}
+	if s.log == nil || !hasEntry(s.log, first.GetIndex(), first.GetTerm()) || !hasEntry(s.log, last.GetIndex(), last.GetTerm()) {
 		return nil, false
 	}
-	lister, isLister := s.machine.(KeyLister)
 	for index := first.GetIndex() + 1; index <= last.GetIndex(); index++ {
 		entries, err := s.log.Entries(index, index+1, 0)
 		if err != nil {
 			return nil, false
 		}
 		if command := entries[0].GetData(); entries[0].GetType() == raftpb.EntryNormal && len(command) > 0 {
-			if !isLister {
+			if listWrites == nil {
 				return nil, false
 			}
-			writes = append(writes, lister.ListWrites(command)...)
+			writes = append(writes, listWrites(command)...)
 		}
 	}
 	slices.SortFunc(writes, func(a, b KeySpan) int { return bytes.Compare(a.Lower, b.Lower) })

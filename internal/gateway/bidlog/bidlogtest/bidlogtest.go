@@ -111,8 +111,8 @@ func (r *Replica) applyCommands() (result []byte, err error) {
 		} else {
 			earlierCount := batch.Count()
 			result, err = r.machine.Apply(batch, uint64(r.appliedCount+1), command)
-			if isLegacy && err == nil {
-				err = r.checkListedWrites(batch, earlierCount, command)
+			if err == nil {
+				err = r.checkListedWrites(batch, earlierCount, command, isLegacy)
 			}
 		}
 		if err != nil {

@@ -46,13 +46,16 @@ func (c *Cluster) changeLegacyTrader(trader bidlog.Trader, isRevocation bool) {
 	require.NoError(c.t, err)
 }
 
-// checkListedWrites makes every test of format 1 a test of Machine.ListWrites. The first skippedCount
+// checkListedWrites makes every test a test of Machine.ListWrites or ListLaterWrites. The first skippedCount
 // records of batch are those of earlier commands.
-func (r *Replica) checkListedWrites(batch *pebble.Batch, skippedCount uint32, command []byte) error {
+func (r *Replica) checkListedWrites(batch *pebble.Batch, skippedCount uint32, command []byte, isLegacy bool) error {
 	if batch.Count() == skippedCount {
 		return nil
 	}
-	spans, lowerKeys := r.machine.ListWrites(command), map[string]bool{}
+	spans, lowerKeys := r.machine.ListLaterWrites(command), map[string]bool{}
+	if isLegacy {
+		spans = r.machine.ListWrites(command)
+	}
 	for _, span := range spans {
 		lowerKeys[string(span.Lower)] = bytes.Compare(span.Lower, span.Upper) < 0
 	}
@@ -66,7 +69,7 @@ func (r *Replica) checkListedWrites(batch *pebble.Batch, skippedCount uint32, co
 			return bytes.Compare(span.Lower, key) <= 0 && bytes.Compare(key, span.Upper) < 0
 		}
 		if index >= skippedCount && !lowerKeys[string(key)] && !slices.ContainsFunc(spans, hasKey) {
-			return fmt.Errorf("a command of kind %d wrote key %x, which ListWrites omits", command[0], key)
+			return fmt.Errorf("a command of kind %d wrote key %x, which its list of writes omits", command[0], key)
 		}
 	}
 	return nil
