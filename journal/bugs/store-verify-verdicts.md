@@ -22,6 +22,7 @@ before it, so any version that survives is true. It is removed durably before on
 A length in each log's first page was rejected, because it misses a file that is zeroed or deleted as a whole.
 
 Each removal of a recorded file costs one more fsync. A loss of only the last second's data still passes, as does any loss if a power cut takes the record too, and nothing is recorded while the disk is full.
+So does a deleted file of `schedule/`, which the node fetches again. The first version recorded those too, and two tests of the follower showed that each start then opened the whole schedule.
 
 Tests: `TestStoreVerifyFindsACutLogAfterACrash`, `TestNoPowerLossMakesASyncRecordFalse`, `TestSyncRecordsOutlastARestartButNotAnotherVersion` and `TestStoreVerifyPassesKilledNodes`.
 

@@ -72,9 +72,10 @@ func isTrackedPath(name string) bool {
 	return strings.Contains(name, "/") && !omittedPathPattern.MatchString(path.Dir(name))
 }
 
-// isRecordedPath omits the Raft log's spare segments, whose old contents do not matter.
+// isRecordedPath omits the Raft log's spare segments, whose old contents do not matter,
+// and the copy of the schedule, whose record would make each start longer as the history grows.
 func isRecordedPath(name string) bool {
-	return isTrackedPath(name) && recordedPathPattern.MatchString(name) && !strings.Contains(name, "/spare-")
+	return isTrackedPath(name) && recordedPathPattern.MatchString(name) && !strings.Contains(name, "/spare-") && path.Dir(name) != "schedule"
 }
 
 func (d *Directory) readLockTime() int64 {
@@ -139,8 +140,18 @@ func (d *Directory) verifySyncRecords() (damage []Damage, err error) {
 // StartSyncRecords must precede the opening of the stores. It keeps what is still true of the previous process's records.
 func (d *Directory) StartSyncRecords() {
 	t, files, changed := &d.tracker, map[string]*trackedFile{}, map[string]bool{}
+	// A start opens no envelope, because its verifier finds any change but a deletion.
+	listings := map[string][]string{}
+	isListed := func(name string) bool {
+		subdirectory := path.Dir(name)
+		if listings[subdirectory] == nil {
+			listings[subdirectory], _ = d.ListFiles(subdirectory) // After an error nothing is kept.
+		}
+		_, isFound := slices.BinarySearch(listings[subdirectory], path.Base(name))
+		return isFound
+	}
 	for name, end := range d.readSyncRecords(t.previousLockedAt) {
-		if changed[getRecordName(name)] = true; d.checkSyncedEnd(name, end) == nil {
+		if changed[getRecordName(name)] = true; isListed(name) && (end == 1 || d.checkSyncedEnd(name, end) == nil) {
 			files[name] = &trackedFile{name: name, writtenEnd: end, syncedEnd: end, isRecorded: true}
 		}
 	}
@@ -210,6 +221,13 @@ func (t *syncTracker) getName(fullPath string) string {
 func (t *syncTracker) addFile(file *trackedFile, unsyncedDirectory string) {
 	t.files[file.name], t.unlinked[file], file.unsyncedDirectory = file, true, unsyncedDirectory
 	file.isRecorded = isRecordedPath(file.name)
+}
+
+// noteChange requires the mutex.
+func (t *syncTracker) noteChange(file *trackedFile) {
+	if file.isClaimable() {
+		t.changedRecords[getRecordName(file.name)] = true
+	}
 }
 
 // forgetFiles removes the files at or below name, and returns them once no record on the disk claims one.
@@ -371,7 +389,8 @@ func (d *trackedDirectory) Sync() error {
 	defer t.mutex.Unlock()
 	for file, name := range names {
 		if t.unlinked[file] && file.name == name {
-			file.unsyncedDirectory, t.changedRecords[getRecordName(name)] = "", true
+			file.unsyncedDirectory = ""
+			t.noteChange(file)
 			delete(t.unlinked, file)
 		}
 	}
@@ -422,7 +441,8 @@ func (h *trackedHandle) runSync(sync func() error) error {
 	if err != nil {
 		file.writtenEnd = file.syncedEnd // The kernel may have dropped the pages.
 	} else if end = min(end, file.writtenEnd); end > file.syncedEnd {
-		file.syncedEnd, t.changedRecords[getRecordName(file.name)] = end, true
+		file.syncedEnd = end
+		t.noteChange(file)
 	}
 	return err
 }

@@ -25,16 +25,16 @@ func changeRecordedFiles(t *testing.T, directory *datadir.Directory) {
 	for _, step := range []func() error{
 		func() error { return log.Commit(1, 1, []byte("first")) },
 		func() error { return log.Commit(1, 2, make([]byte, 10_000)) },
-		func() error { return directory.WriteFile("schedule/first", []byte("long payload")) },
-		func() error { return directory.WriteFile("schedule/first", nil) },
-		func() error { return directory.WriteFile("schedule/second", nil) },
+		func() error { return directory.WriteFile("anchors/first", []byte("long payload")) },
+		func() error { return directory.WriteFile("anchors/first", nil) },
+		func() error { return directory.WriteFile("anchors/second", nil) },
 		func() error { return log.Commit(2, 3, []byte("third")) },
 		func() error { return log.Prune(2) },
 		func() error {
-			return directory.FS.Rename(directory.Join("schedule/first"), directory.Join("schedule/third"))
+			return directory.FS.Rename(directory.Join("anchors/first"), directory.Join("anchors/third"))
 		},
-		func() error { return directory.SyncDirectory("schedule") },
-		func() error { return directory.RemoveFile("schedule/second") },
+		func() error { return directory.SyncDirectory("anchors") },
+		func() error { return directory.RemoveFile("anchors/second") },
 	} {
 		require.NoError(t, errors.Join(step(), directory.WriteSyncRecords()))
 	}
@@ -66,10 +66,10 @@ func TestSyncRecordsOutlastARestartButNotAnotherVersion(t *testing.T) {
 	directory.StartSyncRecords()
 	require.NoError(t, directory.WriteSyncRecords())
 
-	require.NoError(t, os.Remove(filepath.Join(path, "schedule/third")))
+	require.NoError(t, os.Remove(filepath.Join(path, "anchors/third")))
 	damage, err := datadir.VerifyStopRecord(directory)
 	require.NoError(t, err)
-	require.Equal(t, []datadir.Damage{{File: "schedule/third", Detail: "the file is missing"}}, damage)
+	require.Equal(t, []datadir.Damage{{File: "anchors/third", Detail: "the file is missing"}}, damage)
 
 	require.NoError(t, os.Chtimes(filepath.Join(path, "tuvalo.lock"), time.Time{}, time.Unix(1, 0)))
 	damage, err = datadir.VerifyStopRecord(directory)
@@ -84,7 +84,7 @@ func TestDirectoryWithoutABindingIsRefusedForAnotherNode(t *testing.T) {
 	}
 	directory, err := openAs(1)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(directory.WriteFile("history/inventory", nil), directory.WriteFile("schedule/first", []byte("payload")),
+	require.NoError(t, errors.Join(directory.WriteFile("history/inventory", nil), directory.WriteFile("anchors/first", []byte("payload")),
 		directory.RemoveFile("tuvalo.binding"), directory.RemoveFile("tuvalo.binding.copy"), directory.Close()))
 	_, err = openAs(2)
 	require.ErrorIs(t, err, datadir.ErrWrongOwner)
