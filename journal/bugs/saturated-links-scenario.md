@@ -26,7 +26,7 @@ A trace of every proposal, with the scenario's bytes in a quarter as many bids, 
 
 | Cause | Fix |
 |---|---|
-| Commits of 5 ms had proven windows of over 2 MB. The first slow commits were still below the target latency, so the window stayed, and what had waited left at once | An overdue commit sets the window to its own estimate |
+| Commits of 5 ms had proven windows of over 2 MB. The first slow commits were still below the target latency, so the window stayed, and what had waited left at once | An overdue commit cuts the window to what the recent load needs within the target latency |
 | The usual latency fell only while the log was busy. Seconds after a slow phase nothing was overdue for 500 ms, and one gateway proposed 1.2 MB after the next drop | It falls with the elapsed time |
 | A part was cut before its wait for the window, and an empty window accepts any size. One command had 600 KB | It is cut again after the wait |
 | The Go SDK cancelled a request's first copy when its hedge was shed. The outcome was then open, so it repeated the bid until a gateway admitted it. One such bid took 5 s while no commit took over 0.6 s | A shed answer waits up to 2 s for the other copies, and their verdicts are merged |
@@ -42,9 +42,21 @@ Five cores of a busy machine, one run each. Times are ms.
 | A quarter of its bytes and rates, three drops | 5,888, with the first and third fix | 2,937 | 1,881 | 660 |
 
 The scenario then missed only its speed target for the openings, with 791 against 600. With its bytes in half as many bids, it met every limit.
-The slowest answers are now those of batches that wait their 2 s for the window, because they arrived before the gateway had shed anything.
 
-**Cost.** After one overdue commit the window must grow again, which takes a few round trips. If a gateway falls silent while another sheds part of the hedge, that hedge's receipts come 2 s later.
+**Those figures are of a version that cut the window to the overdue commit's own estimate, which was too deep.** In the first phase of `slow-links`, with half as many bids of the same bytes, it refused
+3 and 6% of the bids, against 0 and 0.6% before. The final version refuses 0.8 and 1.3%, in the first seconds. It also ends a batch's wait for the window after 1.2 s if the gateway sheds by then.
+
+| Final version | Slowest acknowledgement | Other limits |
+|---|---|---|
+| The scenario, starved of CPU (33 pauses of the generator) | 3,009 | Both speed targets for latency missed, no violation |
+| Its bytes in half as many bids | 3,105 | All met |
+| Its bytes in a quarter as many bids, three drops | 3,299 | Slowest opening 461 |
+| A quarter of its bytes and rates, three drops | 2,449 | Slowest opening 554 |
+
+So the margin to 3,400 is small. In `slow-links`, the p99 of the few refusals was 1,151 and 1,234 against a target of 1,000; before, one run had none and one had 1,054.
+Neither scenario has run on an idle machine with enough cores since.
+
+**Cost.** After one overdue commit the window must grow again before it takes a burst. If a gateway falls silent while another sheds part of the hedge, that hedge's receipts come 2 s later.
 The TypeScript SDK still repeats such a bid.
 
-**Tests.** `admission.TestSuddenDropWithinASiteLeavesNoLongBacklog`, `TestPartThatHasWaitedFitsTheShrunkWindow`, `client.TestOverloadedHedgeWaitsForTheFirstCopy`. The second fix has no test of its own.
+**Tests.** `admission.TestSuddenDropWithinASiteLeavesNoLongBacklog`, `TestPartThatHasWaitedFitsTheShrunkWindow`, `TestOverdueCommitLeavesTheWindowThatTheLoadNeeds`, `TestOverloadShortensAWaitThatHasBegun`, `client.TestOverloadedHedgeWaitsForTheFirstCopy`. The second fix has no test of its own.

@@ -16,6 +16,8 @@ const (
 	// maxOverloadAge ends that wait earlier during an overload, counted from a request's arrival. A refusal is answered
 	// with the admitted bids of its request, so this and one slow commit must stay below a second.
 	maxOverloadAge = 400 * time.Millisecond
+	// overloadCheckDelay ends the wait of a batch that arrived just before an overload, once the queue has recognized that.
+	overloadCheckDelay = burstTolerance + 2*maxOverloadDelay
 	// A proposal ends with the bid that reaches 1/minProposalsPerWindow of the window, which is about what stays open at a cutoff.
 	minProposalsPerWindow = 2
 )
@@ -45,6 +47,11 @@ func (b *batch) storeBids(ctx context.Context, outcomes []*Outcome) {
 	}
 	windowContext, cancel := context.WithTimeout(ctx, b.getWindowTimeout(outcomes))
 	defer cancel()
+	defer time.AfterFunc(overloadCheckDelay, func() {
+		if b.GetIntake().IsShedding {
+			cancel()
+		}
+	}).Stop()
 	for len(outcomes) > 0 {
 		part, rest := splitAtBytes(outcomes, b.window.getSize()/minProposalsPerWindow)
 		acquired, err := b.window.acquireBytes(windowContext, countBytes(part))

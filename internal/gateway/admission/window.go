@@ -88,7 +88,9 @@ type window struct {
 	// startTimes has the time.Time of each charge, oldest first.
 	startTimes                list.List
 	usualLatency, lastLatency time.Duration
-	// sampledAt is when both were last updated.
+	// commitRate is the recent bytes per second.
+	commitRate float64
+	// sampledAt is when those three were last updated.
 	sampledAt time.Time
 	// committedBytes only grows.
 	committedBytes int
@@ -239,6 +241,7 @@ func (w *window) releaseCharge(released charge, isCommitted bool) {
 		sampleTime = min(now.Sub(w.sampledAt), usualLatencyTime)
 	}
 	w.usualLatency += time.Duration(float64(latency-w.usualLatency) * float64(sampleTime) / float64(usualLatencyTime))
+	w.commitRate = w.commitRate*math.Exp(-now.Sub(w.sampledAt).Seconds()) + float64(released.byteCount)
 	w.sampledAt = now
 	// A log that commits byteCount within latency commits the result within the target.
 	estimateSize := func(byteCount int) float64 {
@@ -246,10 +249,12 @@ func (w *window) releaseCharge(released charge, isCommitted bool) {
 	}
 	// Proposals may overtake each other, so only bytes that were seen to commit justify growth.
 	proven := estimateSize(min(released.aheadBytes, w.committedBytes-released.committedBytes))
-	if excess := w.size - estimateSize(released.aheadBytes); wasOverdue && excess > 0 {
-		// The size was proven under other conditions, and the bids that have waited meanwhile would all leave at once.
-		w.size -= excess
-	} else if latency > target && excess > 0 {
+	if wasOverdue {
+		// A burst may have proven far more than the load needs, and the bids that have waited meanwhile would all leave at once.
+		// What it needs stays, because the cause may be a pause or a longer round trip.
+		w.size = min(w.size, max(estimateSize(released.aheadBytes), w.commitRate*target.Seconds()))
+	}
+	if excess := w.size - estimateSize(released.aheadBytes); latency > target && excess > 0 {
 		// Each proposal counts by its part of the bytes, so one round trip removes most of the excess.
 		// A later one counts for more: after a tenfold drop, a tenth of the excess would be a second backlog.
 		weight := float64(released.byteCount) / float64(released.aheadBytes) * float64(latency) / float64(target)

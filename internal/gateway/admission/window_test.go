@@ -353,3 +353,36 @@ func TestPartThatHasWaitedFitsTheShrunkWindow(t *testing.T) {
 		requireVerdicts(t, admitter, getBytes(bids...), slices.Repeat([]bidlog.Verdict{stored}, len(bids))...)
 	})
 }
+
+func TestOverloadShortensAWaitThatHasBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		admitter, _, bids := newRegionalAdmitter(t, nil, 1)
+		_, err := admitter.window.acquireBytes(t.Context(), minWindowBytes/3)
+		require.NoError(t, err)
+		empty, err := admitter.window.acquireBytes(t.Context(), 0)
+		require.NoError(t, err)
+		time.Sleep(time.Second) // The first charge is overdue from here on.
+		start := time.Now()
+		time.AfterFunc(burstTolerance, func() {
+			// A commit shows that the log has not stopped.
+			admitter.window.releaseCharge(empty, false)
+			admitter.limitedAt.Store(new(time.Now()))
+		})
+		requireVerdicts(t, admitter, getBytes(bids...), bidlog.VerdictOverloaded)
+		require.Less(t, time.Since(start), 1500*time.Millisecond)
+	})
+}
+
+func TestOverdueCommitLeavesTheWindowThatTheLoadNeeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerCommit, commitInterval = 10_000, 10 * time.Millisecond
+		w := newWindow(func() Timing { return Timing{UntilCutoff: time.Second} })
+		for _, latency := range append(slices.Repeat([]time.Duration{commitInterval}, 500), 100*time.Millisecond) {
+			acquired, err := w.acquireBytes(t.Context(), bytesPerCommit)
+			require.NoError(t, err)
+			time.Sleep(latency)
+			w.releaseCharge(acquired, true)
+		}
+		require.InEpsilon(t, int(bytesPerCommit*maxQueueDelay/commitInterval), w.getSize(), 0.2)
+	})
+}
