@@ -27,7 +27,33 @@ A keyper that is down or has been silent for 2 s is not awaited.
 | Receipt, p99 | 145, 132, 149 ms | 147, 219, 201 ms |
 | CPU of one keyper per second | 19 to 21 ms | 39 to 41 ms |
 
-It was not measured with 64 keypers. When more than 21 of them stop answering without closing their connections, receipts pause once for 2 s.
+When more than 21 keypers stop answering without closing their connections, receipts pause once for 2 s.
+
+### The cost had no bound
+
+A model then measured `peak` with 64 keypers, in three alternating runs. "After" also has the announcements.
+
+| | Before (126fed0) | After (583acfe) |
+|---|---|---|
+| CPU of one keyper per round | 33 to 34 ms | 82 to 91 ms |
+| CPU of one gateway per round | 656 to 706 ms | 904 to 998 ms |
+| Opening, p99 | 488 to 627 ms | 782 to 1,909 ms |
+| Receipt, p99 | 59 to 98 ms | 79 to 253 ms |
+
+Each gateway called every keyper up to 100 times a second. That is about 50 ms of a keyper's second for each busy market, so some 40 markets would have taken both of its cores.
+
+Now confirmations share the calls to the keypers. A gateway makes 25 a second, after a burst of 10. Each keyper also has a budget of 1,000 calls a second for all
+markets, and answers with the spacing that keeps it. The gateway follows the median answer. In a simulation of 10 s with five gateways a market, which includes the bursts:
+
+| Load | Calls per second at a keyper | Longest wait for the call to start |
+|---|---|---|
+| 1 busy market | 129 (before: up to 500) | 40 ms |
+| The same, and 500 gateways that call once a second | 618 | 40 ms |
+| 10 busy markets | 1,104 | 60 ms |
+| 40 busy markets | 1,152 (before: up to 20,000) | 225 ms |
+
+A gateway that calls once a second never waited. A gateway that ignores its spacing does not raise that of the others.
+The tests are `witness.TestOneBusyMarketSendsFewCopiesAndIsNotSlowedByOthers` and `TestKeypersCopiesAreBoundedForAnyNumberOfBusyMarkets`.
 
 ## What remains: no keyper remembers
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -70,6 +71,7 @@ func ServeGenerationCopies(
 		wakeup.Signal(writeDue)
 	})
 	var gatewayMutex sync.Mutex
+	budget := NewCopyBudget()
 	mesh.HandleCall(transport.KindGatewayRecordCopy, func(_ context.Context, gateway network.Identity, request []byte) ([]byte, error) {
 		if isUnreadable.Load() {
 			return nil, errUnreadableCopies
@@ -80,11 +82,12 @@ func ServeGenerationCopies(
 		gatewayMutex.Lock()
 		defer gatewayMutex.Unlock()
 		table, err := mergeGatewayCopy(getCopy(gateway), mesh.GetPeerMarket(gateway).String(), request)
-		if err == nil {
-			copies.Store(gateway.String(), table)
-			wakeup.Signal(writeDue)
+		if err != nil {
+			return nil, err
 		}
-		return nil, err
+		copies.Store(gateway.String(), table)
+		wakeup.Signal(writeDue)
+		return proto.Marshal(durationpb.New(budget.ChargeCall(gateway)))
 	})
 	mesh.HandleCall(transport.KindFetchGenerationCopy, func(_ context.Context, registry network.Identity, _ []byte) ([]byte, error) {
 		if isUnreadable.Load() {

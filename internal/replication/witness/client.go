@@ -53,6 +53,7 @@ type Client struct {
 	witnessedRound   prometheus.Gauge
 	// timedOutKeypers has the network.Identity of each keyper whose last call has timed out as a key.
 	timedOutKeypers sync.Map
+	keyperPacer     *keyperPacer
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
 	gathered gatheredRevocations
 
@@ -72,7 +73,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c := &Client{
 		runtime: runtime, follower: follower, group: group, log: log,
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
-		confirmationDue: make(chan struct{}, 1),
+		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(),
 	}
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
@@ -105,6 +106,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	runtime.Go("full generation reports", c.runFullReports)
 	runtime.Go("commit confirmations", c.runConfirmations)
+	runtime.Go("keyper calls", c.runKeyperCalls)
 	runtime.Go("keyper retries", c.runKeyperRetries)
 	return c
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,6 +24,8 @@ type confirmation struct {
 	done      chan struct{}
 	committed replication.Checkpoint
 	err       error
+	// keyperCopy is closed once the keypers know that entry too.
+	keyperCopy <-chan struct{}
 }
 
 // Confirm runs decide, which proposes commands or reads their effect. If decide needs a confirmation, Confirm returns nil
@@ -67,7 +68,7 @@ func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, er
 		select {
 		case <-shared.done:
 			if shared.err == nil {
-				return shared.committed, nil
+				return shared.committed, waitForKeyperCopy(ctx, shared.keyperCopy)
 			}
 		case <-ctx.Done():
 		}
@@ -105,8 +106,6 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	sent.committed = c.group.GetCommitted()
 	c.learnRecord(c.newOwnRecord(sent.committed, uint64(closedRound)))
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
-	var keyperCopy sync.WaitGroup
-	defer keyperCopy.Wait()
-	keyperCopy.Go(func() { c.copyToKeypers(ctx, c.listKeypers(false)) })
+	sent.keyperCopy = c.keyperPacer.requestCopy()
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
 }

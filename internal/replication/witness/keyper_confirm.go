@@ -3,12 +3,15 @@ package witness
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,7 +38,8 @@ func (c *Client) listKeypers(hasTimedOut bool) []network.Identity {
 }
 
 // copyToKeypers returns once a threshold of each committee has the record, or every call to keypers has ended.
-func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) {
+// It returns the median of the spacings that they ask for, which the liars among a threshold cannot choose.
+func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
 	defer cancel()
 	copied := mergeRecords(c.getRecord(), nil)
@@ -44,13 +48,17 @@ func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) 
 	for _, committee := range committees {
 		remainingCounts[committee] = committee.Threshold
 	}
-	send := transport.NewCall[peerpb.GenerationTable](c.runtime.Mesh, transport.KindGatewayRecordCopy, copied)
+	var spacings []time.Duration
+	send := transport.NewCall[durationpb.Duration](c.runtime.Mesh, transport.KindGatewayRecordCopy, copied)
 	for result := range transport.CallAll(ctx, keypers, send) {
 		if errors.Is(result.Err, context.DeadlineExceeded) {
 			c.timedOutKeypers.Store(result.Peer, true)
 			continue
 		}
 		c.timedOutKeypers.Delete(result.Peer)
+		if result.Err == nil {
+			spacings = append(spacings, result.Value.AsDuration())
+		}
 		for committee := range remainingCounts {
 			if _, isMember := committee.FindMember(network.RoleKeyper, result.Peer); isMember && result.Err == nil {
 				if remainingCounts[committee]--; remainingCounts[committee] == 0 {
@@ -59,9 +67,15 @@ func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) 
 			}
 		}
 		if len(remainingCounts) == 0 {
-			return
+			slices.Sort(spacings)
+			return spacings[len(spacings)/2]
 		}
 	}
+	if len(spacings) == 0 {
+		return 0
+	}
+	// Too few keypers have answered to outvote the liars, and they may be the only ones.
+	return min(slices.Min(spacings), keyperTimeout)
 }
 
 // runKeyperRetries keeps one call to each keyper that has timed out, so that confirmations reach it again once it answers.
@@ -72,4 +86,18 @@ func (c *Client) runKeyperRetries(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *Client) runKeyperCalls(ctx context.Context) error {
+	return c.keyperPacer.run(ctx, func() time.Duration { return c.copyToKeypers(ctx, c.listKeypers(false)) })
+}
+
+// waitForKeyperCopy takes a result of keyperPacer.requestCopy.
+func waitForKeyperCopy(ctx context.Context, done <-chan struct{}) error {
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("copy the bid log's position to the keypers: %w", ctx.Err())
+	}
 }
