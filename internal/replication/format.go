@@ -28,7 +28,7 @@ const (
 	confirmingFormat = 4
 )
 
-// CurrentFormat is the highest format of the registry and of the gateways in this version.
+// CurrentFormat is the highest format of the gateways in this version. The registry has no use for format 4.
 const CurrentFormat = 4
 
 // FormatActivator is a StateMachine whose behaviour depends on the group's format.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
@@ -113,4 +114,36 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 	t.Run("the witness is of an older version", func(t *testing.T) {
 		runWitnessedCluster(t, CurrentFormat, true, restartWhileTwoAreDown)
 	})
+}
+
+// The restarted voter sees the longest log, whose holder reaches nobody else and so cannot be elected.
+func TestBareMajorityDoesNotWaitForALogThatCannotLead(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+		leader := c.waitHealthy()
+		others := c.listOthers(leader)
+		restarted, checkpoint := others[0], c.getGroup(leader).GetCommitted()
+		c.kill(restarted, others[3])
+		c.network.isolate(dropMessage, leader)
+		lastIndex := c.getLastIndex(leader)
+		go func() { _, _, _ = c.tryPropose(leader) }() // It is never acknowledged.
+		c.WaitUntil("an uncommitted entry", func() bool { return c.getLastIndex(leader) > lastIndex })
+		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(leader) < 0 })
+		c.network.heal()
+		c.network.setFilter(func(from, to int, _ transport.Kind, _ []byte) verdict {
+			if (from == leader || to == leader) && from != restarted && to != restarted {
+				return dropMessage
+			}
+			return deliverMessage
+		})
+		c.startWitnessed(checkpoint, restarted)
+		require.True(c.t, pollCondition(3*time.Second, func() bool { return c.findLeader(others[:3]...) >= 0 }), c.describe())
+		c.network.heal()
+		c.startWitnessed(checkpoint, others[3])
+		c.checkConverged()
+	})
+}
+
+func (c *cluster) getLastIndex(index int) (lastIndex uint64) {
+	require.NoError(c.t, c.getGroup(index).callReplica(c.t.Context(), func(r *replica) error { lastIndex = r.last.Index; return nil }))
+	return lastIndex
 }

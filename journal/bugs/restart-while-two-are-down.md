@@ -24,7 +24,10 @@ Three conditions keep the former rule of four voters:
 - The registry majority does not return the fence, because it is of that version.
 - The voters differ from the roster's. One addition and one removal give a majority that shares no node with R, S and T, and R may have forgotten both.
 
-**Cost.** A gateway waits a second for a fourth voter. Once format 4 is active, a node cannot be downgraded.
+A model that tested this found that a reachable fourth voter made it worse: with a hung disk, or with links to R alone, its uncommitted tail set a floor that no
+candidate could reach. Under the same conditions R now gives up its floor after a second, because the record covers every entry that matters.
+
+**Cost.** A gateway waits a second for a fourth voter. Once format 4 is active, a gateway cannot be downgraded.
 
 ## Why the registry still waits
 
@@ -34,5 +37,5 @@ stops a connected majority too. Only a witness outside the group can tell the hi
 then wait for them, and the schedule must grow during their outage. Triggers need no leader, so rounds go on until the schedule ends.
 
 **Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
-`TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
+`TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
 `replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness.

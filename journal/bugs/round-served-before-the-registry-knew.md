@@ -27,9 +27,12 @@ a registry node records the position before it countersigns, and refuses one bel
 
 A first draft announced `GetCommitted`. That can come from the leader's answer to a forwarded proposal, so a gateway with a contradicting state could have passed.
 
+The first version broke long margins, which a model that tested it found: a repeated offer kept its first position, so a fence cost the anchor of every
+round that had closed but was not due. Each repetition now reads the position again. The test of that also showed that a restarted gateway never offered the rounds that had closed before its start.
+
 **Cost.** Two small calls per round from each gateway to each registry node, and one round trip to the registry for a new proof.
 
 **Left.** The announcement is in memory for the length of one write. A crash of a registry majority within that time, together with such a restore, is undetected.
 A removed keyper's handover does not wait for an announcement.
 
-**Tests.** `recoverytest.TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected`, `witness.TestPositionBelowAFenceOrOfAnOlderGenerationIsRefused`.
+**Tests.** `recoverytest.TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected`, `TestRoundsThatClosedBeforeARestartAreAnchored`, `witness.TestPositionBelowAFenceOrOfAnOlderGenerationIsRefused`.

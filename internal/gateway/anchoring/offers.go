@@ -19,10 +19,10 @@ const offerInterval = anchor.OfferLead / 10
 // positionWireLevel is the first with transport.KindPositionedBidSet.
 const positionWireLevel = 4
 
-// pendingOffers holds the bid sets of the closed rounds that can still get an anchor, in ascending order.
+// pendingOffers holds the closed rounds that can still get an anchor, in ascending order.
 type pendingOffers struct {
-	mutex sync.Mutex
-	sets  []positionedSet
+	mutex  sync.Mutex
+	rounds []network.Round
 }
 
 // positionedSet is a bid set with the log position behind it, which the registry must know before it countersigns.
@@ -44,14 +44,14 @@ func (s *Service) runOffers(ctx context.Context) error {
 			continue
 		}
 		round = max(round, s.getTriggeredRound()) + 1
-		set, err := s.waitPositionedSet(ctx, round)
-		if err != nil {
-			s.runtime.Log.Debug("bid set not offered", "round", round, "error", err)
-			continue
+		// A replica that has just started cannot read its closed rounds yet, and leaves them to the repeated offers.
+		if set, err := s.waitPositionedSet(ctx, round); err != nil {
+			s.runtime.Log.Debug("bid set not offered yet", "round", round, "error", err)
+		} else {
+			s.sendOffer(set)
 		}
-		s.sendOffer(set)
 		s.pending.mutex.Lock()
-		s.pending.sets = append(s.pending.sets, set)
+		s.pending.rounds = append(s.pending.rounds, round)
 		s.pending.mutex.Unlock()
 	}
 	return nil
@@ -67,24 +67,29 @@ func (s *Service) waitPositionedSet(ctx context.Context, round network.Round) (s
 // the highest round that is due within that time.
 func (s *Service) RunRepeatedOffers(ctx context.Context, findLastRound func() network.Round) error {
 	for wakeup.Sleep(ctx, offerInterval) {
-		for _, set := range s.listPendingSets(findLastRound()) {
-			s.sendOffer(set)
+		// The position is read again, because the registry refuses one from before a restart of the group.
+		readContext, cancel := context.WithTimeout(ctx, offerInterval)
+		for _, round := range s.listPendingRounds(findLastRound()) {
+			if set, err := s.waitPositionedSet(readContext, round); err == nil {
+				s.sendOffer(set)
+			}
 		}
+		cancel()
 	}
 	return nil
 }
 
-func (s *Service) listPendingSets(last network.Round) (sets []positionedSet) {
+func (s *Service) listPendingRounds(last network.Round) (rounds []network.Round) {
 	triggered := s.getTriggeredRound()
 	s.pending.mutex.Lock()
 	defer s.pending.mutex.Unlock()
-	s.pending.sets = slices.DeleteFunc(s.pending.sets, func(set positionedSet) bool { return set.Round <= triggered })
-	for _, set := range s.pending.sets {
-		if set.Round <= last && s.findCollected(set.Round) == nil {
-			sets = append(sets, set)
+	s.pending.rounds = slices.DeleteFunc(s.pending.rounds, func(round network.Round) bool { return round <= triggered })
+	for _, round := range s.pending.rounds {
+		if round <= last && s.findCollected(round) == nil {
+			rounds = append(rounds, round)
 		}
 	}
-	return sets
+	return rounds
 }
 
 // wouldDisplaceUnstored reports whether the countersignatures of round could push those of an unstored anchor

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
@@ -13,6 +14,8 @@ const (
 	leaderFenceDelay = 500 * time.Millisecond
 	// majorityFenceDelay is how long a replica waits for further voters before it relies on a bare majority and its external witness.
 	majorityFenceDelay = time.Second
+	// floorTimeout is how long such a replica waits for a candidate that reaches its floor.
+	floorTimeout = time.Second
 	// unrecordedTermCount exceeds the elections that a group can hold while it is cut off from its external witness.
 	unrecordedTermCount = 1 << 24
 )
@@ -45,6 +48,8 @@ type Machine struct {
 	requestedFenceTerm uint64
 	reachedFenceTerm   uint64
 	catchUpIndex       uint64
+	// floorDeadline is the uptime from which an external witness replaces the floor, or 0.
+	floorDeadline time.Duration
 }
 
 // NewMachine returns a waiting machine. With isTrusted, for a Raft ID that is new or has been verified
@@ -160,6 +165,10 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	isWorking := func(peer Peer) bool { return !peer.IsDiskStalled }
 	if working := filterPeers(witnesses, isWorking); len(working) < len(witnesses) && view.intersectsEveryMajority(filterPeers(fenced, isWorking)) {
 		witnesses, hasAllAnswers = working, false
+	}
+	// So does one that reaches too few voters, which only time shows. The external witness has every entry that matters.
+	if m.floorDeadline = cmp.Or(m.floorDeadline, view.Uptime+floorTimeout); mayRelyOnExternal && view.External.KeepsFences && view.Uptime >= m.floorDeadline {
+		witnesses = nil
 	}
 	for _, witness := range witnesses {
 		// A witness that does not know of its promotion cannot campaign, so its log could block every

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -85,4 +86,27 @@ func TestMarketResumesAfterARestartDuringTheOutageOfARegion(t *testing.T) {
 	}
 	r.restartNodes(region, keepDisk)
 	require.Empty(t, r.checkInvariants().IncompleteRounds)
+}
+
+func TestRoundsThatClosedBeforeARestartAreAnchored(t *testing.T) {
+	t.Parallel()
+	t.Run("a majority", func(t *testing.T) { checkAnchorsAfterARestart(t, 3) })
+	t.Run("all", func(t *testing.T) { checkAnchorsAfterARestart(t, 5) })
+}
+
+func checkAnchorsAfterARestart(t *testing.T, restartedCount int) {
+	t.Parallel()
+	const margin = 15 * time.Second
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, GatewayCount: 5, Period: time.Second, EpochDuration: time.Hour}), "", 1)
+	require.NoError(t, r.exchange.SetCutoffMargin(r.ctx, margin))
+	closed := r.Genesis.GetDueRound(time.Now().Add(margin))
+	for _, gateway := range r.gateways {
+		wait.Until(t, func() error { return r.checkMetric(gateway, "tuvalo_gateway_closed_round", int(closed)) })
+	}
+	r.restartNodes(r.gateways[:restartedCount], keepDisk)
+	// One of several rounds suffices, because a busy machine can cost any one its anchor.
+	require.True(t, slices.ContainsFunc([]network.Round{closed - 4, closed - 3, closed - 2}, func(round network.Round) bool {
+		anchor, _ := r.openAnchor(r.gateways[0], round)
+		return anchor != nil
+	}))
 }

@@ -82,7 +82,7 @@ func TestRollingUpgrade(t *testing.T) {
 	openAndSubmitBids()
 	n.upgradeNodes(laggingGateway)
 	n.waitForActivation(network.RoleGateway)
-	n.logStep("the gateways activated format %d", currentFormat)
+	n.logStep("the gateways activated format %d", getCurrentFormat(network.RoleGateway))
 	applyPowerLoss()
 	for batch := range slices.Chunk(presentKeypers, batchSize) {
 		openAndSubmitBids()
@@ -109,7 +109,7 @@ func TestRollingUpgrade(t *testing.T) {
 	_, err = n.client.GetRelease(n.ctx, progress.LastScheduledRound+1)
 	require.NoError(t, err)
 	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway} {
-		if *previousFormat < currentFormat {
+		if *previousFormat < getCurrentFormat(node.Role) {
 			n.requireDowngradeRefusal(node)
 		} else {
 			n.downgradeNode(node)
