@@ -124,6 +124,22 @@ scenario-mutations:
 test-mutants:
 	go test ./internal/testing/simulation ./internal/testing/recoverytest ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
 
+# Runs the race detector, which needs a C compiler. The recovery tests run whole nodes under it.
+# It can crash in tests that use testing/synctest, and the curve arithmetic would be too slow with it.
+CURVE := github.com/consensys/gnark-crypto/ecc/bls12-381
+RACE_EXEMPT := $(CURVE) $(CURVE)/fp $(CURVE)/internal/fptower github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing/kernel
+RACE_TEST := CGO_ENABLED=1 GORACE=halt_on_error=1 go test -race -count 1 -parallel 2 $(RACE_EXEMPT:%=-gcflags=%=-race=false)
+.PHONY: test-race
+test-race:
+	$(RACE_TEST) $(addprefix ./internal/,gateway/anchoring gateway/bidtree keyper/epochkeys node/founding opener \
+		replication/raftlog replication/relay replication/replicaadmin storage/keystore)
+	$(RACE_TEST) ./internal/testing/recoverytest -run '^TestSeeds$$|OutageOfARegion' -seed-count 1
+
+# Recovers a market under load. It holds real processes to the 3 s deadlines.
+.PHONY: test-recovery-scenario
+test-recovery-scenario: build
+	bin/tuvalo-bench run scenarios/smoke-recovery.toml
+
 # The pairing kernel uses an experimental package, whose API differs between Go releases.
 .PHONY: test-next-go
 test-next-go:
