@@ -232,6 +232,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Bids were sent after their key was public](bugs/bids-sent-after-their-key.md)
 - [`bid stream` did not answer a blank line](bugs/blank-lines-without-an-answer.md)
 - [Commands reported a change as failed that had taken effect, and the reverse](bugs/changes-reported-as-failed.md)
+- [The checker had no rules for recoveries](bugs/checker-had-no-recovery-rules.md)
 - [A client could not connect once the founders' URLs were gone](bugs/clients-without-founders.md)
 - [`committee status` announced a takeover too early, and failed before the first release](bugs/committee-status.md)
 - [Two concurrent recoveries erased a market's history](bugs/concurrent-recoveries.md)
@@ -240,11 +241,12 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
 - [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
 - [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
-- [The Go SDK kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
+- [The SDKs kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
 - [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
+- [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)
 - [A replaced root key changed traders through a gateway that was behind](bugs/former-root-key.md)
@@ -255,7 +257,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
 - [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)
-- [A lagging gateway does not catch up while the load exceeds one connection](bugs/lagging-gateway-under-load.md)
+- [A lagging gateway did not catch up while the load exceeded one connection](bugs/lagging-gateway-under-load.md)
 - [A late enrolment undid a revocation](bugs/late-enrolment.md)
 - [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
 - [A leader whose links lost packets kept leading](bugs/leader-with-lossy-links.md)
@@ -263,19 +265,24 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
-- [One lost block of format 1 costs all earlier rounds (open)](bugs/lost-block-of-format-1.md)
+- [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
+- [After a recovery of the registry, a wiped keyper sat out the restored epochs](bugs/lost-boards.md)
 - [One lost release of an erased epoch froze the key](bugs/lost-release-stops-erasure.md)
-- [A round without a whole copy can stop all bids (open)](bugs/lost-round-stops-bids.md)
+- [A round without a whole copy could stop all bids](bugs/lost-round-stops-bids.md)
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
-- [A recovery after a restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
+- [A recovery after a simultaneous restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
+- [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
+- [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
 - [A named market could fail every large request for proofs](bugs/proof-batches-on-slow-links.md)
+- [A recovery changes the signers of a proof that no survivor holds (no fix exists)](bugs/proofs-after-a-recovery.md)
 - [The tests did not run under the race detector](bugs/race-detector.md)
+- [Brief read errors erased witness files and hid old releases](bugs/read-errors-outside-the-replicas.md)
 - [A cut-off gateway served revoked credentials and unmarked rounds](bugs/reads-at-a-cut-off-gateway.md)
 - [Nodes that could not work counted as ready or spare](bugs/ready-but-unable-to-work.md)
 - [A cut-off gateway signed receipts for resent bids after a recovery](bugs/receipt-from-a-cut-off-gateway.md)
@@ -283,13 +290,15 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
+- [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
 - [A registry node with a full disk could not start](bugs/registry-start-on-a-full-disk.md)
 - [A restarted node served releases beyond a gap](bugs/releases-beyond-a-gap.md)
 - [A reload installed a certificate that no client accepts](bugs/reload-installs-unusable-certificate.md)
 - [A replaced gateway was retired while it still voted](bugs/removed-gateway-retired-early.md)
+- [A removed gateway could stop its market through the registry](bugs/removed-gateway-stops-its-market.md)
 - [Repair and salvage gave up data that had an intact copy](bugs/repair-gives-up-intact-data.md)
 - [An enrolment reordered the bids of one request](bugs/request-reordered-by-enrolment.md)
-- [A group stops if one member restarts while two are down (open)](bugs/restart-while-two-are-down.md)
+- [A group stopped if one member restarted while two were down (open for the registry)](bugs/restart-while-two-are-down.md)
 - [A restarting node was reported as running but not diallable](bugs/restarting-peer-called-undiallable.md)
 - [A restore from recent copies lost acknowledged bids without a mark](bugs/restore-from-recent-copies.md)
 - [A restore of both groups went undetected if the keypers were silent or had restarted](bugs/restore-of-both-groups.md)
@@ -297,13 +306,17 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A gateway's longer retention was dropped](bugs/retention-of-lost-and-non-voting-gateways.md)
 - [A retiring market scanned rounds that never existed](bugs/retiring-market-scans-unscheduled-rounds.md)
 - [`credential revoke` went to the wrong market](bugs/revocation-in-the-wrong-market.md)
-- [One damaged registry disk let a recovery enrol a revoked trader again](bugs/revocation-lost-at-one-registry-node.md)
+- [Lost registry disks let a recovery enrol a revoked trader again](bugs/revocation-lost-at-one-registry-node.md)
+- [A recovery revived a trader whose revocation the registry had lost, and timed out with many revocations](bugs/revocations-beyond-the-registrys-copy.md)
 - [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
+- [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
+- [Read errors made gateways overwrite intact history](bugs/salvage-over-read-errors.md)
 - [`slow-links-saturated` had limits that were fitted to a run](bugs/saturated-links-scenario.md)
 - [A restored or recovered registry forked the schedule or the rosters](bugs/schedule-forks.md)
+- [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
 - [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
@@ -323,7 +336,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
 - [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
 - [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)
-- [An unknown drand chain hash reads the whole schedule](bugs/unknown-drand-chain.md)
+- [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
 - [Waiting calls outlived their token and their credential](bugs/waiting-calls-outlive-their-token.md)
