@@ -30,3 +30,5 @@ Tests: `TestStoreVerifyFindsACutLogAfterACrash`, `TestNoPowerLossMakesASyncRecor
 
 A node took over any directory whose two binding files were deleted, with its Raft log and history, which name no owner. The small files do: each checksum starts from a seed of the owner's binding.
 The node now computes that seed backwards from some of them, and refuses the directory if two agree on another one and none has its own. `TestDirectoryWithoutABindingIsRefusedForAnotherNode` shows it.
+
+The sync records were at first outside every check, which `operationstest.TestMaintenance` found by damaging each file. A clean stop now syncs them and lists them in its record.

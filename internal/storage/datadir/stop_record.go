@@ -11,6 +11,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A store takes a cut or zeroed end of a log for a torn write, and cannot miss a file that nothing refers to.
@@ -59,6 +61,9 @@ func (d *Directory) WriteStopRecord() error {
 		return err
 	}
 	record := stopRecord{LockedAt: lock.ModTime().UnixNano()}
+	if record.Files, err = d.describeSyncRecords(); err != nil {
+		return err
+	}
 	var subdirectories []string
 	for key := range d.prepared.Range {
 		if key != "." {
@@ -79,6 +84,27 @@ func (d *Directory) WriteStopRecord() error {
 		return err
 	}
 	return d.WriteFile(stopRecordName, data)
+}
+
+// describeSyncRecords syncs them first, so that no later power loss makes them look damaged.
+func (d *Directory) describeSyncRecords() (files []recordedFile, err error) {
+	names, err := d.ListFiles(".")
+	for _, name := range names {
+		if !strings.HasPrefix(name, syncRecordPrefix) {
+			continue
+		}
+		file, err := d.FS.OpenReadWrite(d.Join(name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		info, statErr := file.Stat()
+		checksum, checksumErr := d.computeFileChecksum(name)
+		if err := errors.Join(statErr, checksumErr, file.Sync(), file.Close()); err != nil {
+			return nil, err
+		}
+		files = append(files, recordedFile{Name: name, Size: info.Size(), Checksum: checksum})
+	}
+	return files, err
 }
 
 func (d *Directory) describeFiles(subdirectory string) (files []recordedFile, children []string, err error) {

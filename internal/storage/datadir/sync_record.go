@@ -22,7 +22,7 @@ import (
 //   - A record claims only what was durable before the record was written, so every version that a power loss can leave is true.
 //   - A record is durably removed before one of its files is removed, renamed or shortened.
 //
-// A record is never synced, and a damaged one is ignored. Only VerifyStopRecord depends on it.
+// A record is synced only at a clean stop, so after a crash a damaged one is ignored. Only VerifyStopRecord depends on it.
 
 const syncRecordPrefix = "sync-record-"
 
