@@ -106,7 +106,7 @@ func (g *gateway) authenticateRequest(request *http.Request) (*caller, error) {
 	}
 	// A recovery's time may precede this IssuedAt. The registry's copy takes effect only with a recovery, which then ends it by its ID.
 	if source.IssuedAt.After(now) {
-		if err := g.copyCredentialRevocation(request.Context(), source.ID); err != nil {
+		if err := g.copyFutureCredential(request.Context(), source.ID, source.IssuedAt); err != nil {
 			return nil, convertError(fmt.Errorf("record credential %q, whose time of issue is in the future: %w", source.Name, err))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 
@@ -31,9 +32,10 @@ type rebuilder struct {
 
 func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.Log) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
-		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
-		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
-		ListRevocations:  g.listRevocations,
+		GetClosedRound:        func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk:      g.log.ListRoundsAtRisk,
+		ListRevocations:       g.listRevocations,
+		ListCopiedCredentials: g.listCopiedCredentials,
 	})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		if lost := history.GetLostRounds(); len(lost) > 0 {
@@ -97,14 +99,17 @@ func (g rebuilder) PrepareRebuild(
 	err = g.group.View(func(state pebble.Reader) error {
 		revisions, err := bidlog.ReadTraderRevisions(state)
 		loss.RevokedTraders = grant.ListLostRevocations(revisions)
-		var enrolled []network.Identity
-		if err == nil && grant.HasUnknownRevocations(revisions) {
-			enrolled, err = bidlog.ListEnrolledTraders(state)
-			g.runtime.Log.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again", "trader_count", len(enrolled))
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			traderChanges, err = bidlog.EncodeLostChanges(state, append(enrolled, loss.RevokedTraders...), grant.GetHighestRevision())
+		requiredRevision := grant.FindRequiredRevision(revisions)
+		if requiredRevision == math.MaxUint64 {
+			g.runtime.Log.Error("the registry lacks some revocations, so the recovery revokes every trader; enrol them again")
+		} else if requiredRevision > 0 {
+			g.runtime.Log.Error("the registry lacks some revocations, so the recovery revokes every trader, unless the last entries " +
+				`of this gateway's log have them; if "tuvalo trader list" is empty, enrol the traders again`)
 		}
+		traderChanges, err = bidlog.EncodeLostChanges(state, loss.RevokedTraders, grant.GetHighestRevision(), requiredRevision)
 		return err
 	})
 	if err != nil {
@@ -114,7 +119,8 @@ func (g rebuilder) PrepareRebuild(
 	restoration, err := bidlog.EncodeAnchors(anchors.Anchors)
 	// A bid that the lost log has refused as too late must not be admitted now.
 	closing, closeErr := bidlog.EncodeClose(g.witness.GetClosedRound())
-	return append([][]byte{start, restoration, closing}, traderChanges...), errors.Join(startErr, err, closeErr)
+	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
+	return append([][]byte{start, restoration, closing, fullRounds}, traderChanges...), errors.Join(startErr, err, closeErr)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

@@ -2,14 +2,55 @@ package gateway
 
 import (
 	"context"
+	"maps"
+	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 func (g *gateway) listRevocations() (witness.Revocations, error) {
 	traders, err := g.log.ListRevokedTraders()
 	return witness.Revocations{Traders: traders, Credentials: g.log.ListRevokedCredentials()}, err
+}
+
+// listNewRevocations returns the revocation of traders at revision, and any earlier one that the registry may lack.
+func (g *gateway) listNewRevocations(ctx context.Context, traders []bidlog.Trader, revision uint64) (_ witness.Revocations, err error) {
+	previous, revisions := g.witness.GetRevocationRevision(), map[network.Identity]uint64{}
+	if revision > previous+1 {
+		if err = g.log.WaitCurrent(ctx); err == nil {
+			revisions, err = g.log.ListRevokedTraders()
+		}
+		if err != nil {
+			return witness.Revocations{}, err
+		}
+		maps.DeleteFunc(revisions, func(_ network.Identity, revokedAt uint64) bool { return revokedAt <= previous })
+	}
+	for _, trader := range traders {
+		revisions[trader.Identity] = max(revisions[trader.Identity], revision)
+	}
+	return witness.Revocations{Traders: revisions, PreviousRevision: previous}, nil
+}
+
+func (g *gateway) listCopiedCredentials() (ids []credential.ID) {
+	for id := range g.copiedCredentials.Range {
+		ids = append(ids, id.(credential.ID))
+	}
+	return ids
+}
+
+// copyFutureCredential makes any recovery before issuedAt end the credential with id.
+func (g *gateway) copyFutureCredential(ctx context.Context, id credential.ID, issuedAt time.Time) error {
+	if _, isCopied := g.copiedCredentials.Load(id); isCopied {
+		return nil
+	}
+	lastRound := g.runtime.Chain.Genesis.GetDueRound(issuedAt.Add(network.MaxCutoffMargin)) + 1
+	if err := g.witness.RecordFutureCredential(ctx, id, lastRound); err != nil {
+		return err
+	}
+	return g.copyCredentialRevocation(ctx, id)
 }
 
 // copyCredentialRevocation sends nothing for a repeated revocation, which a revoked credential can request.

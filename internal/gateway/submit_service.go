@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,6 +132,8 @@ func (s bidService) admitAndConfirm(ctx context.Context, bids [][]byte) (outcome
 			// With a short margin, the round is due before any recovery could reopen it.
 			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate && s.getCloseLead() > 0 {
 				decided = append(decided, outcome)
+			} else if outcome.Verdict == bidlog.VerdictRoundFull {
+				decided, err = append(decided, outcome), cmp.Or(err, s.witness.RecordFullRound(outcome.Sealed.Round))
 			}
 		}
 		if len(decided) > 0 && err == nil {

@@ -134,25 +134,29 @@ func TestChangeWithAMisspeltFieldIsRefused(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, status)
 }
 
+// issueFutureToken returns a token of a new credential whose time of issue is an hour ahead.
+func (n *fixture) issueFutureToken() string {
+	key, issuedAt := generateKey(n.t), time.Now().Add(time.Hour)
+	grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
+		"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
+		"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
+		"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
+	}).SignedString(n.ExchangeKey))(n.t)
+	return credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
+}
+
+func (n *fixture) enrollWithToken(token string) (err error) {
+	wait.Until(n.t, wait.NewCheck("a verdict", func() bool {
+		err = n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey))
+		return connect.CodeOf(err) != connect.CodeUnavailable
+	}))
+	return err
+}
+
 func TestRecoveryEndsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
-	issueToken := func() string {
-		key, issuedAt := generateKey(t), time.Now().Add(time.Hour)
-		grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-			"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
-			"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
-			"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
-		}).SignedString(n.ExchangeKey))(t)
-		return credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
-	}
-	enroll := func(token string) (err error) {
-		wait.Until(t, wait.NewCheck("a verdict", func() bool {
-			err = n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey))
-			return connect.CodeOf(err) != connect.CodeUnavailable
-		}))
-		return err
-	}
+	issueToken, enroll := n.issueFutureToken, n.enrollWithToken
 	usedToken, unusedToken := issueToken(), issueToken()
 	require.NoError(t, enroll(usedToken))
 

@@ -47,11 +47,7 @@ func (s exchangeService) changeTraders(
 		if err != nil || result.IsConflict || !change.IsRevocation {
 			return witness.Revocations{}, err
 		}
-		revisions := map[network.Identity]uint64{}
-		for _, trader := range change.Traders {
-			revisions[trader.Identity] = result.Revision
-		}
-		return witness.Revocations{Traders: revisions}, nil
+		return s.listNewRevocations(ctx, change.Traders, result.Revision)
 	})
 	if errors.Is(err, bidlog.ErrTraderRevoked) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

@@ -13,7 +13,20 @@ later revocation than any in the list. It then revokes every trader. Refusing re
 
 A recovery's calls return a hash of the list. It fetches each distinct list once, and a transfer's timeout allows 20 KB/s.
 
-**Cost.** After such a recovery the exchange enrols its traders again.
+**Two holes in that fix,** which a model that tested it showed on real processes:
+
+- The recovery listed the traders of the survivor's applied state, but commits its whole log. A trader whose enrolment was not applied yet stayed enrolled, in 2 of 3 attempts.
+  The command that raises the revision now lists the traders when it is applied.
+- It compared only the highest revisions, so a registry node that missed one revocation and stored the next hid the loss, in 5 of 5 runs. Each copy now names the span of revisions that
+  it covers, from the last one that a majority is known to have. A gap between the spans is a lost revocation. A link from each revocation to the one before it was not built,
+  because a trader's second revocation replaces its first.
+
+The first cause also revoked every trader without need, if the missing revocation was among the survivor's unapplied entries. The command now carries the revision that the log must have reached.
+That counts only if the log ends in the term of the recorded entry, because a deposed leader can have other changes under the same revisions.
+
+**Cost.** After such a recovery the exchange enrols its traders again. A revocation that follows an enrolment reads the whole table of traders once.
 
 **Tests.** `gateway.TestRevocationThatTheRegistryHasEvictedSurvivesARecovery`, `gateway.TestRecoveryFetchesAllRevocationsOverASlowLink` and
 `recoverytest.TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected` failed before the fix.
+So did `recoverytest.TestRestoreRevivesNoTraderWhoseEnrolmentWasNotAppliedInTheBackup`, `TestLaterRevocationHidesNoLostOne` and
+`TestRevocationThatOnlyTheSurvivorsUnappliedEntriesHoldRevokesNoOtherTrader`.

@@ -45,6 +45,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandRevoke:           handleItems((*Machine).applyRevoke),
 	commandChangeTraders:    (*Machine).applyTraderChange,
 	commandRaiseRevision:    handleItems((*Machine).applyRaiseRevision),
+	commandMarkFull:         handleItems((*Machine).applyMarkFull),
 	commandAttest:           (*Machine).applyAttest,
 	commandAdvance:          handleItems((*Machine).applyAdvance),
 	commandExpire:           handleItems((*Machine).applyExpire),

@@ -1,6 +1,7 @@
 package bidlog
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,29 @@ func makeReservedKey(round network.Round, trader network.Identity) []byte {
 	return append(makeRoundKey(prefixReserved, round), trader[:]...)
 }
 
+// commandMarkFull has network.Round items. Only a rebuild, which activates format 4 first, appends it.
+const commandMarkFull byte = 49
+
+// makeFullKey is the key of a round that takes no more bids. No trader has the zero identity.
+func makeFullKey(round network.Round) []byte { return makeReservedKey(round, network.Identity{}) }
+
+// EncodeFullRounds returns the command that makes rounds refuse every new bid, because a lost log has refused some for good.
+func EncodeFullRounds(rounds []network.Round) []byte {
+	command := []byte{commandMarkFull}
+	for _, round := range rounds {
+		command = appendUint64(command, round)
+	}
+	return command
+}
+
+func (m *Machine) applyMarkFull(batch *pebble.Batch, round network.Round) error {
+	if round <= m.progress.ClosedThrough {
+		return nil
+	}
+	delete(m.openRounds, round)
+	return batch.Set(makeFullKey(round), appendUint64(nil, uint64(math.MaxUint64)), nil)
+}
+
 // reserveBid charges sealed to its round, unless the round has no room for it.
 // A refusal does not depend on the bid's own size, so it is final.
 func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *openRound) (hasRoom bool, err error) {
@@ -40,6 +64,8 @@ func (m *Machine) reserveBid(batch *pebble.Batch, sealed *bid.Sealed, open *open
 		quota, byteCount = segmentQuota, m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Size
 	}
 	switch {
+	case open.isFull:
+		return false, nil
 	case open.bidCount < quota.openBids && byteCount < quota.openBytes:
 		return true, nil
 	case open.bidCount >= quota.maxBids || byteCount+uint64(bid.MaxSealedSize) > quota.maxBytes:

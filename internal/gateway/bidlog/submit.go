@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -163,6 +164,8 @@ type openRound struct {
 	// isLegacy is set if the round's bids are in the state database.
 	isLegacy  bool
 	isChanged bool
+	// isFull is set by commandMarkFull.
+	isFull bool
 }
 
 // admitBid counts sealed in its round and returns the round, unless status or the quota refuses
@@ -177,10 +180,11 @@ func (m *Machine) admitBid(batch *pebble.Batch, sealed *bid.Sealed, status Admis
 	open := m.openRounds[sealed.Round]
 	if open == nil {
 		legacyCount, err := readLegacyCount(batch, &m.progress, sealed.Round)
-		if err != nil {
+		fullCount, fullErr := readUint64(batch, makeFullKey(sealed.Round))
+		if err := errors.Join(err, fullErr); err != nil {
 			return 0, nil, err
 		}
-		open = &openRound{bidCount: legacyCount, isLegacy: legacyCount > 0 || m.progress.Format == LegacyFormat}
+		open = &openRound{bidCount: legacyCount, isLegacy: legacyCount > 0 || m.progress.Format == LegacyFormat, isFull: fullCount == math.MaxUint64}
 		if !open.isLegacy {
 			open.bidCount = m.store.GetExtent(bidstore.GetBidsID(sealed.Round)).Count
 		}

@@ -27,7 +27,7 @@ const (
 	prefixChangeResult = 'x'
 	// commandChangeTraders is a changeHeader followed by Trader items.
 	commandChangeTraders byte = 25
-	// commandRaiseRevision is a uint64. Only a rebuild, which activates format 4 first, appends it.
+	// commandRaiseRevision is a raiseItem. Only a rebuild, which activates format 4 first, appends it.
 	commandRaiseRevision byte = 48
 	// rememberedChangeCount changes return their first result when they are repeated. An older one is a conflict.
 	rememberedChangeCount = 1024
@@ -78,10 +78,12 @@ func NewUnguardedChangeID() (id [16]byte) {
 //
 // A late copy of an enrolment may know any revision of the lost log, and must conflict with these and all later
 // revocations. So the first command raises the revision beyond that log's. lostRevision is the highest known one.
-func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevision uint64) (commands [][]byte, err error) {
+// That command also revokes every trader, unless the log has reached requiredRevision by then.
+func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevision, requiredRevision uint64) (commands [][]byte, err error) {
 	revision, err := readUint64(state, []byte{prefixRevision})
 	// The bound keeps a false record from making the revision wrap around.
-	commands = [][]byte{appendUint64([]byte{commandRaiseRevision}, max(min(lostRevision, math.MaxInt64), revision)+lostEnrolmentCount)}
+	minimum := max(min(lostRevision, math.MaxInt64), revision) + lostEnrolmentCount
+	commands = [][]byte{appendUint64(appendUint64([]byte{commandRaiseRevision}, minimum), requiredRevision)}
 	for chunk := range slices.Chunk(revoked, maxRepeatedTraders) {
 		traders := convert.Map(chunk, func(identity network.Identity) Trader { return Trader{Identity: identity} })
 		command, encodeErr := TraderChange{NewUnguardedChangeID(), math.MaxUint64, true, traders}.encode()
@@ -90,12 +92,23 @@ func EncodeLostChanges(state pebble.Reader, revoked []network.Identity, lostRevi
 	return commands, err
 }
 
-func (*Machine) applyRaiseRevision(batch *pebble.Batch, minimum uint64) error {
+type raiseItem struct{ MinimumRevision, RequiredRevision uint64 }
+
+// applyRaiseRevision lists the traders only now, because a rebuild also commits entries that its survivor had not applied.
+func (m *Machine) applyRaiseRevision(batch *pebble.Batch, item raiseItem) error {
 	revision, err := readUint64(batch, []byte{prefixRevision})
 	if err != nil {
 		return err
 	}
-	return batch.Set([]byte{prefixRevision}, appendUint64(nil, max(revision, minimum)), nil)
+	raised := appendUint64(nil, max(revision+1, item.MinimumRevision))
+	var revoked []network.Identity
+	if revision < item.RequiredRevision {
+		revoked, err = listEnrolledTraders(batch)
+	}
+	for _, identity := range revoked {
+		err = errors.Join(err, m.applyRevoke(batch, identity), batch.Set(makeIdentityKey(prefixRevision, identity), raised, nil))
+	}
+	return errors.Join(err, batch.Set([]byte{prefixRevision}, raised, nil))
 }
 
 // ErrTraderRevoked refuses an enrolment that cannot show that it was sent after the trader's revocation.
@@ -151,8 +164,7 @@ func (l *Log) EnrollGuarded(ctx context.Context, change TraderChange) (ChangeRes
 	return l.ChangeTraders(ctx, change)
 }
 
-// ListEnrolledTraders returns the identities of the traders that state has.
-func ListEnrolledTraders(state pebble.Reader) (identities []network.Identity, err error) {
+func listEnrolledTraders(state pebble.Reader) (identities []network.Identity, err error) {
 	err = scanTraders(state, nil, func(trader Trader) bool {
 		identities = append(identities, trader.Identity)
 		return true

@@ -154,7 +154,10 @@ func mergeGatewayCopy(encodedTable []byte, market string, request []byte) ([]byt
 		return nil, err
 	}
 	listValues := func(r *peerpb.GenerationRecord) []uint64 {
-		return []uint64{r.GetNumber(), r.GetGroupId(), r.GetTerm(), r.GetIndex(), r.GetTraderRevision(), r.GetRevocationRevision()}
+		return []uint64{
+			r.GetNumber(), r.GetGroupId(), r.GetTerm(), r.GetIndex(), r.GetTraderRevision(), r.GetRevocationRevision(),
+			r.GetClosedRound(), uint64(len(r.GetFullRounds())), uint64(len(r.GetFutureCredentials())),
+		}
 	}
 	if slices.Compare(listValues(&sent), listValues(table.GetRecords()[market])) < 0 {
 		return encodedTable, nil

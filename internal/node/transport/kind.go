@@ -192,7 +192,7 @@ var kindSpecs = [256]kindSpec{
 	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 3},
 	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 3},
 	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 3},
-	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 2 << 10, 4},
+	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 4 << 10, 4},
 
 	// The groups' founding.
 	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -28,6 +30,9 @@ type Claim struct {
 	survivorNumber uint64
 	// firstUncertainRound is the first round for which the replica may lack an acknowledged bid.
 	firstUncertainRound network.Round
+	// hasUsableTail is set if the replica has unapplied entries, and they are from the leader of the recorded entry.
+	// Those of a deposed leader can have other changes of the traders under the same revisions.
+	hasUsableTail bool
 }
 
 func (c Claim) newRecord() *record {
@@ -50,11 +55,13 @@ func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Cla
 		return Claim{}, err
 	}
 	applied, err := c.group.GetCheckpoint(ctx)
+	last, lastErr := c.group.GetLastEntry(ctx)
 	known, survivorNumber := c.getRecord(), applied.Generation.Number
 	return Claim{
 		Generation: replication.NewGeneration(max(known.GetNumber(), survivorNumber)), survivorNumber: survivorNumber,
 		firstUncertainRound: findFirstUncertainRound(known, survivorNumber, firstOpen),
-	}, err
+		hasUsableTail:       last.Index > applied.Committed.Index && applied.Generation == getGeneration(known) && last.Term == known.GetTerm(),
+	}, errors.Join(err, lastErr)
 }
 
 // Grant is a committed claim, with what the earlier generations may have acknowledged.
@@ -63,6 +70,8 @@ type Grant struct {
 	// UncertainRounds holds the rounds for which the replica may lack a bid. It can reach beyond the schedule.
 	UncertainRounds roundset.Set
 	revocations     []*revocation
+	// lastGapRevision is the highest revision at which revocations may lack one, or 0.
+	lastGapRevision uint64
 	// known is the registry's record after the claim.
 	known *record
 }
@@ -79,7 +88,12 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	if err != nil {
 		return grant, err
 	}
-	grant.revocations, grant.known = gathered.revocations, c.getRecord()
+	grant.revocations, grant.known = slices.DeleteFunc(slices.Clone(gathered.revocations), isSpan), c.getRecord()
+	grant.lastGapRevision = findLastGap(gathered.revocations, grant.known.GetRevocationRevision())
+	// Registry nodes of wire level 3 keep no spans.
+	if !slices.ContainsFunc(gathered.revocations, isSpan) && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
+		grant.lastGapRevision = 0
+	}
 	c.group.SetWitnessedTermStarts(getTermStarts(grant.known))
 	roster := c.follower.GetChain().GetLatestRoster()
 	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
@@ -137,15 +151,29 @@ func (g Grant) ListLostRevocations(revisions map[network.Identity]uint64) (trade
 	return traders
 }
 
-// HasUnknownRevocations reports whether the replica may lack a trader's revocation that the registry lacks too, because that
-// has evicted it or was restored. revisions is that of ListLostRevocations.
-func (g Grant) HasUnknownRevocations(revisions map[network.Identity]uint64) bool {
+// FindRequiredRevision returns 0 if the replica and the registry together have every trader's revocation. Otherwise the registry
+// has evicted or lost one, and the replica lacks it too unless its unapplied entries reach the result.
+// revisions is that of ListLostRevocations.
+func (g Grant) FindRequiredRevision(revisions map[network.Identity]uint64) uint64 {
 	var survivorRevision uint64
 	for _, revision := range revisions {
 		survivorRevision = max(survivorRevision, revision)
 	}
 	mayBeEvicted := len(g.revocations) == maxRevocationCount && isMissing(g.revocations[maxRevocationCount-1], g.survivorNumber, survivorRevision)
-	return mayBeEvicted || g.known.GetRevocationRevision() > max(survivorRevision, g.getHighestCopiedRevision())
+	switch {
+	case mayBeEvicted:
+		return math.MaxUint64
+	case g.lastGapRevision <= survivorRevision:
+		return 0
+	case g.hasUsableTail:
+		return g.lastGapRevision
+	}
+	return math.MaxUint64
+}
+
+// ListFullRounds returns the open rounds for which any earlier generation has refused a bid because they were full.
+func (g Grant) ListFullRounds() []network.Round {
+	return convert.Map(g.known.GetFullRounds(), func(round uint64) network.Round { return network.Round(round) })
 }
 
 // GetHighestRevision returns the highest revision of the traders that any earlier generation is known to have reached.
@@ -160,11 +188,16 @@ func (g Grant) getHighestCopiedRevision() (revision uint64) {
 	return revision
 }
 
-// ListRevokedCredentials returns the credentials that any earlier generation has revoked.
+// ListRevokedCredentials returns the credentials that any earlier generation has revoked, or has accepted before their time of issue.
 func (g Grant) ListRevokedCredentials() (ids []credential.ID) {
 	for _, copied := range g.revocations {
 		if copied.GetIsCredential() {
 			ids = append(ids, credential.ID(copied.GetSubject()))
+		}
+	}
+	for _, entry := range g.known.GetFutureCredentials() {
+		if id := credential.ID(entry.GetId()); !slices.Contains(ids, id) {
+			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -153,6 +153,7 @@ func selectSupportedValues(records []*record, supporterCount int) *record {
 		Number: newest.GetNumber(), GroupId: newest.GetGroupId(), Term: newest.GetTerm(), Index: newest.GetIndex(),
 		ClosedRound: selectValue((*record).GetClosedRound), FenceTerm: selectValue((*record).GetFenceTerm),
 		TraderRevision: selectValue((*record).GetTraderRevision), RevocationRevision: selectValue((*record).GetRevocationRevision),
+		FullRounds: selectSupportedFullRounds(records, supporterCount), FutureCredentials: selectSupportedCredentials(records, supporterCount),
 	}
 	holderCounts := map[[2]uint64]int{}
 	for _, copied := range records {

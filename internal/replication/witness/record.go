@@ -41,8 +41,8 @@ const (
 	maxStartCount = 64
 	// maxNumber plus the Unix time in milliseconds bounds a number. The bound grows, so that every number has a successor.
 	maxNumber = 1 << 61
-	// maxRecordSize holds 64 voters and all starts. It keeps one market from filling the messages that all share.
-	maxRecordSize = 8 << 10
+	// maxRecordSize holds 64 voters and full lists. It keeps one market from filling the messages that all share.
+	maxRecordSize = 11 << 10
 )
 
 // record is immutable, and nil for a group of which nothing is known.
@@ -107,6 +107,8 @@ func mergeRecords(own, other *record) *record {
 	merged.ClosedRound = max(own.GetClosedRound(), other.GetClosedRound())
 	merged.TraderRevision, merged.OmitsRevocations = max(own.GetTraderRevision(), other.GetTraderRevision()), false
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
+	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
+	merged.FutureCredentials = mergeFutureCredentials(merged.GetClosedRound(), own.GetFutureCredentials(), other.GetFutureCredentials())
 	merged.TermStarts = mergeTermStarts(own, other)
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -38,6 +39,8 @@ type Revocations struct {
 	// Traders maps each trader to the revision of its revocation.
 	Traders     map[network.Identity]uint64
 	Credentials []credential.ID
+	// Traders has every revocation after PreviousRevision that is in force, up to the latest one that it has.
+	PreviousRevision uint64
 }
 
 // compareRevocations puts the latest first. A credential's has no end, and counts as later than any trader's.
@@ -46,14 +49,15 @@ func compareRevocations(a, b *revocation) int {
 		bytes.Compare(a.GetSubject(), b.GetSubject()))
 }
 
-// mergeRevocations returns the latest revocation of each subject, and omits malformed ones.
+// mergeRevocations returns the latest revocation of each subject, and then the spans. It omits malformed entries.
 func mergeRevocations(lists ...[]*revocation) []*revocation {
 	type subject struct {
 		id           network.Identity
 		isCredential bool
 	}
 	latest := map[subject]*revocation{}
-	for _, next := range slices.Concat(lists...) {
+	all := slices.Concat(lists...)
+	for _, next := range all {
 		if len(next.GetSubject()) != len(network.Identity{}) {
 			continue
 		}
@@ -62,7 +66,7 @@ func mergeRevocations(lists ...[]*revocation) []*revocation {
 			latest[key] = next
 		}
 	}
-	return slices.SortedFunc(maps.Values(latest), compareRevocations)[:min(len(latest), maxRevocationCount)]
+	return append(slices.SortedFunc(maps.Values(latest), compareRevocations)[:min(len(latest), maxRevocationCount)], mergeSpans(all)...)
 }
 
 // isMissing reports whether a survivor, whose last change of the trader has traderRevision, may lack copied.
@@ -165,7 +169,8 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	if err != nil || len(copies) == 0 {
 		return err
 	}
-	request := &peerpb.Revocations{Revocations: mergeRevocations(copies)}
+	span := &revocation{PreviousRevision: listed.PreviousRevision, Revision: highestRevision}
+	request := &peerpb.Revocations{Revocations: mergeRevocations(append(copies, span))}
 	// A registry node of the previous version keeps no copy, which must not stop revocations during an upgrade.
 	if _, err := c.callMajority(ctx, transport.KindRevocations, request, true); err != nil {
 		return err
@@ -174,6 +179,21 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 		return errors.New("the gateways were recovered during the revocation")
 	}
 	c.learnRecord(&record{RevocationRevision: highestRevision})
+	return nil
+}
+
+// GetRevocationRevision returns a revision through which a registry majority has stored every revocation of a trader.
+func (c *Client) GetRevocationRevision() uint64 { return c.getRecord().GetRevocationRevision() }
+
+// runCredentialCopies repeats this gateway's copies of credentials for a registry node that may have been restored.
+// A full report lacks those that are not revoked before a recovery, because the log does not have them.
+func (c *Client) runCredentialCopies(ctx context.Context) error {
+	for interval := fullReportInterval; wakeup.Wait(ctx, c.credentialCopyDue, interval) && wakeup.Sleep(ctx, fullReportSpacing); {
+		err := c.CopyRevocations(ctx, func() (Revocations, error) { return Revocations{Credentials: c.log.ListCopiedCredentials()}, nil })
+		if interval = fullReportInterval; err != nil {
+			interval = reportInterval
+		}
+	}
 	return nil
 }
 

@@ -45,9 +45,13 @@ type GenerationRecord struct {
 	// The highest revision of a trader's revocation that a registry majority has stored.
 	RevocationRevision uint64 `protobuf:"varint,11,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
 	// The last few, of this generation and earlier ones, in order of `number` and `term`.
-	TermStarts    []*TermStart `protobuf:"bytes,12,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts []*TermStart `protobuf:"bytes,12,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The rounds after `closed_round` for which any generation has refused a bid as ROUND_FULL, in ascending order.
+	FullRounds []uint64 `protobuf:"varint,13,rep,packed,name=full_rounds,json=fullRounds,proto3" json:"full_rounds,omitempty"`
+	// The latest first.
+	FutureCredentials []*FutureCredential `protobuf:"bytes,14,rep,name=future_credentials,json=futureCredentials,proto3" json:"future_credentials,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -164,6 +168,73 @@ func (x *GenerationRecord) GetTermStarts() []*TermStart {
 	return nil
 }
 
+func (x *GenerationRecord) GetFullRounds() []uint64 {
+	if x != nil {
+		return x.FullRounds
+	}
+	return nil
+}
+
+func (x *GenerationRecord) GetFutureCredentials() []*FutureCredential {
+	if x != nil {
+		return x.FutureCredentials
+	}
+	return nil
+}
+
+// A credential that a gateway has accepted before its time of issue. That time has passed once `last_round` is closed.
+type FutureCredential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	LastRound     uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FutureCredential) Reset() {
+	*x = FutureCredential{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FutureCredential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FutureCredential) ProtoMessage() {}
+
+func (x *FutureCredential) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FutureCredential.ProtoReflect.Descriptor instead.
+func (*FutureCredential) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FutureCredential) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FutureCredential) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
 // The first entry of a term that the generation with `number` and `group_id` has committed.
 type TermStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -177,7 +248,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +260,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +273,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TermStart) GetNumber() uint64 {
@@ -244,7 +315,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +327,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +340,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -297,7 +368,7 @@ type GenerationStart struct {
 
 func (x *GenerationStart) Reset() {
 	*x = GenerationStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +380,7 @@ func (x *GenerationStart) String() string {
 func (*GenerationStart) ProtoMessage() {}
 
 func (x *GenerationStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +393,7 @@ func (x *GenerationStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStart.ProtoReflect.Descriptor instead.
 func (*GenerationStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenerationStart) GetNumber() uint64 {
@@ -358,7 +429,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +441,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +454,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GenerationRequest) GetRecord() *GenerationRecord {
@@ -450,7 +521,7 @@ type GenerationResponse struct {
 
 func (x *GenerationResponse) Reset() {
 	*x = GenerationResponse{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +533,7 @@ func (x *GenerationResponse) String() string {
 func (*GenerationResponse) ProtoMessage() {}
 
 func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +546,7 @@ func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationResponse.ProtoReflect.Descriptor instead.
 func (*GenerationResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GenerationResponse) GetRecord() *GenerationRecord {
@@ -539,16 +610,18 @@ type Revocation struct {
 	// A trader's identity or a credential's ID.
 	Subject []byte `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The number of a generation in which the trader was revoked at `revision`.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	IsCredential  bool   `protobuf:"varint,4,opt,name=is_credential,json=isCredential,proto3" json:"is_credential,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation   uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Revision     uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	IsCredential bool   `protobuf:"varint,4,opt,name=is_credential,json=isCredential,proto3" json:"is_credential,omitempty"`
+	// An entry without a subject says that its list has every revocation after `previous_revision`, through `revision`.
+	PreviousRevision uint64 `protobuf:"varint,5,opt,name=previous_revision,json=previousRevision,proto3" json:"previous_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +633,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +646,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocation) GetSubject() []byte {
@@ -604,6 +677,13 @@ func (x *Revocation) GetIsCredential() bool {
 	return false
 }
 
+func (x *Revocation) GetPreviousRevision() uint64 {
+	if x != nil {
+		return x.PreviousRevision
+	}
+	return 0
+}
+
 // A gateway's request, and a registry node's file.
 type Revocations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -614,7 +694,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +706,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +719,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocations) GetRevocations() []*Revocation {
@@ -668,7 +748,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +760,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +773,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -742,7 +822,7 @@ type GenerationCopies struct {
 
 func (x *GenerationCopies) Reset() {
 	*x = GenerationCopies{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +834,7 @@ func (x *GenerationCopies) String() string {
 func (*GenerationCopies) ProtoMessage() {}
 
 func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +847,7 @@ func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
 func (*GenerationCopies) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GenerationCopies) GetTables() map[string][]byte {
@@ -781,7 +861,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xcb\x04\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xbd\x05\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -797,10 +877,17 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	" \x01(\bR\x10omitsRevocations\x12/\n" +
 	"\x13revocation_revision\x18\v \x01(\x04R\x12revocationRevision\x12:\n" +
 	"\vterm_starts\x18\f \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
-	"termStarts\x1aV\n" +
+	"termStarts\x12\x1f\n" +
+	"\vfull_rounds\x18\r \x03(\x04R\n" +
+	"fullRounds\x12O\n" +
+	"\x12future_credentials\x18\x0e \x03(\v2 .tuvalo.peer.v1.FutureCredentialR\x11futureCredentials\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"A\n" +
+	"\x10FutureCredential\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x02 \x01(\x04R\tlastRound\"h\n" +
 	"\tTermStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -829,7 +916,7 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\x12$\n" +
 	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12)\n" +
 	"\x10revocations_hash\x18\a \x01(\fR\x0frevocationsHash\x120\n" +
-	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\"\x87\x01\n" +
+	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\"\xb4\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
@@ -837,7 +924,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12#\n" +
-	"\ris_credential\x18\x04 \x01(\bR\fisCredential\"K\n" +
+	"\ris_credential\x18\x04 \x01(\bR\fisCredential\x12+\n" +
+	"\x11previous_revision\x18\x05 \x01(\x04R\x10previousRevision\"K\n" +
 	"\vRevocations\x12<\n" +
 	"\vrevocations\x18\x01 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\"\x9a\x04\n" +
 	"\x0fGenerationTable\x12F\n" +
@@ -870,43 +958,45 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
-	(*TermStart)(nil),          // 1: tuvalo.peer.v1.TermStart
-	(*LogPosition)(nil),        // 2: tuvalo.peer.v1.LogPosition
-	(*GenerationStart)(nil),    // 3: tuvalo.peer.v1.GenerationStart
-	(*GenerationRequest)(nil),  // 4: tuvalo.peer.v1.GenerationRequest
-	(*GenerationResponse)(nil), // 5: tuvalo.peer.v1.GenerationResponse
-	(*Revocation)(nil),         // 6: tuvalo.peer.v1.Revocation
-	(*Revocations)(nil),        // 7: tuvalo.peer.v1.Revocations
-	(*GenerationTable)(nil),    // 8: tuvalo.peer.v1.GenerationTable
-	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
-	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 11: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	nil,                        // 13: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	(*FutureCredential)(nil),   // 1: tuvalo.peer.v1.FutureCredential
+	(*TermStart)(nil),          // 2: tuvalo.peer.v1.TermStart
+	(*LogPosition)(nil),        // 3: tuvalo.peer.v1.LogPosition
+	(*GenerationStart)(nil),    // 4: tuvalo.peer.v1.GenerationStart
+	(*GenerationRequest)(nil),  // 5: tuvalo.peer.v1.GenerationRequest
+	(*GenerationResponse)(nil), // 6: tuvalo.peer.v1.GenerationResponse
+	(*Revocation)(nil),         // 7: tuvalo.peer.v1.Revocation
+	(*Revocations)(nil),        // 8: tuvalo.peer.v1.Revocations
+	(*GenerationTable)(nil),    // 9: tuvalo.peer.v1.GenerationTable
+	(*GenerationCopies)(nil),   // 10: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 11: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	nil,                        // 14: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	3,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	10, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	1,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
-	0,  // 3: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0,  // 4: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	6,  // 5: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	6,  // 6: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	11, // 7: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	8,  // 8: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	12, // 9: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	13, // 10: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	2,  // 11: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	5,  // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	11, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	2,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
+	1,  // 3: tuvalo.peer.v1.GenerationRecord.future_credentials:type_name -> tuvalo.peer.v1.FutureCredential
+	0,  // 4: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 5: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	7,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	7,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	12, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	9,  // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	13, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	14, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	3,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	6,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -920,7 +1010,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,51 @@
+package gateway_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestRestoredRegistryRelearnsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	token, registry := n.issueFutureToken(), n.GetNodes(network.RoleRegistry)[0]
+	require.NoError(t, n.enrollWithToken(token))
+
+	registry.Stop()
+	files := requireValue(filepath.Glob(filepath.Join(registry.Config.DataDirectory, witness.Subdirectory, "traders-*")))(t)
+	require.Len(t, files, 1)
+	expected := requireValue(os.ReadFile(files[0]))(t)
+	require.NoError(t, os.Remove(files[0]))
+	registry.Start()
+	wait.Until(t, wait.NewCheck("the credential's copy", func() bool {
+		actual, _ := os.ReadFile(files[0])
+		return bytes.Equal(actual, expected)
+	}))
+	n.recoverFromEmptyDisks()
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)))
+}
+
+func TestKeypersRememberACredentialOfAnIssuerWithAFastClock(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, time.Hour)
+	token, registry := n.issueFutureToken(), n.GetNodes(network.RoleRegistry)[0]
+	require.NoError(t, n.enrollWithToken(token))
+
+	devnettest.StopNodes(n.gateways...)
+	registry.Stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(registry.Config.DataDirectory, witness.Subdirectory)))
+	registry.Start()
+	n.recoverFromEmptyDisks()
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)))
+}

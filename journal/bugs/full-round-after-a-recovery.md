@@ -1,0 +1,16 @@
+# A bid that was refused as ROUND_FULL was stored after a recovery
+
+**Found by** a model that checked a record of clients' requests.
+
+**How it showed.** It filled a distant round while one gateway was down, and got `ROUND_FULL`. After a recovery from that gateway the same bytes got a receipt, in 2 of 2 runs.
+A trader that has moved the order to another round then bids twice.
+
+**Cause.** The refusal is final, but only the lost log knew that the round was full. It waited for no confirmation, and the registry's record had only the closed round.
+
+**Fix.** The record names the open rounds that have refused a bid as full, and that refusal waits for a confirmation. A recovery makes those rounds refuse every new bid.
+
+**Cost.** The bids that such a round has lost cannot be sent again, as in a closed round, and the traders' reserves of four bids end. The round is marked incomplete.
+Telling the refused bids from the lost ones would take their hashes in the record, which has no bound. The record has room for 64 full rounds. Beyond that a call fails with an unknown outcome.
+
+**Tests.** `bidlog.TestRoundThatALostLogHadFilledRefusesNewBids`, `witness.TestRecordKeepsAFullRoundUntilItCloses` and `TestLyingKeypersMakeNoRoundFull` test the parts.
+No Go test fills a round across a recovery, which takes 1.5 GiB. The script that found the bug does: the refused bid now stays refused, and so do the four lost ones before it.
