@@ -21,20 +21,39 @@ type announcedState struct {
 	attestationVersion uint64
 }
 
-// announcer holds back bid sets and proofs until a registry majority knows the log position behind them.
+func (s announcedState) isAheadOf(other announcedState) bool {
+	return s.closedRound > other.closedRound || s.attestationVersion > other.attestationVersion
+}
+
+func (s announcedState) merge(other announcedState) announcedState {
+	return announcedState{max(s.closedRound, other.closedRound), max(s.attestationVersion, other.attestationVersion)}
+}
+
+// announcer holds back bid sets and proofs until a registry majority and the keypers know the log position behind them.
 // Restored gateways could otherwise sign a round again, without a bid that nobody had acknowledged.
 type announcer struct {
 	*gateway
 
-	mutex     sync.Mutex
-	announced announcedState
-	changed   wakeup.Broadcast
+	mutex sync.Mutex
+	// announced is what the registry knows, and copied what the keypers know.
+	announced, copied announcedState
+	changed           wakeup.Broadcast
+	// readAt is the last time at which a reader needed copied. Only a gateway with readers calls the keypers, whom all markets share.
+	readAt  time.Time
+	copyDue wakeup.Broadcast
 }
 
-func (a *announcer) getAnnounced() (announcedState, <-chan struct{}) {
+func (a *announcer) getAnnounced() announcedState {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.announced, a.changed.GetChannel()
+	return a.announced
+}
+
+// hasReaders also holds for a while after a read, so that the next round is copied before its reader arrives.
+func (a *announcer) hasReaders() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return time.Since(a.readAt) < replicationTimeout
 }
 
 // run announces each close at once, so that its round normally does not wait.
@@ -42,16 +61,26 @@ func (a *announcer) getAnnounced() (announcedState, <-chan struct{}) {
 func (a *announcer) run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
+	var requestedCopy announcedState
 	for wakeup.Sleep(ctx, announcementSpacing) {
-		progressed, attested := a.log.WatchProgress(), a.log.WatchAttestations()
+		progressed, attested, copyDue := a.log.WatchProgress(), a.log.WatchAttestations(), a.copyDue.GetChannel()
 		var next announcedState
 		position := a.witness.ReadPosition(func() {
 			next = announcedState{a.log.GetProgress().ClosedThrough, a.log.GetAttestationChanges().Version}
 		})
-		if announced, _ := a.getAnnounced(); next.closedRound > announced.closedRound || next.attestationVersion > announced.attestationVersion {
+		if next.isAheadOf(requestedCopy) && a.hasReaders() {
+			requestedCopy = requestedCopy.merge(next)
+			calls.Go(func() {
+				if a.witness.AnnounceToKeypers(ctx, position) == nil {
+					a.raiseState(&a.copied, next)
+				}
+			})
+		}
+		if next.isAheadOf(a.getAnnounced()) {
 			calls.Go(func() {
 				if a.witness.Announce(ctx, position) == nil { // The next call repeats a failed one.
-					a.raiseAnnounced(next)
+					a.log.ForgetAttestationChanges(next.attestationVersion)
+					a.raiseState(&a.announced, next)
 				}
 			})
 		}
@@ -59,27 +88,36 @@ func (a *announcer) run(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-progressed:
 		case <-attested:
+		case <-copyDue:
 		case <-time.After(confirmationInterval):
 		}
 	}
 	return nil
 }
 
-func (a *announcer) raiseAnnounced(next announcedState) {
-	a.log.ForgetAttestationChanges(next.attestationVersion)
+func (a *announcer) raiseState(state *announcedState, next announcedState) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.announced = announcedState{max(a.announced.closedRound, next.closedRound), max(a.announced.attestationVersion, next.attestationVersion)}
+	*state = state.merge(next)
 	a.changed.Notify()
 }
 
-func (a *announcer) waitUntil(ctx context.Context, isCovered func(announcedState) bool) error {
+// waitUntil returns once the registry knows atRegistry and the keypers know atKeypers.
+func (a *announcer) waitUntil(ctx context.Context, atRegistry, atKeypers announcedState) error {
 	for deadline := time.Now().Add(replicationTimeout); ; {
-		announced, changed := a.getAnnounced()
-		if isCovered(announced) {
+		a.mutex.Lock()
+		isAnnounced, isCopied, changed := !atRegistry.isAheadOf(a.announced), !atKeypers.isAheadOf(a.copied), a.changed.GetChannel()
+		a.readAt = time.Now()
+		a.mutex.Unlock()
+		if !isCopied {
+			a.copyDue.Notify()
+		} else if isAnnounced {
 			return nil
 		}
 		if timeout := time.Until(deadline); timeout <= 0 || !wakeup.Wait(ctx, changed, timeout) {
+			if isAnnounced {
+				return errors.Join(errors.New("the keypers have not confirmed this gateway's position in the bid log"), ctx.Err())
+			}
 			return errors.Join(errors.New("no registry majority has confirmed this gateway's position in the bid log"), ctx.Err())
 		}
 	}
@@ -87,23 +125,23 @@ func (a *announcer) waitUntil(ctx context.Context, isCovered func(announcedState
 
 // waitClosed returns once round has its final bid set.
 func (a *announcer) waitClosed(ctx context.Context, round network.Round) error {
-	if announced, _ := a.getAnnounced(); round <= announced.closedRound {
-		return nil
+	if round > a.getAnnounced().closedRound {
+		if err := a.log.WaitClosed(ctx, round); err != nil {
+			return err
+		}
 	}
-	if err := a.log.WaitClosed(ctx, round); err != nil {
-		return err
-	}
-	return a.waitUntil(ctx, func(announced announcedState) bool { return round <= announced.closedRound })
+	return a.waitUntil(ctx, announcedState{closedRound: round}, announcedState{closedRound: round})
 }
 
 // waitAttested returns once the attestations that have been read of the rounds through last are final.
 // Older rounds need no registry, so their proofs can be exported while it is down.
 func (a *announcer) waitAttested(ctx context.Context, last network.Round) error {
 	changes := a.log.GetAttestationChanges()
+	current := announcedState{attestationVersion: changes.Version}
 	if changes.FirstRound == 0 || last < changes.FirstRound {
-		return nil
+		return a.waitUntil(ctx, announcedState{}, current)
 	}
-	return a.waitUntil(ctx, func(announced announcedState) bool { return changes.Version <= announced.attestationVersion })
+	return a.waitUntil(ctx, current, current)
 }
 
 // announcedProofs serves only final proofs.

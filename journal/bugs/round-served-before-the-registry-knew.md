@@ -32,7 +32,13 @@ round that had closed but was not due. Each repetition now reads the position ag
 
 **Cost.** Two small calls per round from each gateway to each registry node, and one round trip to the registry for a new proof.
 
-**Left.** The announcement is in memory for the length of one write. A crash of a registry majority within that time, together with such a restore, is undetected.
+**The registry restored too.** The first version told only the registry, whose copy reaches the keypers every 2 s. A model that tested it restored both groups, and an anchored round
+came back with one bid fewer and no mark, in 3 of 5 attempts. Readers now also wait for the [paced calls to the keypers](restore-of-both-groups.md#the-cost-had-no-bound), beside the
+announcement. A gateway makes them only while it has had a reader in the last 5 s, so a market that nobody reads costs the keypers nothing. The script now finds the round marked.
+Keypers that are down are not awaited. If more than 21 of a committee hang, a read waits for 2 s once, as a receipt does.
+`recoverytest.TestRestoreOfBothGroupsFromJustBeforeAServedRoundIsDetected` and `TestBidRootsDoNotWaitForKeypersThatAreDown` test that.
+
+**Left.** The announcement is in memory for the length of one write. A crash of a registry majority and of the keypers within that time, together with such a restore, is undetected.
 A removed keyper's handover does not wait for an announcement.
 
 **Tests.** `recoverytest.TestRestoreOfCopiesFromJustBeforeAServedRoundIsDetected`, `TestRoundsThatClosedBeforeARestartAreAnchored`, `witness.TestPositionBelowAFenceOrOfAnOlderGenerationIsRefused`.

@@ -101,3 +101,9 @@ func waitForKeyperCopy(ctx context.Context, done <-chan struct{}) error {
 		return fmt.Errorf("copy the bid log's position to the keypers: %w", ctx.Err())
 	}
 }
+
+// AnnounceToKeypers is the keypers' part of Announce. It fails only if ctx ends.
+func (c *Client) AnnounceToKeypers(ctx context.Context, position Position) error {
+	c.learnRecord(position.record)
+	return waitForKeyperCopy(ctx, c.keyperPacer.requestCopy())
+}
