@@ -149,9 +149,14 @@ func (d *Directory) acquireLock(allowEmpty bool) error {
 	case !initialized && !allowEmpty:
 		return fmt.Errorf("%w: it is empty", ErrForeign)
 	}
+	lockedErr := fmt.Errorf("%w: stop the node that uses it", ErrLocked)
+	// Even a refused Lock truncates the file. Its new time would invalidate the sync records and the stop record.
+	if vfs.Root(d.space.FS) == vfs.Default && isLockedElsewhere(d.Join(lockName)) {
+		return lockedErr
+	}
 	lock, err := d.FS.Lock(d.Join(lockName))
 	if errors.Is(err, syscall.EAGAIN) {
-		return fmt.Errorf("%w: stop the node that uses it", ErrLocked)
+		return lockedErr
 	}
 	d.lock = lock
 	return err
