@@ -31,7 +31,7 @@ func (s *server) surveyCopies(ctx context.Context) (silentNames []string, err er
 func (s *server) runConfirmation(ctx context.Context) error {
 	s.follower.ConfirmSchedule(ctx, func(epoch network.Epoch) bool {
 		// A recovery has had every node's answer, or the operator's permission to go on without.
-		return readState(s.machine, func(state *schedule.State) bool { return epoch < state.GetNextEpoch() || state.IsRestoring() })
+		return readState(s.machine, func(state *schedule.State) bool { return state.MayHaveShares(epoch) || state.IsRestoring() })
 	})
 	close(s.confirmed)
 	s.machine.wakeTasks()

@@ -7,18 +7,22 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -227,6 +231,11 @@ func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testin
 }
 
 func (c *fixture) requestEpochAfter(before *network.ScheduleEntry) *network.ScheduleEntry {
+	c.requestDKG()
+	return c.waitForEpochAfter(before.Assignment.Epoch)
+}
+
+func (c *fixture) requestDKG() {
 	server := httptest.NewServer(c.registries[0].runtime.Admin)
 	defer server.Close()
 	wait.Until(c.t, func() error {
@@ -234,7 +243,23 @@ func (c *fixture) requestEpochAfter(before *network.ScheduleEntry) *network.Sche
 		_, err := client.RequestDkg(c.t.Context(), connect.NewRequest(&tuvalov1.RequestDkgRequest{}))
 		return err
 	})
-	return c.waitForEpochAfter(before.Assignment.Epoch)
+}
+
+// restoreWithoutAssignment leaves published only at the stopped gateway, and returns after the restored registry's survey.
+func (c *fixture) restoreWithoutAssignment(published *network.ScheduleEntry, restoreBackup func()) {
+	registry, gateway := c.registries[0], c.gateways[0]
+	c.waitForShares(published, c.keypers...)
+	c.WaitUntil("the gateway's copy", func() bool { return gateway.getStoredEntryCount() > published.Assignment.Index })
+	stopNodes(c.nodes...)
+	restoreBackup()
+	for _, n := range c.keypers {
+		require.NoError(c.t, n.Environment.FS.RemoveAll("/data/schedule"))
+	}
+
+	startNodes(append(c.keypers, registry)...)
+	c.WaitUntil("the end of the survey", func() bool {
+		return registry.hasProblem("no answer from "+gateway.Name) && !registry.hasProblem("keypers supplied") || !registry.hasProblem("confirmed")
+	})
 }
 
 // The keypers fail after they have endorsed an epoch, and before they have stored its assignment.
@@ -247,22 +272,96 @@ func TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks(t *t
 	restoreBackup := c.backUpNodes(registry)
 	startNodes(registry)
 	published := c.requestEpochAfter(before)
-	c.waitForShares(published, c.keypers...)
-	c.WaitUntil("the gateway's copy", func() bool { return gateway.getStoredEntryCount() > published.Assignment.Index })
-	stopNodes(c.nodes...)
-	restoreBackup()
-	for _, n := range c.keypers {
-		require.NoError(t, n.Environment.FS.RemoveAll("/data/schedule"))
-	}
-
-	startNodes(append(c.keypers, registry)...)
-	c.WaitUntil("the end of the survey", func() bool {
-		return registry.hasProblem("no answer from "+gateway.Name) && !registry.hasProblem("keypers supplied") || !registry.hasProblem("confirmed")
-	})
+	c.restoreWithoutAssignment(published, restoreBackup)
 	require.True(t, registry.hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch)))
 	startNodes(gateway)
 	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
 	c.waitForShares(published, c.keypers...)
+}
+
+func (c *fixture) restartKeypers(isPassive bool) {
+	stopNodes(c.keypers...)
+	for _, n := range c.keypers {
+		n.isPassive = isPassive
+	}
+	startNodes(c.keypers...)
+}
+
+// backUpDuringDKG backs up the registry in phase of the DKG of published. holdDKG must keep a DKG from leaving that phase.
+func (c *fixture) backUpDuringDKG(phase string, holdDKG func(isHeld bool)) (published *network.ScheduleEntry, restoreBackup func()) {
+	registry := c.registries[0]
+	c.startAll()
+	published = c.waitForSecondEpoch()
+	c.waitForShares(published, c.keypers...)
+	// If that DKG is aborted, the backup is taken again.
+	for runningEpoch := network.Epoch(0); runningEpoch != published.Assignment.Epoch; {
+		holdDKG(true)
+		c.requestDKG()
+		c.WaitUntil("a DKG in phase "+phase, func() bool {
+			status := registry.runtime.GetStatus().GetDkg()
+			runningEpoch = network.Epoch(status.GetEpoch())
+			return runningEpoch > published.Assignment.Epoch && status.GetPhase() == phase
+		})
+		restoreBackup = c.backUpNodes(registry)
+		holdDKG(false)
+		startNodes(registry)
+		published = c.waitForEpochAfter(published.Assignment.Epoch)
+	}
+	return published, restoreBackup
+}
+
+func TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	published, restoreBackup := c.backUpDuringDKG("dealing", c.restartKeypers)
+	c.restoreWithoutAssignment(published, restoreBackup)
+	require.True(t, c.registries[0].hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch)))
+	startNodes(c.gateways[0])
+	c.WaitUntil("the registry is ready", func() bool { return len(c.registries[0].runtime.GetStatus().GetProblems()) == 0 })
+	c.waitForShares(published, c.keypers...)
+}
+
+// The restored log looks like that of a power loss. Its DKG is aborted, because the keypers do not endorse it again in time.
+func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	var isHeld atomic.Bool
+	defer isHeld.Store(false)
+	for _, n := range c.keypers {
+		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "secret-shares/") {
+				for isHeld.Load() && wakeup.Sleep(t.Context(), time.Millisecond) {
+				}
+			}
+			return nil
+		}))
+	}
+	published, restoreBackup := c.backUpDuringDKG("endorsing", isHeld.Store)
+	c.restoreWithoutAssignment(published, func() {
+		restoreBackup()
+		for _, n := range c.keypers {
+			n.isPassive = true
+			n.Setup = func(runtime *node.Runtime) error {
+				if err := n.setUp(runtime); err != nil {
+					return err
+				}
+				n.follower.SetSavedEpoch(published.Assignment.Epoch) // A passive keyper loads no shares.
+				return nil
+			}
+		}
+	})
+	c.WaitUntil("the DKG is aborted", func() bool {
+		return network.Epoch(c.registries[0].runtime.GetStatus().GetDkg().GetEpoch()) > published.Assignment.Epoch
+	})
+	c.restartKeypers(false)
+	var actual *network.ScheduleEntry
+	c.WaitUntil("an assignment of the same round", func() bool {
+		actual, _ = c.keypers[0].follower.GetEntry(published.Assignment.FirstRound)
+		return actual != nil
+	})
+	knownbug.ExpectFailure(t, "the registry assigns the same rounds to another epoch", func(t require.TestingT) {
+		require.Equal(t, published.Assignment.Epoch, actual.Assignment.Epoch)
+	})
 }
 
 // Two nodes are cut off, two are restored and the last holder of a roster is down. The first two have never restarted.

@@ -40,6 +40,8 @@ allowed once every node has answered, while a threshold of keypers is connected 
 
 A new epoch's first assignment cannot be derived again. It is missing from the keypers only if they fail between their endorsement and its arrival, but they have then saved their shares.
 So a keyper's answer names its highest saved epoch. If 22 name one that neither the log nor the schedule has, the registry's disks are certainly old, and it waits for every gateway.
+The same holds if the log has that DKG only in its dealing or complaint phase, because no share exists before the endorsements.
+The first version missed this: a registry that was restored to the dealings gave the same epoch and rounds another key.
 No power loss looks like that. A recovery with `--ignore-unreachable` ends the wait.
 
 ## What remains
@@ -49,7 +51,9 @@ All of these need the whole registry to be restored, and to start while every ho
 - A roster that was changed during an outage of the keypers. The restored registry's extensions name an older roster, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
   `TestRestoredRegistryKeepsAnAssignmentOfARosterThatOnlyAStoppedGatewayHolds` is an expected failure. Its keypers see what they would if the roster had never been proposed, so only a wait for every market would help.
 - By reading, a long extension, if the keypers fail just as it is signed. The effect is the same.
-- By reading, a new epoch's assignment, if the keypers fail at the end of its DKG and the backups were also taken during that DKG. Bids for that epoch then do not open.
+- A new epoch's assignment, if the keypers fail at the end of its DKG and the backups were taken between the start of its endorsements and that assignment. Such a log looks like that of a power loss.
+  It has the epoch's key, but if the DKG is then aborted, the next epoch gets the same rounds, and the bids for them do not open. By reading, an extension that has become due has that effect too.
+  `TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` is an expected failure.
 
 ## Cost
 
@@ -61,6 +65,7 @@ Nodes of the previous version send no hashes and confirm no peer.
 
 `TestRegistryThatStartsAloneFromABackupSignsNothing`, `TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer` and
 `TestRebuildFromCommitDropsAnUncommittedEntry` failed before, and so did `TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds`
-and `TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks`.
+and `TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks`,
+and `TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways`.
 `TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.

@@ -34,6 +34,12 @@ func (s *State) IsBehind(head *peerpb.ScheduleHead) bool {
 		head.GetErasedRound() > s.header.GetErasure().GetLastRound()
 }
 
+// MayHaveShares reports whether the DKG of epoch has got far enough in this log for a keyper to derive its secret share.
+func (s *State) MayHaveShares(epoch network.Epoch) bool {
+	board, hasBoard := s.boards[epoch]
+	return epoch < s.GetNextEpoch() && (!hasBoard || board.GetPhase() >= dkg.PhaseEndorsing)
+}
+
 func (s *State) prepareRestore(restore *peerpb.RegistryRestore) (mutation, error) {
 	switch {
 	case restore.GetPublished() != nil:
