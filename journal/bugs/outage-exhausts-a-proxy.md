@@ -7,3 +7,5 @@ at each gateway, up to 1,024, so that their bids are fetched before the outage e
 
 The client is unchanged, because fewer watches would move those fetches into the backlog's opening. The shipped file cannot set `worker_connections`, which belongs outside
 the `http` block, so it now states the values to set. They follow from the 1,024 watches, and were not tested in an outage of that length.
+
+`client.TestStreamInAnOutageFitsTheDefaultConnectionsOfNginx` is an expected failure. It counts one stream's watches at a mock gateway that releases nothing.

@@ -9,6 +9,7 @@ that was collected again would differ. In the second, the newest survivor has lo
 The second found a stall. An older survivor cannot apply its last log entries without a leader, and refuses reads that may need them. That failed the recovery's salvage
 even with `--ignore-unreachable`, which now takes such a refusal for the end of that copy. **With that flag, a proof that only those unapplied entries hold is collected again:** the last
 one changed in three of four runs. Without the flag the recovery is refused. Letting the survivor apply entries on the word of the registry's record was not tried.
+`backfill.TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied` shows the salvage's loss, and is an expected failure.
 
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 

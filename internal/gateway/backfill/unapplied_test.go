@@ -1,0 +1,47 @@
+package backfill
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// remoteMesh returns the errors of a peer's handlers as the transport does.
+type remoteMesh struct{ *testMember }
+
+func (m remoteMesh) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
+	response, err := m.testMember.Call(ctx, to, kind, request)
+	if err != nil {
+		return nil, transport.RemoteError(err.Error())
+	}
+	return response, nil
+}
+
+// The newest survivor has lost its archive, and the older one has the last attestation only in its log.
+func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.attestRound(1)
+	g.addMembers(1)
+	g.attestRound(2)
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	newest.service.config.Mesh = remoteMesh{newest}
+	require.Equal(t, 2, newest.countAttestations())
+	newest.rewriteSegment(archiveID, func([]byte) []byte { return nil })
+
+	_, err := newest.service.FindLostOrUnreadable(t.Context(), false)
+	require.ErrorContains(t, err, "not applied yet")
+	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	attestationCount := newest.countAttestations()
+	require.Positive(t, attestationCount)
+	knownbug.ExpectFailure(t, "the salvage gives up an attestation that a survivor's log holds", func(t require.TestingT) {
+		require.Equal(t, 2, attestationCount)
+	})
+}
