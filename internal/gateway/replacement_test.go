@@ -157,6 +157,32 @@ func TestStatusNamesTheRecoveryOfAGroupWithAWipedAndADeadGateway(t *testing.T) {
 	require.True(t, n.fetchStatus(survivor).GetNeedsRecovery())
 }
 
+// No voter of the survivor's membership is wiped: the others have been replaced and stopped.
+func TestStatusNamesTheRecoveryFromADiskThatPredatesTwoReplacements(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Second)
+	survivor := n.gateways[0]
+	n.storeBid([]byte("before"))
+	n.waitForProblem(survivor, "caught up", false)
+	survivor.Stop()
+	var successors []*devnettest.InProcessNode
+	for _, removed := range n.gateways[1:] {
+		successor := n.AddNode(network.RoleGateway)
+		successor.Start()
+		n.replaceGateway(removed, successor)
+		n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
+		successors = append(successors, successor)
+	}
+	devnettest.StopNodes(append(successors, n.gateways[1:]...)...)
+	for _, successor := range successors {
+		require.NoError(t, os.RemoveAll(successor.Config.DataDirectory))
+		successor.Start()
+	}
+	survivor.Start()
+	n.waitForProblem(survivor, `run "tuvalo admin recover --ignore-unreachable" at `+survivor.Name, true)
+	require.True(t, n.fetchStatus(survivor).GetNeedsRecovery())
+}
+
 func TestWipedRemovedGatewayAsksForNoRecovery(t *testing.T) {
 	t.Parallel()
 	n := startSmallNetwork(t, 1, time.Hour)

@@ -63,9 +63,10 @@ func (s Survey) IsMajorityLost() bool {
 	return !s.HasLeader && s.VoterCount > 0 && s.VoterCount-len(s.Wiped) <= s.VoterCount/2
 }
 
-// NeedsUnreachableVoter reports whether lost disks have left the running majority unable to elect a leader by itself.
+// NeedsUnreachableVoter reports whether lost or old disks have left the running majority unable to elect a leader by itself.
+// No voter is wiped if the newest membership is from before the running members joined.
 func (s Survey) NeedsUnreachableVoter() bool {
-	return !s.HasLeader && s.HasDesiredMajority && len(s.Wiped) > 0 && !s.HasIntactMajority()
+	return !s.HasLeader && s.HasDesiredMajority && s.VoterCount > 0 && !s.HasIntactMajority()
 }
 
 // IsRolledBack reports whether a majority of the voters runs with data that the witness knows to be old.

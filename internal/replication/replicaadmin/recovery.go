@@ -131,6 +131,9 @@ func (s *recoveryService) describeLoss(survey replication.Survey) string {
 		return "" // The members do not answer a removed node, so it can judge the group only if they need its data.
 	case survey.VoterCount == 0 && (s.wasFounded.Load() || survey.IsWitnessed):
 		situation = fmt.Sprintf("the %s group was founded before, but no reachable member has its data", s.runtime.Role)
+	case survey.NeedsUnreachableVoter() && len(survey.Wiped) == 0 && !survey.IsRolledBack():
+		situation = fmt.Sprintf("the %s group has no majority: most voters of its newest reachable data do not answer", s.runtime.Role)
+		target = s.formatNames(survey.Newest)
 	case (survey.IsMajorityLost() || survey.NeedsUnreachableVoter()) && !survey.IsRolledBack():
 		situation = fmt.Sprintf(
 			"the %s group has no majority: %s lost their data",
