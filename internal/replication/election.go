@@ -155,8 +155,13 @@ func (r *replica) tryCampaign() {
 	}
 	voters := listVoters(r.membership)
 	view := election.View{Last: r.last, VoterCount: len(voters)}
+	// An absent voter may complete the majority that has diverged from this replica, whose election would end their history.
+	isVoterAbsent := slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
+		return voter.GetRaftId() != r.id && !r.peers.IsRunning(getIdentity(voter)) && !r.isLost(getIdentity(voter))
+	})
 	for _, voter := range voters {
-		if p := r.peers.FindByRaftID(voter.GetRaftId()); r.peers.IsLive(p) && p.Status.GetIsAdmitted() {
+		p := r.peers.FindByRaftID(voter.GetRaftId())
+		if r.peers.IsLive(p) && p.Status.GetIsAdmitted() && (!isVoterAbsent || !r.hasDiverged(p)) {
 			view.Voters = append(view.Voters, election.Voter{
 				RaftID: voter.GetRaftId(), Last: p.GetLast(),
 				HasLeader: p.Status.GetLeaderId() != raft.None, CanCampaign: p.Status.GetCanCampaign() && !r.hasLossyLinks(voter.GetRaftId()),

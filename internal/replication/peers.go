@@ -158,6 +158,8 @@ func (r *replica) sendStatus(to network.Identity) {
 		Horizon:            r.getHorizon(),
 		LastTerm:           r.last.Term,
 		LastIndex:          r.last.Index,
+		AppliedTerm:        r.applied.GetTerm(),
+		AppliedIndex:       r.applied.GetIndex(),
 		LeaderId:           r.leaderID,
 		IsAdmitted:         r.recovery.IsAdmitted(),
 		IsVerified:         r.recovery.IsVerified(),

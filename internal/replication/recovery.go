@@ -49,7 +49,9 @@ func (r *replica) advanceRecovery() {
 	wasVerified := r.recovery.IsVerified()
 	decision := r.recovery.Step(r.buildRecoveryView())
 	r.advanceTerm(decision.Term)
-	if decision.Rejoin != "" {
+	if decision.Rejoin == recovery.RejoinDiverged {
+		r.discardDivergedFiles()
+	} else if decision.Rejoin != "" {
 		r.rejoinAsLearner(decision.Rejoin)
 	} else if !wasVerified && r.recovery.IsVerified() {
 		r.log.Info("log is verified against the peers", "last_index", r.last.Index, "term", r.term)
@@ -64,7 +66,7 @@ func (r *replica) rejoinAsLearner(reason recovery.RejoinReason) {
 
 func (r *replica) buildRecoveryView() recovery.View {
 	view := recovery.View{
-		RaftID: r.id, Term: r.term, Horizon: r.getHorizon(), Last: r.last,
+		RaftID: r.id, Term: r.term, Horizon: r.getHorizon(), Last: r.last, Now: time.Now(),
 		HasLeader: r.leaderID != raft.None, IsLeader: r.isLeader(), Uptime: time.Since(r.startedAt), External: r.viewWitness(),
 	}
 	for _, membership := range r.listPossibleMemberships() {

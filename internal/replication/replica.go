@@ -248,7 +248,7 @@ func (r *replica) handleTick() {
 
 // reviewPeers acts on the peers' latest statuses.
 func (r *replica) reviewPeers() {
-	if r.isReplaying() || r.ctx.Err() != nil || !r.followWitness() {
+	if r.isReplaying() || r.ctx.Err() != nil || !r.followWitness() || r.rejoinIfMajorityDiverged() {
 		return
 	}
 	r.tryBootstrap()

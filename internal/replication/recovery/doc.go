@@ -25,7 +25,8 @@
 //
 // With a leader: enough verified witnesses, the leader among them, are in its term T with no higher
 // horizon. So this replica never acted after T, and in T it acknowledged only entries of the leader's
-// log, whose end is the floor. It does not vote in T.
+// log, whose end is the floor. It does not vote in T. If its log has a later term nevertheless, the witnesses
+// were rolled back and have gone on without that log, which it gives up unless an external witness decides.
 //
 // Without one: let H be the highest horizon of enough witnesses. This replica never acted after H+1,
 // because only the MsgTimeoutNow of an absent leader can be unseen. It asks all to advance to the
@@ -36,6 +37,7 @@
 // acknowledges an entry only once that has recorded it, and has no higher fence. The replica records its fence
 // there and reads the entries back before it is admitted, so it either knows of an entry that it has forgotten, or
 // nobody will acknowledge that entry. This fence is far above H, because all of them may have forgotten terms.
+// Without an external witness the fence follows the clock, so that an absent replica's log of those terms wins no election.
 //
 // If every member is known to answer only what the external witness has, that alone is enough: the replica needs
 // only the witnesses that complete a majority. They elect nobody unless one of their logs reaches the recorded entry.

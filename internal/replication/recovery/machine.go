@@ -27,6 +27,8 @@ type RejoinReason string
 const (
 	RejoinRemoved    RejoinReason = "removed"
 	RejoinRolledBack RejoinReason = "rolled_back"
+	// RejoinDiverged also gives up the replica's files, and is counted as damage.
+	RejoinDiverged RejoinReason = "diverged"
 )
 
 // Decision is what the replica does after a step, before it passes any further message to Raft.
@@ -89,6 +91,9 @@ func (m *Machine) Step(view View) Decision {
 		admissionTerm := m.admitWithLeader(&view, witnesses)
 		if admissionTerm == 0 {
 			admissionTerm = m.admitWithFence(&view, witnesses)
+		} else if view.External == nil && view.Last.Term > admissionTerm {
+			m.isAdmitted = false
+			return Decision{Term: term, Rejoin: RejoinDiverged}
 		}
 		term = max(term, admissionTerm)
 	}
@@ -141,6 +146,8 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		}
 		if view.External != nil {
 			horizon = max(horizon, view.External.Term) + unrecordedTermCount
+		} else {
+			horizon += countSkippedTerms(horizon, view.Now)
 		}
 		m.fenceTerm = horizon + 2
 	}

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +12,8 @@ import (
 // In every script replica 1 of five has been restored to term 2, and the group has reached term 5.
 const (
 	groupTerm = 5
-	fenceTerm = groupTerm + 2
+	// The clock is at 0, so the fence skips the minimum.
+	fenceTerm = groupTerm + clockTermStride + 2
 )
 
 var (
@@ -22,7 +24,7 @@ var (
 // newView returns a view with peerCount verified witnesses and no leader, after the fence delay.
 func newView(peerCount int) View {
 	view := View{
-		RaftID: 1, Term: 2, Horizon: 2, Last: restoredLast, Uptime: fenceDelay,
+		RaftID: 1, Term: 2, Horizon: 2, Last: restoredLast, Uptime: fenceDelay, Now: time.UnixMicro(0),
 		Memberships: [][]Voter{{{RaftID: 1}, {RaftID: 2}, {RaftID: 3}, {RaftID: 4}, {RaftID: 5}}},
 	}
 	for index := range peerCount {

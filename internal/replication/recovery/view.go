@@ -16,6 +16,8 @@ type View struct {
 	// HasLeader is true while the replica follows a leader or is one.
 	HasLeader, IsLeader bool
 	Uptime              time.Duration
+	// Now is the wall clock, which may be wrong.
+	Now time.Time
 	// Memberships holds the voters of the newest applied membership, and of every newer one that may
 	// be committed. A quorum has to be met in each.
 	Memberships [][]Voter

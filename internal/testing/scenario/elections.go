@@ -40,3 +40,11 @@ func countElections(firstTerm, lastTerm uint64) Figure {
 	}
 	return Figure(recovery.CountUsedTerms(firstTerm, lastTerm))
 }
+
+// countRegistryElections is countElections for the registry, whose fences follow the clock.
+func countRegistryElections(firstTerm, lastTerm uint64) Figure {
+	if lastTerm > firstTerm {
+		lastTerm = firstTerm + recovery.CountUsedClockTerms(firstTerm, lastTerm)
+	}
+	return countElections(firstTerm, lastTerm)
+}

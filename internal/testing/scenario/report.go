@@ -55,7 +55,7 @@ type Resources struct {
 
 func createWindowReport(summary Summary, before, after nodeSample, market string) WindowReport {
 	report := WindowReport{
-		Summary: summary, RegistryElectionCount: countElections(before.registryTerm, after.registryTerm),
+		Summary: summary, RegistryElectionCount: countRegistryElections(before.registryTerm, after.registryTerm),
 		Metrics: summarizeMetrics(before.metrics, after.metrics, market, summary.RoundCount), Resources: map[network.Role]Resources{},
 	}
 	for role, metrics := range report.Metrics {

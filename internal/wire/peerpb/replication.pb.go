@@ -290,6 +290,9 @@ type ReplicationStatus struct {
 	LastTerm  uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LeaderId  uint64 `protobuf:"varint,11,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// The last entry that the sender has applied. Older releases send 0.
+	AppliedTerm  uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,91,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Set only by a leader that has applied an entry of its own term.
 	CommitIndex uint64 `protobuf:"varint,12,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The last entry that the receiver has acknowledged to that leader.
@@ -442,6 +445,20 @@ func (x *ReplicationStatus) GetLastIndex() uint64 {
 func (x *ReplicationStatus) GetLeaderId() uint64 {
 	if x != nil {
 		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *ReplicationStatus) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -882,7 +899,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xb1\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xf9\n" +
 	"\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
@@ -899,6 +916,8 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"last_index\x18\n" +
 	" \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tleader_id\x18\v \x01(\x04R\bleaderId\x12!\n" +
+	"\fapplied_term\x18Z \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18[ \x01(\x04R\fappliedIndex\x12!\n" +
 	"\fcommit_index\x18\f \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vmatch_index\x18\r \x01(\x04R\n" +
 	"matchIndex\x12\x1d\n" +
