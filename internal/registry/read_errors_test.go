@@ -115,20 +115,24 @@ func TestUnreadableWitnessFileIsReplacedFromThePeers(t *testing.T) {
 	c.requireWitnessed(1)
 }
 
+func (c *fixture) waitForGenerationCopies(keyper *testNode) {
+	c.WaitUntil("the keyper's copies", func() bool {
+		data, _ := keyper.runtime.Data.ReadFile("founding/generation-copies")
+		copies := &peerpb.GenerationCopies{}
+		require.NoError(c.t, proto.Unmarshal(data, copies))
+		return !slices.ContainsFunc(c.registries, func(n *testNode) bool {
+			table := &peerpb.GenerationTable{}
+			require.NoError(c.t, proto.Unmarshal(copies.GetTables()[n.Identity.String()], table))
+			return len(table.GetRecords()) == 0
+		})
+	})
+}
+
 func TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations(t *testing.T) {
 	t.Parallel()
 	c := startWitnesses(t)
 	keyper := c.keypers[0]
-	c.WaitUntil("the keyper's copies", func() bool {
-		data, _ := keyper.runtime.Data.ReadFile("founding/generation-copies")
-		copies := &peerpb.GenerationCopies{}
-		require.NoError(t, proto.Unmarshal(data, copies))
-		return !slices.ContainsFunc(c.registries, func(n *testNode) bool {
-			table := &peerpb.GenerationTable{}
-			require.NoError(t, proto.Unmarshal(copies.GetTables()[n.Identity.String()], table))
-			return len(table.GetRecords()) == 0
-		})
-	})
+	c.waitForGenerationCopies(keyper)
 	stopNodes(c.nodes...)
 	for _, n := range c.registries {
 		require.NoError(t, n.Environment.FS.RemoveAll("/data/generations"))
@@ -140,5 +144,24 @@ func TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations(t *testing.T) {
 	stopNodes(keyper)
 	fault := keyper.failReads("generation-copies")
 	startNodes(keyper)
+	c.WaitUntil("the file is replaced", fault.isDisabled.Load)
+}
+
+func TestUnreadableCopyAtOneOfAThresholdOfKeypersStopsNoGateway(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	c.startAll()
+	c.waitForEpochAfter(0)
+	registry, keyper := c.registries[0], c.keypers[0]
+	c.callWitness(t.Context(), registry, transport.KindGenerationClaim, &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1})
+	for _, n := range c.keypers {
+		c.waitForGenerationCopies(n)
+	}
+	stopNodes(c.nodes...)
+	require.NoError(t, registry.Environment.FS.RemoveAll("/data/generations"))
+	fault := keyper.failReads("generation-copies")
+	startNodes(slices.Concat(c.registries, c.keypers[:3], c.gateways)...)
+	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
+	c.requireWitnessed(0)
 	c.WaitUntil("the file is replaced", fault.isDisabled.Load)
 }

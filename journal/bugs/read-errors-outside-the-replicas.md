@@ -23,9 +23,14 @@ One failed read counted as damage. The witness files and the keypers' copies wer
 
 Secret shares, key shares and the share log are derived or sent again, and were left alone.
 
+The first version of the keyper's row made a circular wait, which a model that tested the storage fixes found. After a restart of all nodes, with only a threshold of keypers running,
+one bad sector kept every gateway from starting: the keyper waited for the registry's copies, and the registry for that keyper's answer. A registry node now logs the refusal,
+and after 10 s counts it like a wiped keyper's empty answer, for at most 21 of 64 keypers. Letting the keyper itself give up would lose the copies to longer read errors at all keypers.
+
 ## Cost
 
 A bad sector in a file of the last row delays a start by 10 s. If a witness file stays unreadable at a sole registry node or at a majority, gateways cannot start until an operator deletes it.
+So it is if the copy stays unreadable at so many keypers that fewer than 22 of 64 can answer.
 
 ## What remains
 
@@ -33,5 +38,5 @@ By reading, a keyper whose schedule stays unreadable for over 10 s of its start 
 
 ## Tests
 
-`registry.TestReadErrorsAtEveryRegistryNodeEraseNoWitnessFile`, `TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations` and `keyper.TestErasedReleaseReturnsAfterReadErrorsAtEveryNode` failed before.
+`registry.TestReadErrorsAtEveryRegistryNodeEraseNoWitnessFile`, `TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations`, `TestUnreadableCopyAtOneOfAThresholdOfKeypersStopsNoGateway` and `keyper.TestErasedReleaseReturnsAfterReadErrorsAtEveryNode` failed before.
 `TestUnreadableWitnessFileIsReplacedFromThePeers`, `TestUnreadableRoundsReturnOnceTheyAreReadable` and `TestReadFileAtStartOutlastsReadErrorsWithinOneTimeout` were written with the fix.

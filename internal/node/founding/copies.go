@@ -26,7 +26,8 @@ const (
 	rereadInterval   = 200 * time.Millisecond
 )
 
-var errUnreadableCopies = errors.New("the keyper cannot read " + copiesFileName)
+// ErrUnreadableCopies is a keyper's refusal while it cannot read its copies. Registry nodes compare its text.
+const ErrUnreadableCopies = transport.RemoteError("the keyper cannot read " + copiesFileName)
 
 // ServeGenerationCopies makes a keyper store each registry node's last records of the gateways, and return them to
 // that node with the last record of each gateway. A registry that is restored together with the gateways then still
@@ -74,7 +75,7 @@ func ServeGenerationCopies(
 	budget := NewCopyBudget()
 	mesh.HandleCall(transport.KindGatewayRecordCopy, func(_ context.Context, gateway network.Identity, request []byte) ([]byte, error) {
 		if isUnreadable.Load() {
-			return nil, errUnreadableCopies
+			return nil, ErrUnreadableCopies
 		}
 		if err := checkGateway(gateway); err != nil {
 			return nil, err
@@ -91,7 +92,7 @@ func ServeGenerationCopies(
 	})
 	mesh.HandleCall(transport.KindFetchGenerationCopy, func(_ context.Context, registry network.Identity, _ []byte) ([]byte, error) {
 		if isUnreadable.Load() {
-			return nil, errUnreadableCopies
+			return nil, ErrUnreadableCopies
 		}
 		answer := slices.Clone(getCopy(registry))
 		// The previous version counts only answers with equal bytes.

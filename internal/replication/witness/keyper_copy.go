@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -23,6 +24,8 @@ const (
 	keyperTimeout = 2 * time.Second
 	// copyInterval bounds the age of the copy. Confirmations reach the keypers at once (keyper_confirm.go).
 	copyInterval = 2 * time.Second
+	// unreadableCopyTimeout is how long a keyper's read errors last before its copy can count as lost.
+	unreadableCopyTimeout = 10 * time.Second
 )
 
 func (s *Server) hasMergedKeyperCopy() bool {
@@ -32,8 +35,8 @@ func (s *Server) hasMergedKeyperCopy() bool {
 }
 
 func (s *Server) runKeyperCopies(ctx context.Context) error {
-	copies := map[network.Identity]*peerpb.GenerationTable{}
-	for !s.mergeKeyperCopy(ctx, copies) && !s.isVouchedFor() && !s.runtime.Config.Registry.StartWithoutKeypers {
+	copies, unreadableSince := map[network.Identity]*peerpb.GenerationTable{}, map[network.Identity]time.Time{}
+	for !s.mergeKeyperCopy(ctx, copies, unreadableSince) && !s.isVouchedFor() && !s.runtime.Config.Registry.StartWithoutKeypers {
 		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
 			return nil
 		}
@@ -66,7 +69,10 @@ func (s *Server) isVouchedFor() bool {
 }
 
 // mergeKeyperCopy adds further keypers' answers to copies. It merges them, and reports true, once a threshold has answered.
-func (s *Server) mergeKeyperCopy(ctx context.Context, copies map[network.Identity]*peerpb.GenerationTable) bool {
+// unreadableSince has the time of each keyper's first founding.ErrUnreadableCopies.
+func (s *Server) mergeKeyperCopy(
+	ctx context.Context, copies map[network.Identity]*peerpb.GenerationTable, unreadableSince map[network.Identity]time.Time,
+) bool {
 	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
 	defer cancel()
 	silent := slices.DeleteFunc(s.follower.ListPeers(network.RoleKeyper), func(keyper network.Identity) bool { return copies[keyper] != nil })
@@ -74,11 +80,14 @@ func (s *Server) mergeKeyperCopy(ctx context.Context, copies map[network.Identit
 	for result := range transport.CallAll(ctx, silent, fetch) {
 		if result.Err == nil || errors.Is(result.Err, transport.ErrUnsupportedKind) {
 			copies[result.Peer] = mergeGatewayCopies(result.Value)
+		} else if errors.Is(result.Err, founding.ErrUnreadableCopies) && unreadableSince[result.Peer].IsZero() {
+			s.runtime.Log.Warn("a keyper cannot read its copy of the generations", "keyper", result.Peer.String(), "error", result.Err)
+			unreadableSince[result.Peer] = time.Now()
 		}
 	}
 	hasThreshold := false
 	for _, committee := range listCommittees(s.follower) {
-		hasThreshold = s.mergeCommitteeCopy(committee, copies) || hasThreshold
+		hasThreshold = s.mergeCommitteeCopy(committee, copies, unreadableSince) || hasThreshold
 	}
 	return hasThreshold
 }
@@ -97,17 +106,24 @@ func mergeGatewayCopies(answer *peerpb.GenerationTable) *peerpb.GenerationTable 
 	return &peerpb.GenerationTable{Records: records}
 }
 
-func (s *Server) mergeCommitteeCopy(committee *network.Roster, copies map[network.Identity]*peerpb.GenerationTable) bool {
+func (s *Server) mergeCommitteeCopy(
+	committee *network.Roster, copies map[network.Identity]*peerpb.GenerationTable, unreadableSince map[network.Identity]time.Time,
+) bool {
 	var answers []*peerpb.GenerationTable
+	lostCount := 0
 	for _, keyper := range committee.Keypers {
 		if answer := copies[keyper.Identity]; answer != nil {
 			answers = append(answers, answer)
+		} else if since, isUnreadable := unreadableSince[keyper.Identity]; isUnreadable && time.Since(since) >= unreadableCopyTimeout {
+			lostCount++
 		}
 	}
-	if len(answers) < committee.Threshold {
+	// A lost copy counts like a wiped keyper's empty one, but only at as many keypers as may be faulty.
+	faultyCount := len(committee.Keypers) - committee.Threshold
+	if len(answers)+min(lostCount, faultyCount) < committee.Threshold {
 		return false
 	}
-	supported := selectSupportedRecords(answers, len(committee.Keypers)-committee.Threshold+1)
+	supported := selectSupportedRecords(answers, faultyCount+1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for market, other := range supported {
