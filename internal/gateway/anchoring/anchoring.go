@@ -5,7 +5,7 @@
 //   - Only a committed close is offered.
 //   - An anchor is returned or stored only if it is verified and is for this gateway's own bid set.
 //   - An anchor that the log lacks is assembled again while the registry has its signatures (restore.go).
-//   - The opening of a round waits for this package only while an anchor is being synced (saved.go).
+//   - The opening of a round waits for this package only while an anchor is being synced (saved.go) or read.
 package anchoring
 
 import (
@@ -37,8 +37,10 @@ const (
 	keptRoundCount = 512
 	// maxTransitTime is how long after a round's trigger time its countersignatures may still be on their way.
 	maxTransitTime = 250 * time.Millisecond
-	// liveDuration is how long after its trigger the latest round's anchor is expected in memory or not at all.
+	// liveDuration is how long after its trigger the latest round is served as unanchored if the archive is unreadable.
 	liveDuration = time.Second
+	// liveRepairTimeout bounds how long such a round waits for the archive's repair.
+	liveRepairTimeout = 10 * time.Millisecond
 )
 
 // Service is safe for concurrent use.
@@ -157,6 +159,12 @@ func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
 		return collected, nil
 	}
 	if latest, receivedAt := s.follower.GetTrigger(); set.Round == latest.GetRound() && time.Since(receivedAt) < liveDuration {
+		// A gateway that has missed a countersignature has the anchor only in the log.
+		ctx, cancel := context.WithTimeout(context.Background(), liveRepairTimeout)
+		defer cancel()
+		if stored, err := s.log.ReadAnchorsContext(ctx, set.Round, 1); err == nil {
+			return stored[0], nil
+		}
 		return nil, nil
 	}
 	stored, err := s.log.ReadAnchors(set.Round, 1)

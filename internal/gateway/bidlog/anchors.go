@@ -74,9 +74,14 @@ func (l *Log) MayBeEmpty(ctx context.Context, round network.Round) bool {
 
 // ReadAnchors returns the anchors of count rounds from first on, with nil for a round that has none.
 func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, error) {
+	return l.ReadAnchorsContext(context.Background(), first, count)
+}
+
+// ReadAnchorsContext is ReadAnchors, but waits for the repair of a damaged segment only until ctx ends.
+func (l *Log) ReadAnchorsContext(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors := make([]*proof.Anchor, count)
 	return anchors, l.readHistory(skipState, func(store *bidstore.Store, _ uint64) error {
-		rounds, err := store.ReadArchive(context.Background(), first, count, bidstore.RecordAnchor)
+		rounds, err := store.ReadArchive(ctx, first, count, bidstore.RecordAnchor)
 		for i := 0; i < len(rounds) && err == nil; i++ {
 			if len(rounds[i]) > 0 {
 				anchors[i], err = proof.ParseAnchor(rounds[i][0])
