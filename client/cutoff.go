@@ -14,7 +14,8 @@ import (
 func (c *Client) GetCutoffMargin(ctx context.Context) (time.Duration, error) {
 	margin, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (time.Duration, error) {
 		status, err := gateway.fetchStatus(ctx, c.GetChain().ID)
-		if len(status.GetProblems()) > 0 {
+		// An unready follower may have an old margin. The leader's is current whatever else fails, such as the keypers.
+		if len(status.GetProblems()) > 0 && status.GetRaftState() != "leader" {
 			err = fmt.Errorf("not ready: %s", status.GetProblems()[0])
 		}
 		return time.Duration(status.GetCutoffMarginMs()) * time.Millisecond, err

@@ -111,7 +111,7 @@ export class Client {
 
   /** Asks a gateway how long before its trigger time a round stops taking bids. */
   async getCutoffMarginMs(options?: CallOptions): Promise<number> {
-    return (await this.#run(options, (scope) => this.#schedule.fetchStatus(scope, ["gateways"]))).status.cutoffMarginMs;
+    return this.#run(options, (scope) => this.#schedule.fetchCutoffMarginMs(scope));
   }
 
   /** Verifies the round's epoch and does the expensive part of sealing, before the payload is known. */

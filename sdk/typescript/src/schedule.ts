@@ -32,8 +32,8 @@ export class Schedule {
   constructor(private readonly nodes: NodePool) {}
 
   /** Returns the unsigned report of a node of this network that sees current triggers. */
-  fetchStatus(scope: Scope, roles = ALL_ROLES): Promise<TimedStatus> {
-    return this.nodes.call(scope, { roles }, (endpoint, signal) => this.#fetchReadyStatus(endpoint, signal));
+  fetchStatus(scope: Scope): Promise<TimedStatus> {
+    return this.nodes.call(scope, { roles: ALL_ROLES }, (endpoint, signal) => this.#fetchReadyStatus(endpoint, signal));
   }
 
   /** Is `fetchStatus`, but asks other nodes only once all gateways have failed or `waitMs` has passed. Only gateways know the cutoff. */
@@ -57,6 +57,15 @@ export class Schedule {
       const { triggeredRound, triggerAgeMs = 0n } = answer.status;
       const impliedCutoff = genesis.getDueRound(genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + unready.cutoffMarginMs);
       return { ...answer, status: { ...answer.status, cutoffRound: BigInt(Math.max(Number(unready.cutoffRound), impliedCutoff)) } };
+    });
+  }
+
+  /** An unready follower may have an old margin. The leader's is current whatever else fails, such as the keypers. */
+  fetchCutoffMarginMs(scope: Scope): Promise<number> {
+    return this.nodes.call(scope, { roles: ["gateways"] }, async (gateway, signal) => {
+      const { status } = await this.#fetchReadyStatus(gateway, signal, true);
+      if (status.problems.length > 0 && status.raftState !== "leader") throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
+      return status.cutoffMarginMs;
     });
   }
 

@@ -63,3 +63,14 @@ test("stale gateways of an earlier version cannot deny a scheduled round", async
   const schedule = new Schedule(new NodePool(chain, fetch));
   await new Scope().setTimeout(OPTIONS.timeoutMs).run((scope) => schedule.getEntry(scope, proof.release.round));
 });
+
+test("while no gateway is ready, the leader gives the cutoff margin", async () => {
+  const fetch = async (url, { body }) => {
+    if (!url.endsWith("/GetStatus")) return serveRosters(url, body, true);
+    const isLeader = ++statusCount > 2;
+    const replica = isLeader ? { raft_state: "leader", cutoff_margin_ms: 9 } : { raft_state: "follower", cutoff_margin_ms: 7 };
+    return encodeResponse(GetStatusResponseSchema, { status: { network_id: networkId, triggered_round: 1, problems: ["0 keypers are reachable"], ...replica } });
+  };
+  let statusCount = 0;
+  assert.equal(await new Client(genesis, { fetch }).getCutoffMarginMs({ timeoutMs: 20_000 }), 9);
+});
