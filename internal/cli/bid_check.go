@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -51,9 +52,9 @@ func newBidCheckCommand() *cobra.Command {
 			return nil
 		})
 		if err != nil {
-			return err
+			return errors.Join(err, checker.getUncheckedError())
 		}
-		return checker.getVerdict()
+		return errors.Join(checker.getVerdict(), checker.getUncheckedError())
 	})
 }
 
@@ -67,7 +68,10 @@ type bidChecker struct {
 	announcedRound network.Round
 	skippedCount   int
 	// Only the results use these.
-	checkedCount, missingCount int
+	checkedCount, missingCount, uncheckedCount int
+	// firstUncheckedErr is the cause of the first of uncheckedCount bids, and uncheckedRound the round of the last.
+	firstUncheckedErr error
+	uncheckedRound    network.Round
 }
 
 func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, start startFunc) error {
@@ -94,7 +98,11 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 	return start(func() printFunc {
 		evidence, finding, err := c.fetchBidEvidence(ctx, subject, c.anchors)
 		return func() error {
-			if err != nil {
+			// These concern one round, so the later receipts can still be checked.
+			if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrIncomplete) {
+				c.recordUncheckedBid(subject.Round, err)
+				return nil
+			} else if err != nil {
 				return err
 			}
 			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
@@ -106,12 +114,28 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 	})
 }
 
+func (c *bidChecker) recordUncheckedBid(round network.Round, cause error) {
+	if c.uncheckedCount++; c.firstUncheckedErr == nil {
+		c.firstUncheckedErr = cause
+	} else if round != c.uncheckedRound {
+		printNote(c.command, "not checked: %v", cause)
+	}
+	c.uncheckedRound = round
+}
+
+func (c *bidChecker) getUncheckedError() error {
+	if c.uncheckedCount == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d bids could not be checked, first: %w", c.uncheckedCount, c.uncheckedCount+c.checkedCount, c.firstUncheckedErr)
+}
+
 func (c *bidChecker) getVerdict() error {
 	if c.skippedCount > 0 {
 		printNote(c.command, "skipped %d entries that have no receipt", c.skippedCount)
 	}
 	switch {
-	case c.checkedCount == 0:
+	case c.checkedCount+c.uncheckedCount == 0:
 		return fmt.Errorf("%s has no receipt; expected the output of \"bid submit --json\", \"bid stream\", an SDK or the HTTP API", c.path)
 	case c.missingCount > 0:
 		return fmt.Errorf("an acknowledged bid is missing from its round (%d of %d bids); the output of --json is the signed evidence",
