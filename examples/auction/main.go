@@ -25,7 +25,7 @@ func main() {
 	flag.StringVar(&settings.keyFile, "key", "exchange.key", "a credential with the scope read-bids, or the root key")
 	flag.StringVar(&settings.market, "market", "", "the name of the market (default: the default market)")
 	flag.StringVar(&settings.directory, "dir", "settlements", "the directory of the cursor, the settlements and the evidence")
-	flag.Uint64Var(&settings.firstRound, "from", 0, "the first round, unless there is a cursor (default: the next one)")
+	flag.Uint64Var(&settings.firstRound, "from", 0, "the first round, unless one has been processed (default: the next one)")
 	flag.Uint64Var(&settings.supply, "supply", 100, "the units that each round sells")
 	flag.Uint64Var(&settings.reservePrice, "reserve", 100, "the reserve price in cents")
 	flag.Parse()

@@ -15,9 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/examples/auction/uniformprice"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -90,4 +92,25 @@ func TestServiceVoidsAnIncompleteRoundAndGoesOn(t *testing.T) {
 	first, second := runUntilSettlement(t, options), runUntilSettlement(t, options)
 	require.True(t, first.IsVoid && second.IsVoid)
 	require.Greater(t, second.Round, first.Round)
+}
+
+func TestCorrectedFirstRoundReplacesAnUnusedCursor(t *testing.T) {
+	t.Parallel()
+	fixture := networktest.New(t, networktest.Options{})
+	connection, err := client.New(fixture.Genesis, client.Options{})
+	require.NoError(t, err)
+	defer connection.Close()
+	s := &service{settings{directory: t.TempDir()}, connection}
+	requireFirstRound := func(flagValue uint64, expected network.Round) {
+		t.Helper()
+		s.firstRound = flagValue
+		first, err := s.findFirstRound(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, first)
+	}
+	requireFirstRound(1, 1)
+	requireFirstRound(500, 500)
+	requireFirstRound(0, 500)
+	require.NoError(t, s.saveCursor(501))
+	requireFirstRound(500, 501)
 }

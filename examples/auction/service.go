@@ -29,6 +29,8 @@ type cursor struct {
 	// MarketID is the network ID for the default market.
 	MarketID  network.Hash  `json:"network_id"`
 	NextRound network.Round `json:"next_round"`
+	// IsInitial is set until a round has been processed. Until then, -from can correct NextRound.
+	IsInitial bool `json:"initial,omitzero"`
 }
 
 type settlement struct {
@@ -92,7 +94,7 @@ func (s *service) findFirstRound(ctx context.Context) (first network.Round, err 
 				return 0, err
 			}
 		}
-		return first, s.saveCursor(first)
+		return first, s.saveInitialCursor(first)
 	}
 	var saved cursor
 	if err := cmp.Or(err, json.Unmarshal(data, &saved)); err != nil {
@@ -101,11 +103,18 @@ func (s *service) findFirstRound(ctx context.Context) (first network.Round, err 
 	if saved.MarketID != s.tuvalo.GetChain().MarketID {
 		return 0, fmt.Errorf("%s belongs to the network or market %s", path, saved.MarketID)
 	}
+	if first = network.Round(s.firstRound); saved.IsInitial && first > 0 {
+		return first, s.saveInitialCursor(first)
+	}
 	return saved.NextRound, nil
 }
 
+func (s *service) saveInitialCursor(first network.Round) error {
+	return s.writeJSON(cursorFileName, cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: first, IsInitial: true})
+}
+
 func (s *service) saveCursor(next network.Round) error {
-	return s.writeJSON(cursorFileName, cursor{s.tuvalo.GetChain().MarketID, next})
+	return s.writeJSON(cursorFileName, cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: next})
 }
 
 // settleRound saves the round's evidence and audits it. The sale is computed from the audited
