@@ -307,7 +307,8 @@ func (o *opening) handleOverdue() error {
 		attributes = append(attributes, "error", o.lastError.err)
 	}
 	// The later rounds of OpenRounds wait for the oldest. A released round without errors is merely large.
-	if o.throttle.isOldest() && (hasCurrentError || o.release == nil) {
+	isEarly := o.roundKey.Get() == nil && o.exchange.client.triggers.isDueOnlyLocally(o.exchange.client.genesis, o.target.Round)
+	if o.throttle.isOldest() && !isEarly && (hasCurrentError || o.release == nil) {
 		o.exchange.logWarning("a round is overdue and is being retried", o.describeMissingStep(), attributes...)
 	}
 	if o.canDeliver() {
