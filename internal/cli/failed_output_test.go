@@ -78,6 +78,8 @@ func TestStoredBidNeverHasExitStatus1(t *testing.T) {
 	}
 	status, message = run(lookup+" --timeout 300ms", "")
 	require.Equal(t, 3, status, message)
+	status, message = run("bid send - --market power --timeout 3s", string(sealed))
+	require.Equal(t, 3, status, message)
 }
 
 func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {
