@@ -51,6 +51,14 @@ Another model found that one bad time sample let bids pass for up to ten minutes
 - With a slow clock, an answer that was 0.7 s late understated the network's time by that much. A wrong clock is now corrected from the time of the request.
   A clock that agrees with the answer within the query's duration still counts as correct.
 
+A model that tested those two fixes found three more:
+
+- After a silent drop of Node's pooled connections, the TypeScript SDK repeated a bid on a new one after its key, and that was its first arrival.
+  A write had made the bid count as sent. With every `fetch`, it now counts as sent only once a gateway has answered.
+- 2,000 parsed bids, submitted at once after their round, got no receipt in TypeScript: each asked for its own inclusion proof, and the hedges multiplied them.
+  At most 16 such queries now run at a time, and many bids of one round share its list of hashes, which is verified against the root.
+- `bid send` of a stored bid exited with 1 if its status query succeeded but no gateway took the bid. It now exits with 3.
+
 ## Cost
 
 A client whose clock is fast by under 4 s asks for the status whenever a bid's round looks due to it. While the registry is down, bids
@@ -59,12 +67,12 @@ A parsed bid needs a current status, and after its trigger time an inclusion pro
 
 The abort runs on a timer of 4 ms, so a blocked thread or a hidden tab delays it. The other bids of an aborted request are sent again.
 A node whose wall clock is wrong can misreport the age by up to one period, until its next trigger.
-Bytes that were written to an established connection before the trigger count as sent, although TCP may deliver them later.
+TCP may deliver bytes after the trigger that were written to an established connection before it.
 
 ## Tests
 
 `TestBidIsNotSentAfterItsRoundHasBecomeDue`, `TestRetryIsNotSentAfterItsRoundHasBecomeDue`, `TestStaleTriggerDoesNotOverruleTheLocalClock`,
 `TestSilenceDoesNotConfirmASlowClock`, `TestSavedBidIsNotSentAfterItsKey`, `TestBidIsNotSentOverAConnectionThatOpensAfterItsKey`,
 `TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger`, `TestSavedBidIsNotRetriedAfterItsKey`, `TestSavedBidOfAnotherMarketIsNotCalledAbsent`, `TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger`,
-`TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
+`TestStoredBidNeverHasExitStatus1`, `TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
 and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.

@@ -11,6 +11,7 @@ import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownOutcomeError, UnknownRosterError, VerificationError } from "./errors.js";
 import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
+import { MembershipChecker } from "./membership.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
 import { extendChainFromFile } from "./roster-file.js";
@@ -65,6 +66,7 @@ export class Client {
   readonly #rostersLoaded: Promise<void>;
   readonly #schedule: Schedule;
   readonly #submitter: Submitter;
+  readonly #membership: MembershipChecker;
   readonly #triggers: TriggerTracker;
   readonly #encapsulators = new Map<number, Encapsulator>();
   /** Their bid keys cannot be extracted from Web Crypto. */
@@ -81,6 +83,8 @@ export class Client {
     this.#rostersLoaded = options.rosters === undefined ? Promise.resolve() : extendChainFromFile(this.#nodes.chain, options.rosters);
     this.#rostersLoaded.catch(() => {}); // Every call reports the error.
     this.#schedule = new Schedule(this.#nodes);
+    this.#membership = new MembershipChecker(this.#nodes, ({ signal }, { round, hash }) =>
+      this.checkInclusion({ round, bidHash: hash }, { signal, timeoutMs: Infinity, acceptIncomplete: true }));
     this.#submitter = new Submitter(this.#nodes);
     this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
   }
@@ -135,7 +139,7 @@ export class Client {
 
   /**
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
-   * again at any time, but it is not sent for the first time once its round is due. A result of `parseBid` is then sent only if
+   * again at any time, but it is not sent for the first time once its round is due. An unanswered bid or a result of `parseBid` is then sent only if
    * an inclusion proof shows that the round holds it already. After any error except `UnknownOutcomeError`, this call has stored nothing.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
@@ -147,7 +151,7 @@ export class Client {
       try {
         return await this.#submitUnlessExposed(scope, bid);
       } catch (error) {
-        if (!(error instanceof ExposureError) || delivery.unconfirmedCopyCount === 0) throw error;
+        if (!(error instanceof ExposureError) || delivery.unconfirmedCopyCount + delivery.sentCopyCount === 0) throw error;
       }
       await this.#requireInclusion(scope, bid);
       delivery.sentCopyCount++;
@@ -171,8 +175,7 @@ export class Client {
   async #requireInclusion(scope: Scope, bid: SealedBid): Promise<void> {
     // The absence of another market's bid from this market's round says nothing.
     if (!(await isSignedForMarket(this.#nodes.chain, bid))) throw new RefusalError("bad_signature", "the bid is not signed for this client's market; it was not sent");
-    const options = { signal: scope.signal, timeoutMs: Infinity, acceptIncomplete: true };
-    const { included } = await this.checkInclusion({ round: bid.round, bidHash: bid.hash }, options).catch((error: unknown) => {
+    const included = await this.#membership.isIncluded(scope, bid).catch((error: unknown) => {
       throw error instanceof RefusalError && error.reason === "unscheduled" ? error : new UnknownOutcomeError(bid, error);
     });
     if (!included) throw new RefusalError("too_late", `round ${bid.round} has closed without this bid; it was not sent after its trigger time`);

@@ -26,7 +26,7 @@ interface Delivery {
   isDue: () => boolean;
   /** The copies that have left the client, and that a gateway may have acted on. */
   sentCopyCount: number;
-  /** The copies that a gateway may have acted on, but that may never have left: an earlier process's, or those of a `fetch` without an upload gate. */
+  /** The copies that a gateway may have acted on, but that may never have left: an earlier process's, or those of an unanswered request. */
   unconfirmedCopyCount: number;
 }
 

@@ -189,6 +189,7 @@ export class Submitter {
   /**
    * Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established.
    * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted when a bid becomes exposed.
+   * A copy counts as sent only once it is answered, because its connection may have been dropped silently.
    */
   async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {
     const upload = { isStarted: false, isWithheld: false, isFinished: false };
@@ -202,16 +203,16 @@ export class Submitter {
       upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || isExposed(submission.bid));
       if (upload.isWithheld) throw new Error("the request's body was withheld");
       upload.isStarted = true;
-      addCopies(sent, 1, isGated);
+      addCopies(sent, 1, false);
     });
     try {
       const response = await bids.submitBids({ bids: sent.map(({ bid }) => bid.bytes) }, { signal: request.signal });
       if (!upload.isStarted) throw new VerificationError("verdicts for bids that were not sent");
-      if (!isGated) confirmCopies(sent);
+      confirmCopies(sent);
       return response;
     } catch (error) {
       if (upload.isWithheld) return undefined;
-      if (upload.isStarted && hasCause(error, hasStoredNothing)) addCopies(sent, -1, isGated);
+      if (upload.isStarted && hasCause(error, hasStoredNothing)) addCopies(sent, -1, false);
       throw error;
     } finally {
       upload.isFinished = true;

@@ -11,6 +11,11 @@ import { deliveries } from "../dist/due-rounds.js";
 import { NodePool } from "../dist/nodes.js";
 import { Submitter } from "../dist/submit.js";
 
+function createChain(server) {
+  const gateways = [{ name: "gateway", url: `http://127.0.0.1:${server.address().port}` }];
+  return { getGateways: () => gateways, getLatestRoster: () => ({ version: 0n, gateways, registries: [], keypers: [], markets: [] }), getRoster: () => ({ keypers: [] }) };
+}
+
 /** Submits a bid whose round becomes due during the dial. Returns the error, and the size of the bodies that the gateway has received. */
 async function submitDuringDial(context, send) {
   const result = { receivedSize: 0 };
@@ -19,8 +24,6 @@ async function submitDuringDial(context, send) {
     if (request.url.endsWith("/SubmitBids")) request.on("data", (chunk) => scope.end(new Error(`${(result.receivedSize += chunk.length)} bytes arrived`)));
   }).listen(0, "127.0.0.1");
   await once(server, "listening");
-  const gateways = [{ name: "gateway", url: `http://127.0.0.1:${server.address().port}` }];
-  const chain = { getGateways: () => gateways, getLatestRoster: () => ({ version: 0n, gateways, registries: [], keypers: [], markets: [] }), getRoster: () => ({ keypers: [] }) };
   let isDue = false;
   const markDue = () => (isDue = true);
   subscribe("undici:client:beforeConnect", markDue);
@@ -30,7 +33,7 @@ async function submitDuringDial(context, send) {
   });
   const bid = { round: 7, bytes: new Uint8Array(200) };
   deliveries.set(bid, { isDue: () => isDue, sentCopyCount: 0, unconfirmedCopyCount: 0 });
-  result.error = await scope.run(() => new Submitter(new NodePool(chain, send)).submit(scope, bid)).catch((error) => error);
+  result.error = await scope.run(() => new Submitter(new NodePool(createChain(server), send)).submit(scope, bid)).catch((error) => error);
   return result;
 }
 
@@ -55,4 +58,20 @@ test("a caller's fetch is aborted if the round becomes due while it connects", a
   });
   assert.equal(receivedSize, 0);
   assert.equal(error.reason, "too_late");
+});
+
+test("a bid that was written to a silent connection is not repeated after its round is due", async (context) => {
+  const scope = new Scope().setTimeout(60_000);
+  let requestCount = 0;
+  const server = createServer((request) => {
+    if (!request.url.endsWith("/SubmitBids")) return;
+    request.once("data", () => ++requestCount > 1 && scope.end(new Error("the bid was repeated")));
+  }).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => server.close().closeAllConnections());
+  const bid = { round: 7, bytes: new Uint8Array(200) };
+  const delivery = { isDue: () => requestCount > 0, sentCopyCount: 0, unconfirmedCopyCount: 0 };
+  deliveries.set(bid, delivery);
+  await assert.rejects(scope.run(() => new Submitter(new NodePool(createChain(server))).submit(scope, bid)), { reason: "too_late" });
+  assert.equal(delivery.unconfirmedCopyCount, 1, "Client.submit must ask the closed round");
 });

@@ -1,6 +1,8 @@
 // Bids that may have been stored before, submitted to a devnet after their round is due.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetBidHashesResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { Client, parseBid, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { startDevnet } from "./support/devnet.js";
 
@@ -46,4 +48,34 @@ test("a caller's fetch that is unanswered at the trigger is settled by the close
     assert.rejects(submitThrough((_, init) => waitForAbort(init.signal)), NOT_SENT),
   ]);
   assert.equal(receipt.round, round);
+});
+
+test("a burst of parsed bids shares the queries about its round", async () => {
+  const first = new Client(devnet.networkFile);
+  await first.prepare(trader, await first.findRoundAfter(1, options), options);
+  const round = await first.findRoundAfter(5, options);
+  const bids = await Promise.all(Array.from({ length: 101 }, () => first.seal(trader, round, "1", options)));
+  const unsent = bids.pop();
+  await Promise.all(bids.map((bid) => first.submit(bid, options)));
+  await first.getRelease(round, options);
+
+  const resubmitBids = async (editHashes) => {
+    const queriedHashes = new Set();
+    const send = async (url, init) => {
+      if (url.endsWith("/GetInclusion")) queriedHashes.add(String(init.body));
+      return url.endsWith("/GetBidHashes") ? editHashes(await fetch(url, init)) : fetch(url, init);
+    };
+    const [restarted, parsed] = [new Client(devnet.networkFile, { fetch: send }), await Promise.all([...bids, unsent].map((bid) => parseBid(bid.bytes)))];
+    const submissions = parsed.map((bid) => restarted.submit(bid, options));
+    const [, ...receipts] = await Promise.all([assert.rejects(submissions.pop(), NOT_SENT), ...submissions]);
+    assert.deepEqual(receipts.map(({ bidHash }) => bidHash), bids.map(({ hash }) => hash));
+    return queriedHashes.size;
+  };
+  assert.ok((await resubmitBids((response) => response)) < bids.length / 2);
+  // A list that does not match the root is ignored.
+  await resubmitBids(async (response) => {
+    const message = fromBinary(GetBidHashesResponseSchema, new Uint8Array(await response.arrayBuffer()));
+    message.bidHashes[0] = Buffer.from(unsent.hash, "hex");
+    return new Response(toBinary(GetBidHashesResponseSchema, message), { headers: { "content-type": "application/proto" } });
+  });
 });
