@@ -23,7 +23,9 @@ func TestBidCheckContinuesPastAnExpiredRound(t *testing.T) {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{
 		KeyperCount: 1, RegistryCount: 1, GatewayCount: 1,
-		Configure: func(_ string, _ network.Role, config *node.Config) { config.Gateway.BidRetention.Duration = time.Second },
+		Configure: func(_ string, _ network.Role, config *node.Config) {
+			config.Gateway.BidRetention.Duration = time.Second
+		},
 	})
 	cluster.StartNodes()
 	connection, exchange := devnettest.Connect(t, cluster.Cluster)
