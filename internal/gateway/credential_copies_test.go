@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -36,16 +38,28 @@ func TestRestoredRegistryRelearnsACredentialOfAnIssuerWithAFastClock(t *testing.
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)))
 }
 
+// recordedCredentialCount is the number of credentials with a future time of issue that the keypers hold for one market.
+const recordedCredentialCount = 32
+
 func TestKeypersRememberACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
-	token, registry := n.issueFutureToken(), n.GetNodes(network.RoleRegistry)[0]
-	require.NoError(t, n.enrollWithToken(token))
+	tokens, registry := make([]string, recordedCredentialCount+1), n.GetNodes(network.RoleRegistry)[0]
+	for index := range tokens {
+		tokens[index] = n.issueFutureToken()
+		require.NoError(t, n.enrollWithToken(tokens[index]))
+	}
 
 	devnettest.StopNodes(n.gateways...)
 	registry.Stop()
 	require.NoError(t, os.RemoveAll(filepath.Join(registry.Config.DataDirectory, witness.Subdirectory)))
 	registry.Start()
 	n.recoverFromEmptyDisks()
-	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)))
+	working := slices.DeleteFunc(tokens, func(token string) bool {
+		return connect.CodeOf(n.enrollWithToken(token)) == connect.CodeUnauthenticated
+	})
+	require.LessOrEqual(t, len(working), 1)
+	knownbug.ExpectFailure(t, "the 33rd credential with a future time of issue outlasts the loss of both groups", func(t require.TestingT) {
+		require.Zero(t, len(working))
+	})
 }

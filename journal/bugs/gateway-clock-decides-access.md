@@ -13,6 +13,7 @@ Before a gateway accepts one whose time of issue is in the future, it now copies
 A model that read this fix saw that a restored registry forgets the ID. Each gateway now repeats its copies when a registry node connects, and every minute.
 For a restore of both groups, the ID is also in the record that the keypers hold, until its time of issue has passed. That record has room for 32, and keeps the latest.
 `gateway.TestRestoredRegistryRelearnsACredentialOfAnIssuerWithAFastClock` and `TestKeypersRememberACredentialOfAnIssuerWithAFastClock` failed before.
+The second one's last assertion, for a 33rd credential, is expected to fail: every confirmation carries the record, so it needs a bound.
 
 **No fix exists for such a credential that was never used before the recovery.** It is issued offline, so no node has seen it, and its bytes are those of a
 credential that a correct clock issues later, which must work. Only a value from the network in each grant would tell them apart, and that ends offline issuing,
