@@ -93,7 +93,9 @@ func (c *cluster) checkReturnOfAbsentNode() {
 		raftIDs = append(raftIDs, c.getRaftID(index))
 	}
 	c.start(absentNode)
-	c.WaitUntil("the end of the replay", func() bool { return c.getStatus(absentNode).Term > 0 && c.getStatus(absentNode).Waiting != waitingForReplay })
+	c.WaitUntil("the end of the replay", func() bool {
+		return c.getStatus(absentNode).Term > 0 && c.getStatus(absentNode).Waiting != waitingForReplay
+	})
 	c.network.heal()
 	c.checkConverged()
 	for _, index := range restoredNodes {
