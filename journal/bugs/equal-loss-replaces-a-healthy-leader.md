@@ -33,6 +33,11 @@ With 22% on the leader's links alone, a replacement took a median of 3.6 s, agai
 **Cost.** Under loss of about 5% or more on all links, a leader that falls silent is replaced after 2 s. The first gaps of equal loss can still fall on the leader's links by chance:
 1 of 500 simulated starts for three voters, and none for five. Loss in one direction yields half the gaps, so such a leader is replaced later.
 
+**With a minority down.** A model that tested the fix stopped one of three or two of five gateways. At 12 or 15% loss, five runs of 100 s used 3 to 13 terms, and their controls none.
+A dead voter's link has no gaps, so it counted as loss-free and kept the short timeouts. A voter that has been silent for 3 s is now left out of the majority (`election.TestDeadVoterIsNoLossFreeLink`).
+Afterwards, one run with two of three gateways at 12% used no term. Three runs with three of five at 15% still used 3, 3 and 4. One of those had only timeouts of 2 s; the others had some
+of 250 to 650 ms, whose cause was not traced. They may be from the first seconds, before enough gaps are counted.
+
 **An earlier attempt that failed.** The comparison also used the peak of the majority's mean, which decayed with a time constant of ten seconds. A voter reset
 that peak while it led or a majority reported it. In a simulation of three and five voters, two hours each at 10, 12 and 20% loss, no majority
 reported the leader after the first ten seconds. But the attempt delayed the replacement of a leader that alone loses packets.

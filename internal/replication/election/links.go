@@ -36,6 +36,8 @@ const (
 	minCommonGapCount = 4
 	// resetTickCount lets a reported voter's links reach minReportedGapCount again after a reset, if they stay lossy.
 	resetTickCount = 60
+	// minDownSilence is the silence from which a voter counts as down. Its link has no further gaps, but is part of no majority.
+	minDownSilence = 3 * time.Second
 )
 
 // Lateness describes the recent statuses in one direction of a link.
@@ -70,7 +72,7 @@ type links struct {
 
 // RecordLateness runs on every tick. samples holds, by Raft ID, for how long each other voter's status has been overdue.
 func (l *links) RecordLateness(samples map[uint64]time.Duration) {
-	previous, gapCounts := l.lateness, []float64{0}
+	previous, gapCounts, upGapCounts := l.lateness, []float64{0}, []float64{0}
 	l.lateness, l.lossyIDs = make(map[uint64]linkLateness, len(samples)), nil
 	for raftID, sample := range samples {
 		link := previous[raftID]
@@ -81,9 +83,15 @@ func (l *links) RecordLateness(samples map[uint64]time.Duration) {
 		}
 		link.isLate, link.resetTicks = sample > 0, max(0, link.resetTicks-1)
 		l.lateness[raftID], gapCounts = link, append(gapCounts, link.getGapCount())
+		if sample < minDownSilence {
+			upGapCounts = append(upGapCounts, link.getGapCount())
+		}
+	}
+	majoritySize := len(gapCounts)/2 + 1
+	if len(upGapCounts) >= majoritySize {
+		gapCounts = upGapCounts
 	}
 	slices.Sort(gapCounts)
-	majoritySize := len(gapCounts)/2 + 1
 	l.majorityGapCount = gapCounts[majoritySize-1]
 	minGapCount := minReportedGapCount/float64(majoritySize) + gapFactor*l.majorityGapCount
 	for raftID, link := range l.lateness {
