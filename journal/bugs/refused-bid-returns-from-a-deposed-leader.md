@@ -9,8 +9,15 @@ as too late, and then lost their disks. After a recovery at the former leader th
 that index on. Dropping everything after the survivor's commit index would lose acknowledged bids that it holds. The registry's last position alone is too
 late a bound, because the replaced entries have lower indexes.
 
-**Limits,** by reading. The registry keeps the starts of the last 12 terms. A recovery from a disk of an earlier generation brings back that generation's bids, in marked rounds.
+The first version left the starts out of what a registry relearns from the keypers. A model that tested it also wiped the registry, and the bid returned.
+A start that 22 keypers hold is now relearned, and a gateway's copy at the keypers has its newest start.
+
+**What remains.** The registry keeps the starts of the last 12 terms. The same model changed the leader 13 times while the deposed one was down, and the bid returned, in a marked round.
+`witness.TestRecordKeepsTheStartOfADeposedLeadersSuccessor` is an expected failure. Any bound has such a case, and a record without one would grow with every election. Starts could be dropped
+once every voter has synced past them; that was not tried.
+
+By reading, a recovery from a disk of an earlier generation brings back that generation's bids, in marked rounds.
 
 **Cost.** Up to 12 small entries in the registry's record.
 
-**Test.** `recoverytest.TestRecoveryFromADeposedLeaderStoresNoRefusedBid` failed before the fix.
+**Test.** `recoverytest.TestRecoveryFromADeposedLeaderStoresNoRefusedBid` and `witness.TestKeypersReturnTheTermStartsThatEnoughOfThemHold` failed before their fixes.

@@ -43,7 +43,8 @@ func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) 
 	ctx, cancel := context.WithTimeout(ctx, keyperTimeout)
 	defer cancel()
 	copied := mergeRecords(c.getRecord(), nil)
-	copied.Synced, copied.TermStarts = nil, nil
+	// The keypers have the earlier term starts from the registry's copies.
+	copied.Synced, copied.TermStarts = nil, copied.GetTermStarts()[max(0, len(copied.GetTermStarts())-1):]
 	committees, remainingCounts := listCommittees(c.follower), map[*network.Roster]int{}
 	for _, committee := range committees {
 		remainingCounts[committee] = committee.Threshold

@@ -120,7 +120,7 @@ func (s *Server) mergeCommitteeCopy(
 	}
 	// A lost copy counts like a wiped keyper's empty one, but only at as many keypers as may be faulty.
 	faultyCount := len(committee.Keypers) - committee.Threshold
-	if len(answers)+min(lostCount, faultyCount) < committee.Threshold {
+	if len(answers)+min(lostCount, faultyCount) < committee.Threshold || len(answers) <= faultyCount {
 		return false
 	}
 	supported := selectSupportedRecords(answers, faultyCount+1)
@@ -170,6 +170,7 @@ func selectSupportedValues(records []*record, supporterCount int) *record {
 		ClosedRound: selectValue((*record).GetClosedRound), FenceTerm: selectValue((*record).GetFenceTerm),
 		TraderRevision: selectValue((*record).GetTraderRevision), RevocationRevision: selectValue((*record).GetRevocationRevision),
 		FullRounds: selectSupportedFullRounds(records, supporterCount), FutureCredentials: selectSupportedCredentials(records, supporterCount),
+		TermStarts: selectSupportedTermStarts(records, supporterCount),
 	}
 	holderCounts := map[[2]uint64]int{}
 	for _, copied := range records {

@@ -37,6 +37,21 @@ func mergeTermStarts(own, other *record) []*peerpb.TermStart {
 	return starts[max(0, len(starts)-maxTermStartCount):]
 }
 
+// selectSupportedTermStarts returns those that supporterCount of records hold. A false one would drop acknowledged entries.
+func selectSupportedTermStarts(records []*record, supporterCount int) []*peerpb.TermStart {
+	supported, holderCounts := &record{}, map[[4]uint64]int{}
+	for _, copied := range records {
+		// The merger removes a liar's repetitions.
+		for _, start := range mergeTermStarts(copied, nil) {
+			key := [4]uint64{start.GetNumber(), start.GetGroupId(), start.GetTerm(), start.GetIndex()}
+			if holderCounts[key]++; holderCounts[key] == supporterCount {
+				supported.TermStarts = append(supported.TermStarts, start)
+			}
+		}
+	}
+	return mergeTermStarts(supported, nil)
+}
+
 func getTermStarts(r *record) []replication.TermStart {
 	return convert.Map(r.GetTermStarts(), func(start *peerpb.TermStart) replication.TermStart {
 		return replication.TermStart{
