@@ -105,8 +105,9 @@ type Sealed struct {
 }
 
 type deliveryState struct {
-	isDue         func() bool
-	sentCopyCount atomic.Int64
+	isDue            func() bool
+	sentCopyCount    atomic.Int64
+	writtenCopyCount atomic.Int64
 }
 
 // IsExposed reports whether sending the bid would disclose its payload: its encapsulation was marked by MarkExposed,
@@ -116,7 +117,7 @@ func (s *Sealed) IsExposed() bool { return s.isExposed || (s.IsUnsent() && s.del
 // HasDueCheck reports whether IsExposed considers the bid's round. It does not for a result of Parse.
 func (s *Sealed) HasDueCheck() bool { return s.isExposed || s.delivery != nil }
 
-// IsUnsent reports whether the bid has a due check, and no gateway has a copy of it.
+// IsUnsent reports whether the bid has a due check, and no gateway is known to have a copy of it.
 func (s *Sealed) IsUnsent() bool { return s.delivery != nil && s.delivery.sentCopyCount.Load() == 0 }
 
 // WithDueCheck returns a copy that counts as unsent, and reports IsExposed while isDue returns true.
@@ -126,11 +127,24 @@ func (s *Sealed) WithDueCheck(isDue func() bool) *Sealed {
 	return &unsent
 }
 
-// AddSentCopies adds count, which may be negative, to the number of copies that a gateway may have acted on.
+// AddSentCopies adds count, which may be negative, to the number of copies that a gateway is known to have received.
 func (s *Sealed) AddSentCopies(count int) {
 	if s.delivery != nil {
 		s.delivery.sentCopyCount.Add(int64(count))
 	}
+}
+
+// AddWrittenCopies adds count, which may be negative, to the number of copies that a gateway may have acted on.
+// They leave the bid unsent, because their connection may have been dropped silently.
+func (s *Sealed) AddWrittenCopies(count int) {
+	if s.delivery != nil {
+		s.delivery.writtenCopyCount.Add(int64(count))
+	}
+}
+
+// HasWrittenCopies reports whether the count of AddWrittenCopies is positive.
+func (s *Sealed) HasWrittenCopies() bool {
+	return s.delivery != nil && s.delivery.writtenCopyCount.Load() > 0
 }
 
 // Parse checks the layout of a sealed bid, but neither its signature nor its

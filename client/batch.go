@@ -215,7 +215,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	addCopies := func(count int32) {
 		for _, item := range items {
 			item.copyCount.Add(count)
-			item.sealed.AddSentCopies(int(count))
+			item.sealed.AddWrittenCopies(int(count))
 		}
 	}
 	hasExposedBid := func() bool {
@@ -236,6 +236,10 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	}
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
 		if hasExposedBid() {
+			// An answer to a pending copy is cheaper than an inclusion proof for each bid, but must not delay a bid that can still be sent.
+			if !slices.ContainsFunc(items, func(item *submission) bool { return !item.sealed.IsExposed() }) {
+				answers.waitForPendingCopies(ctx)
+			}
 			return answer{hasExposedBid: true}, nil
 		}
 		gate := &uploadGate{allowUpload: func() bool {
@@ -250,6 +254,10 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		gate.finishRequest()
 		if !gate.isAllowed || gate.isWithheld {
 			verdicts = nil
+		} else if err == nil || (connect.IsWireError(err) && !hasStoredNothing(err)) {
+			for _, item := range items {
+				item.sealed.AddSentCopies(1)
+			}
 		}
 		answers.finishCopy(gateway, verdicts)
 		switch {

@@ -63,12 +63,24 @@ func (a *batchAnswers) finishCopy(gateway *endpoint, verdicts []*tuvalov1.Verdic
 
 // waitForOtherCopies returns once no pending copy can settle a shed bid, or after maxHedgeWait.
 func (a *batchAnswers) waitForOtherCopies(ctx context.Context) {
+	a.waitWhilePending(ctx, func() bool {
+		return slices.ContainsFunc(a.outcomes, func(outcome batchOutcome) bool { return isShed(outcome.verdict) })
+	})
+}
+
+// waitForPendingCopies returns once a copy has been answered or none is pending, or after maxHedgeWait.
+func (a *batchAnswers) waitForPendingCopies(ctx context.Context) {
+	a.waitWhilePending(ctx, func() bool { return a.outcomes == nil })
+}
+
+// waitWhilePending calls isUnsettled with the mutex held.
+func (a *batchAnswers) waitWhilePending(ctx context.Context, isUnsettled func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, maxHedgeWait)
 	defer cancel()
 	for {
 		finished := a.finished.GetChannel()
 		a.mutex.Lock()
-		isOpen := a.pendingCount > 0 && slices.ContainsFunc(a.outcomes, func(outcome batchOutcome) bool { return isShed(outcome.verdict) })
+		isOpen := a.pendingCount > 0 && isUnsettled()
 		a.mutex.Unlock()
 		if !isOpen || !wakeup.Wait(ctx, finished, maxHedgeWait) {
 			return

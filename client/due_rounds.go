@@ -252,7 +252,8 @@ func CheckSecrecy(sealed *bid.Sealed) error {
 
 func newExposureError(sealed *bid.Sealed) *RefusalError {
 	return &RefusalError{
-		Reason:  ErrTooLate,
-		Message: fmt.Sprintf("round %d is already due, so anyone could read the bid; it was not sent", sealed.Round),
+		isExposure: true,
+		Reason:     ErrTooLate,
+		Message:    fmt.Sprintf("round %d is already due, so anyone could read the bid; it was not sent", sealed.Round),
 	}
 }

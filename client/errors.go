@@ -75,6 +75,9 @@ type RefusalError struct {
 	LastScheduledRound network.Round
 	// RetryAt is the time by which such a round should be scheduled.
 	RetryAt time.Time
+
+	// isExposure marks the client's own refusal to send a bid whose round is due.
+	isExposure bool
 }
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%v: %s", e.Reason, e.Message) }

@@ -6,11 +6,14 @@ import (
 	"path"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
 
@@ -39,8 +42,19 @@ func TestUnansweredBidIsNotRepeatedAfterItsKey(t *testing.T) {
 	check(m.client.GetRelease(ctx, 9))
 	isReleased.Store(true)
 	close(released)
-	t.Log(<-result)
-	knownbug.ExpectFailure(t, "a bid that no gateway has received is sent after its key", func(t require.TestingT) {
-		require.Empty(t, m.getRequests())
-	})
+	require.ErrorIs(t, <-result, client.ErrTooLate)
+	require.Empty(t, m.getRequests())
+}
+
+func TestUnansweredBidThatItsRoundHoldsHasItsReceipt(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, Period: time.Second}), devnettest.NewContext(t)
+	observer, _ := devnettest.Connect(t, cluster)
+	round := check(observer.FindRoundAfter(ctx, 5))
+	sealed := check(observer.Seal(ctx, cluster.TraderKey, round, []byte("1250")))
+	// The round gets a copy that the client of sealed knows only as written.
+	check(observer.Submit(ctx, check(bid.Parse(sealed.Bytes()))))
+	sealed.AddWrittenCopies(1)
+	check(observer.GetRelease(ctx, round))
+	require.Equal(t, sealed.ComputeHash(), check(observer.Submit(ctx, sealed)).BidHash)
 }

@@ -19,19 +19,20 @@ import (
 // the gateways has stored it durably. Retries send the same bytes, and the same
 // bid may be submitted again at any time. Concurrent calls share requests.
 //
-// A bid is not sent for the first time once its round is due. A result of bid.Parse
-// is then sent only if an inclusion proof shows that the round holds it already.
+// A bid is not sent for the first time once its round is due. An unanswered bid or a result of
+// bid.Parse is then sent only if an inclusion proof shows that the round holds it already.
 //
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
 // the last one may the bid have been stored.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
-	if sealed.HasDueCheck() {
-		return c.submitUnlessExposed(ctx, sealed)
+	tracked := sealed
+	if !sealed.HasDueCheck() {
+		tracked = c.MarkUnsent(sealed)
+		tracked.AddWrittenCopies(1) // An earlier process may have sent it.
 	}
-	unsent := c.MarkUnsent(sealed)
-	receipt, err := c.submitUnlessExposed(ctx, unsent)
-	if errors.Is(err, ErrTooLate) && unsent.IsUnsent() {
-		return c.resubmitIfIncluded(ctx, sealed)
+	receipt, err := c.submitUnlessExposed(ctx, tracked)
+	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
+		receipt, err = c.resubmitIfIncluded(ctx, tracked)
 	}
 	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
 		unknown.Bid = sealed
@@ -39,7 +40,7 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 	return receipt, err
 }
 
-// resubmitIfIncluded settles a bid of a due round that an earlier call may have stored. The query has only its hash.
+// resubmitIfIncluded settles a bid of a due round that an earlier copy may have stored. The query has only its hash.
 func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	isIncluded, _, err := c.fetchInclusion(ctx, sealed.Round, sealed.ComputeHash(), true)
 	// The absence of another market's bid from this market's round says nothing.
@@ -51,10 +52,11 @@ func (c *Client) resubmitIfIncluded(ctx context.Context, sealed *bid.Sealed) (*p
 	case isRefused:
 		return nil, err
 	case err != nil:
-		return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("it was not sent, but an earlier call may have stored it: %w", err)}
+		return nil, &UnknownOutcomeError{Bid: sealed, Cause: fmt.Errorf("it was not sent after its trigger time, but an earlier copy may have been stored: %w", err)}
 	case !isIncluded:
-		return nil, &RefusalError{Reason: ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent", sealed.Round)}
+		return nil, &RefusalError{Reason: ErrTooLate, Message: fmt.Sprintf("round %d has closed without this bid; it was not sent after its trigger time", sealed.Round)}
 	}
+	sealed.AddSentCopies(1)
 	receipt, err := c.submitUnlessExposed(ctx, sealed)
 	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); err != nil && !isUnknown {
 		// The cause is flattened to text, because a refusal and ErrNotSent would deny that the bid is stored.
