@@ -20,3 +20,6 @@ It sees the first leader by polling every 10 ms, which is that much more lenient
 Not covered: the bench runs neither an automatic recovery after a restore nor one of the registry, and it does not check for too many marks. `recoverytest` does.
 
 Tests: `checker.TestEachRecoveryRuleFindsItsMutation` and `checker.TestOnlyTheDefaultMarketsRecoveryChangesAProof`.
+
+A second reader showed that two exceptions were too wide: a doubting lookup passed for any round, and `RATE_LIMITED` for a bid that its marked round still held. Both are narrowed.
+Nothing bounds the marks yet, so a recovery that empties and marks an old round passes.

@@ -23,6 +23,10 @@ func (c *checker) checkFollowUps() {
 		generation int
 	}
 	roots := map[rootKey]network.Hash{}
+	var lastMarkedRound network.Round
+	for round := range c.markedRounds {
+		lastMarkedRound = max(lastMarkedRound, round)
+	}
 	for index := range c.FollowUps {
 		followUp := &c.FollowUps[index]
 		bid := &followUp.Bid
@@ -46,7 +50,7 @@ func (c *checker) checkFollowUps() {
 			}
 		}
 		switch {
-		case followUp.Expired && followUp.Kind == FollowUpLookup && !isAcknowledged && c.countRecoveries(followUp.AnsweredAt) > 0:
+		case followUp.Expired && followUp.Kind == FollowUpLookup && !isStored && bid.Round <= lastMarkedRound && c.countRecoveries(followUp.AnsweredAt) > 0:
 			// A lookup denies no bid up to the highest marked round.
 		case followUp.Expired:
 			if !c.IsExpirable(bid.Round, followUp.AnsweredAt) {
@@ -77,7 +81,7 @@ func (c *checker) checkFollowUps() {
 				report("wrong_lookup", fmt.Errorf("no receipt for a stored bid, with closed round %d", followUp.ClosedRound))
 			}
 		case followUp.Kind == FollowUpResubmission && !isStored && followUp.Refusal == RefusalTooLate:
-		case followUp.Kind == FollowUpResubmission && mayBeLost && followUp.Refusal == RefusalRateLimited:
+		case followUp.Kind == FollowUpResubmission && mayBeLost && !isStored && followUp.Refusal == RefusalRateLimited:
 		case followUp.Kind == FollowUpResubmission && isAcknowledged:
 			report("not_idempotent", fmt.Errorf("an acknowledged bid was refused: %s", followUp.Refusal))
 		case followUp.Kind == FollowUpResubmission && followUp.Refusal == RefusalDiskSpace && c.HasFullDisks(followUp.AnsweredAt):

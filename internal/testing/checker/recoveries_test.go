@@ -97,8 +97,15 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 			h.Openings[3].Bids, h.Openings[3].Root = []OpenedBid{{Trader: h.Bids[0].Trader}}, signMarkedRoot(h, gatewayKey, 2, network.Hash{})
 		}},
 		"a lookup that doubts an unmarked round": {[]string{"early_expiry"}, func(h *History) { h.FollowUps[0].Bid = h.Bids[0] }},
-		"a refused bid of an unmarked round":     {[]string{"not_idempotent"}, func(h *History) { h.FollowUps[1].Bid = h.Bids[0] }},
-		"a lost anchor of a marked round":        {nil, func(h *History) { addAnchor(h, &h.Proofs[3]) }},
+		"a lookup that doubts a round above the marks": {[]string{"early_expiry"}, func(h *History) {
+			h.FollowUps[0].Bid.Round, h.FollowUps[0].Bid.Outcome = 900, OutcomeUnknown
+		}},
+		"a lookup that doubts an opened bid": {[]string{"early_expiry"}, func(h *History) {
+			h.Bids[0].Outcome = OutcomeUnknown
+			h.FollowUps[0].Bid = h.Bids[0]
+		}},
+		"a refused bid of an unmarked round": {[]string{"not_idempotent"}, func(h *History) { h.FollowUps[1].Bid = h.Bids[0] }},
+		"a lost anchor of a marked round":    {nil, func(h *History) { addAnchor(h, &h.Proofs[3]) }},
 		"a lost anchor of an unmarked round": {[]string{"lost_anchor"}, func(h *History) {
 			h.Proofs = append(h.Proofs, h.Proofs[0])
 			addAnchor(h, &h.Proofs[4])

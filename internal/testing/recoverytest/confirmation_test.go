@@ -111,7 +111,7 @@ func (r *run) requireRefusedRecovery(gateway *devnet.Node) {
 	wait.Until(r, wait.NewCheck("the refusal", func() bool {
 		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
 		require.Error(r, err)
-		return strings.Contains(err.Error(), "registry nodes answered")
+		return strings.Contains(err.Error(), "may hold the only copy of a revocation")
 	}))
 }
 

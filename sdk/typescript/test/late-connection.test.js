@@ -75,3 +75,9 @@ test("a bid that was written to a silent connection is not repeated after its ro
   await assert.rejects(scope.run(() => new Submitter(new NodePool(createChain(server))).submit(scope, bid)), { reason: "too_late" });
   assert.equal(delivery.unconfirmedCopyCount, 1, "Client.submit must ask the closed round");
 });
+
+test("known bug: a caller's fetch sends a due bid if it connects before the next timer runs", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  const { receivedSize } = await submitDuringDial(context, (input, init) => fetch(input, init));
+  assert.throws(() => assert.equal(receivedSize, 0), assert.AssertionError, "the bug is fixed; remove this expectation");
+});
