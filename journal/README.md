@@ -227,7 +227,9 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
+- [The auction example kept a wrong `-from`](bugs/auction-example-kept-a-wrong-first-round.md)
 - [The bench kept too little evidence to explain a stall](bugs/bench-kept-no-evidence-of-a-stall.md)
+- [`bid check` stopped at the first expired round](bugs/bid-check-stopped-at-an-expired-round.md)
 - [A round held one bid twice after a recovery, and never opened](bugs/bid-stored-twice-across-a-recovery.md)
 - [Bids were sent after their key was public](bugs/bids-sent-after-their-key.md)
 - [`bid stream` did not answer a blank line](bugs/blank-lines-without-an-answer.md)
@@ -238,6 +240,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two concurrent recoveries erased a market's history](bugs/concurrent-recoveries.md)
 - [`verify` accepted files that contradict each other](bugs/contradicting-evidence.md)
 - [The cursor passed rounds that were still in a pipe](bugs/cursor-into-a-pipe.md)
+- [The cutoff margin was unreadable in a keyper outage](bugs/cutoff-margin-in-an-outage.md)
 - [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
 - [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
 - [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
@@ -245,14 +248,17 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Silently dropped peer connections were replaced late or never](bugs/dropped-peer-connections.md)
 - [Equal packet loss on all links replaces a healthy leader](bugs/equal-loss-replaces-a-healthy-leader.md)
 - [A gateway that restarted on a full disk logged expired rounds as damaged](bugs/false-damage-on-a-full-disk.md)
+- [A fast clock caused false warnings of overdue rounds](bugs/false-overdue-warnings.md)
 - [Refusals named a false cause](bugs/false-refusal-causes.md)
 - [A fast local clock selected the wrong round and ended waits early](bugs/fast-client-clock.md)
 - [The first named market was accepted while old keypers served](bugs/first-market-with-old-keypers.md)
 - [Round 1 was never anchored](bugs/first-round-unanchored.md)
 - [A replaced root key changed traders through a gateway that was behind](bugs/former-root-key.md)
+- [A bid that was refused as ROUND_FULL was stored after a recovery](bugs/full-round-after-a-recovery.md)
 - [Commands could stay throttled behind a slow leader](bugs/gate-stuck-behind-a-slow-leader.md)
 - [A gateway's wall clock decided which credentials work](bugs/gateway-clock-decides-access.md)
 - [A gateway could exit just after its start on a full disk](bugs/gateway-exits-at-a-start-on-a-full-disk.md)
+- [The Go SDK repeated an unanswered bid after its key](bugs/go-bid-repeated-after-its-key.md)
 - [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
@@ -264,6 +270,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A leader with a full, hung or slow disk kept leading](bugs/leader-with-slow-storage.md)
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
+- [A live round was served without its anchor](bugs/live-round-without-its-anchor.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
 - [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
 - [After a recovery of the registry, a wiped keyper sat out the restored epochs](bugs/lost-boards.md)
@@ -272,6 +279,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A market whose disk reserve was used up waited for good](bugs/market-without-disk-reserve.md)
 - [A recovery after a simultaneous restart of the registry marks every scheduled round (open)](bugs/marks-after-a-registry-restart.md)
 - [A change with a misspelt JSON field succeeded](bugs/misspelt-json-field.md)
+- [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
@@ -291,6 +299,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
 - [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
+- [After a refused second start, `store verify` passed a cut log](bugs/refused-start-disables-verify.md)
 - [A registry node with a full disk could not start](bugs/registry-start-on-a-full-disk.md)
 - [A restarted node served releases beyond a gap](bugs/releases-beyond-a-gap.md)
 - [A reload installed a certificate that no client accepts](bugs/reload-installs-unusable-certificate.md)
@@ -305,6 +314,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Retention ran while a round could not be opened](bugs/retention-during-outages.md)
 - [A gateway's longer retention was dropped](bugs/retention-of-lost-and-non-voting-gateways.md)
 - [A retiring market scanned rounds that never existed](bugs/retiring-market-scans-unscheduled-rounds.md)
+- [A registry node that missed a restore of the others took over on its return](bugs/returning-registry-node.md)
 - [`credential revoke` went to the wrong market](bugs/revocation-in-the-wrong-market.md)
 - [Lost registry disks let a recovery enrol a revoked trader again](bugs/revocation-lost-at-one-registry-node.md)
 - [A recovery revived a trader whose revocation the registry had lost, and timed out with many revocations](bugs/revocations-beyond-the-registrys-copy.md)

@@ -76,3 +76,6 @@ TCP may deliver bytes after the trigger that were written to an established conn
 `TestTriggerAgeIncludesTheDelayOfACaughtUpTrigger`, `TestSavedBidIsNotRetriedAfterItsKey`, `TestSavedBidOfAnotherMarketIsNotCalledAbsent`, `TestStoredBidHasItsReceiptBetweenTheCloseAndTheTrigger`,
 `TestStoredBidNeverHasExitStatus1`, `TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
 and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.
+
+**Still open.** A second reader ran the first timing of the test with a caller's `fetch`, and the bid arrived in 88 of 90 runs: the connection opened before the next poll, 4 ms later.
+`late-connection.test.js` has that case as an expected failure. Aborting shortly before the trigger time is untried.

@@ -23,3 +23,5 @@ which the guide promises so that the root key can stay offline. Its revocation d
 
 **Tests.** `gateway.TestWrongClockOfAGatewayDecidesNoAccess` and `gateway.TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential` failed before the fix.
 So did `gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock`, whose last assertion, for the unused credential, is expected to fail.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. A fix remains to try: the operator names the generation when issuing a credential, which keeps the issuing offline.

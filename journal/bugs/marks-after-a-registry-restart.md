@@ -31,3 +31,5 @@ registry and the keypers, which marks all rounds today, into a loss without a ma
 Bids would then wait whenever an outage of the keypers begins during one of the gateways.
 
 **Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds only if the keypers restart too. A fix remains to try: keep the reservations in the keypers' memory.

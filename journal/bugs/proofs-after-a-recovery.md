@@ -22,3 +22,5 @@ The registry would have to keep the whole archive, about 3 KB a round for good, 
 would change in the same way once those copies are lost too. That was not built.
 
 **What a client keeps.** The key, its signature and the earlier proof stay valid.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds for a proof that no survivor has. For one in a survivor's unapplied entries a fix remains to try: apply them up to the registry's recorded position.

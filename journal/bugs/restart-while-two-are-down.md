@@ -39,3 +39,5 @@ then wait for them, and the schedule must grow during their outage. Triggers nee
 **Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
 `TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
 `replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. The proof concerns only the election. The schedule could still grow without a leader, because its extensions are fixed steps, or a commit could need four nodes, or three and the keypers. Neither was built.

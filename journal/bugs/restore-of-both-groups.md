@@ -76,3 +76,5 @@ disks that a key change needs.
 `witness.TestKeypersCopiesNeedNotBeEqualAndLiarsRaiseNothing`, and for the
 cost `recoverytest.TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry` and `TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost`.
 What remains is the expected failure `TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers`.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds only if the keypers' disks are restored too. No promise requires receipts during an outage of the keypers, so the dropped attempt, no receipt without them, remains a fix. It would change the `quorum-outage` scenarios, which expect such receipts.

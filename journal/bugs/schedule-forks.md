@@ -69,3 +69,5 @@ and `TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks`,
 and `TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways`.
 `TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. Fixes remain to try: extensions that keep the old roster version until a threshold of keypers has the new one, fixed steps always, and a new epoch's assignment that is synced at a threshold of keypers before it is signed.

@@ -13,3 +13,7 @@ Found by two models that tested the Go and TypeScript clients. A trader who beli
 The search for the same mistake found that `bid lookup` exited with 1, as for "not stored", when no gateway answered. That is now 3.
 
 Tests: `TestOutcomeOfAnotherBidDoesNotMatch`, `TestStoredBidNeverHasExitStatus1`, and "a refusal counts once" in `failures.test.js`.
+
+**Still open.** A model that tested the later client fixes resubmitted a stored bid while no gateway was reachable. `bid send` now exits with 3, but the SDKs still report
+that the bid was not sent. They cannot tell a parsed bid that was sent earlier from one that never was, so an unknown outcome for both is the fix to try.
+`client.TestStoredBidHasAnUnknownOutcomeIfItsResubmissionReachesNoGateway` is its expected failure.

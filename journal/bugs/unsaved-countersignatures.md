@@ -38,3 +38,5 @@ A second such write follows at each gateway. An opening waits for it only if the
 ## Tests
 
 `TestCountersignatureIsSeenOnlyOnceItIsSynced` failed before, and so did an earlier form of `TestCrashThatLosesTheCountersignaturesKeepsAnAnchor`. `TestNoOfferDisplacesTheSavedSignaturesOfAnUnstoredAnchor` tests the new rule alone.
+
+**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds if a registry majority loses its files. Otherwise a fix remains to try: show an anchor only once three registry nodes have synced all of it.

@@ -105,13 +105,15 @@ func killNodes(nodes ...*devnet.Node) {
 	}
 }
 
-// requireRefusedRecovery fails unless the recovery at gateway is refused for a silent registry node's revocations.
-func (r *run) requireRefusedRecovery(gateway *devnet.Node) {
+const silentHolderCause = "may hold the only copy of a revocation"
+
+// requireRefusedRecovery fails unless the recovery at gateway is refused with an error that contains cause.
+func (r *run) requireRefusedRecovery(gateway *devnet.Node, cause string) {
 	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), gateway.AdminURL)
 	wait.Until(r, wait.NewCheck("the refusal", func() bool {
 		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
 		require.Error(r, err)
-		return strings.Contains(err.Error(), "may hold the only copy of a revocation")
+		return strings.Contains(err.Error(), cause)
 	}))
 }
 
@@ -135,7 +137,7 @@ func TestRecoveryDoesNotRelyOnOneRegistryNodesRevocations(t *testing.T) {
 	r.restartNodes([]*devnet.Node{survivor, registries[3], registries[4]}, keepDisk)
 	r.restartNodes(r.gateways[1:], r.wipeDisk)
 	for _, holder := range registries[1:3] {
-		r.requireRefusedRecovery(survivor)
+		r.requireRefusedRecovery(survivor, silentHolderCause)
 		require.NoError(t, holder.Start())
 	}
 	r.recoverGroup(r.gateways, false)
@@ -162,7 +164,8 @@ func TestRecoveryDoesNotRelyOnTwoWipedRegistryNodes(t *testing.T) {
 			r.restartNodes(r.gateways[1:], r.wipeDisk)
 			r.restartNodes(registries[:2], func(registry *devnet.Node) { loseDisk(r, registry) })
 			r.restartNodes(absent, keepDisk)
-			r.requireRefusedRecovery(survivor)
+			// Wiped nodes that have not caught up give no answer at all.
+			r.requireRefusedRecovery(survivor, map[string]string{"wiped": "registry nodes answered, expected 3", "restored": silentHolderCause}[name])
 			require.NoError(t, registries[2].Start())
 			r.recoverGroup(r.gateways, false)
 			r.checkInvariants()
