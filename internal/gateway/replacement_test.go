@@ -130,11 +130,12 @@ func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	n := startSmallNetwork(t, 3, time.Second)
 	stored, dead, successor := n.storeBid([]byte("before")), n.gateways[0], n.AddNode(network.RoleGateway)
 	devnettest.StopNodes(n.gateways...)
-	n.gateways[1].Start()
-	n.gateways[2].Start()
 	successor.Name = dead.Name
 	successor.Start()
+	// Without a replacement in progress, the two would resume by themselves.
 	n.replaceGateway(dead, successor)
+	n.gateways[1].Start()
+	n.gateways[2].Start()
 
 	service := tuvalov1connect.NewReplicaAdminServiceClient(devnettest.NewAdminClient(), n.gateways[1].AdminURL)
 	n.waitForStatus(n.gateways[1], "the new roster", func(status *tuvalov1.NodeStatus) bool { return status.GetRosterVersion() == 1 })

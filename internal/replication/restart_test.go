@@ -95,6 +95,7 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 		c.kill(0, 1, 2, 3, 4)
 		c.startWitnessed(Checkpoint{}, 0, 1, 2)
 		c.requireNoLeader()
+		require.Contains(c.t, c.getStatus(0).Waiting, "declare them lost")
 		c.startWitnessed(Checkpoint{}, 3)
 		c.waitLeader(0, 1, 2, 3)
 	}

@@ -39,7 +39,7 @@ func (r *replica) describeWaiting() string {
 		return "this disk is from before a recovery; waiting for a leader of the current generation"
 	case r.getNewestMembership() == nil:
 		return "waiting for a peer that has the group's data, or for a bootstrap with every initial member up"
-	case !r.recovery.IsAdmitted() && r.recovery.GetReachedFenceTerm() != 0:
+	case !r.recovery.IsAdmitted() && r.recovery.GetReachedFenceTerm() != 0 && r.recovery.GetReachedFenceTerm() != r.witnessed.recordedFenceTerm:
 		return "waiting for a majority of the registry to record the restart of the group"
 	case !r.recovery.IsAdmitted():
 		return "waiting for enough voters to confirm that this disk is current; start them or declare them lost"

@@ -27,6 +27,8 @@ Three conditions keep the former rule of four voters:
 A model that tested this found that a reachable fourth voter made it worse: with a hung disk, or with links to R alone, its uncommitted tail set a floor that no
 candidate could reach. Under the same conditions R now gives up its floor after a second, because the record covers every entry that matters.
 
+`TestReplacedVotersOfAStoppedGroupAreDeclaredLost` then failed once in CI: its group resumed by itself if the roster change took over a second. It now changes the roster before the restart.
+
 **Cost.** A gateway waits a second for a fourth voter. Once format 4 is active, a gateway cannot be downgraded.
 
 ## Why the registry still waits
