@@ -89,7 +89,13 @@ func newBidClient(member *devnettest.InProcessNode) tuvalov1connect.BidServiceCl
 func (n *fixture) storeBid(payload []byte) *bid.Sealed {
 	for offset := uint64(3); ; offset *= 2 {
 		round := requireValue(n.client.FindRoundAfter(n.ctx, offset))(n.t)
-		sealed := requireValue(n.client.Seal(n.ctx, n.TraderKey, round, payload))(n.t)
+		sealed, err := n.client.Seal(n.ctx, n.TraderKey, round, payload)
+		// With epochs of a second, a busy machine lets the offset pass the end of the schedule.
+		if errors.Is(err, client.ErrUnscheduled) && wakeup.Sleep(n.ctx, 10*time.Millisecond) {
+			offset = 2
+			continue
+		}
+		requireValue(sealed, err)(n.t)
 		if receipt, err := n.client.Submit(n.ctx, sealed); !errors.Is(err, client.ErrTooLate) {
 			requireValue(receipt, err)(n.t)
 			return sealed

@@ -15,3 +15,6 @@ Fixing them did not end the failures.
 garbage collector. Without that priority 6 of 10 failed, and the pauses were the same. A profile shows the load: 60% of the CPU time goes to the releases of 18 nodes in one process,
 at ten rounds a second. Once a commit takes over 250 ms, the admission window stays at 32 KiB, as it must on a slow link. The request then needs a commit for each bid, and the rest is shed after 2 s.
 The first test passed 6 of 6 beside that load. Both demand receipts at the first attempt, which no promise gives.
+
+Two gateway tests with epochs of a second failed once in their set-up, in a run in which that package took twice its usual time: `storeBid` sealed to a round beyond the schedule.
+It now starts again, as `devnettest.SubmitBid` does. One schedule was 9 s behind that round. Whether load alone caused that, or the registry's fixed steps, is not known.
