@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -12,6 +13,7 @@ import (
 // This file connects a Group to its repairer.
 
 func (g *Group) registerRepairHandlers() {
+	g.config.Mesh.HandleCall(transport.KindApplyCommitted, g.handleApplyCommitted)
 	for kind, handler := range g.repairer.handlers {
 		g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
 			if err := g.checkSender(from); err != nil {

@@ -86,11 +86,15 @@ func (g *Group) WaitReadIndex(ctx context.Context) error {
 	if len(result) != 8 {
 		return fmt.Errorf("read index has %d bytes, expected 8", len(result))
 	}
+	return g.waitApplied(ctx, binary.BigEndian.Uint64(result))
+}
+
+func (g *Group) waitApplied(ctx context.Context, index uint64) error {
 	for {
 		g.mutex.Lock()
 		appliedIndex, changed := g.status.AppliedIndex, g.changed
 		g.mutex.Unlock()
-		if appliedIndex >= binary.BigEndian.Uint64(result) {
+		if appliedIndex >= index {
 			return nil
 		}
 		if g.config.Directory.IsBlocked() {

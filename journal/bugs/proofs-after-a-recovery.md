@@ -7,9 +7,15 @@
 that was collected again would differ. In the second, the newest survivor has lost its archive and the recovery has both flags.
 
 The second found a stall. An older survivor cannot apply its last log entries without a leader, and refuses reads that may need them. That failed the recovery's salvage
-even with `--ignore-unreachable`, which now takes such a refusal for the end of that copy. **With that flag, a proof that only those unapplied entries hold is collected again:** the last
-one changed in three of four runs. Without the flag the recovery is refused. Letting the survivor apply entries on the word of the registry's record was not tried.
-`backfill.TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied` shows the salvage's loss, and is an expected failure.
+even with `--ignore-unreachable`, which now takes such a refusal for the end of that copy. With that flag, a proof that only those unapplied entries held was collected again, although that survivor had served it:
+a replica stores the commit index only with its next entry.
+
+**Fix.** A recovery that lacks history first tells the other survivors the last committed index of each term, from its own log and the registry's record.
+They apply their entries up to there, which also keeps the bids and anchors in them. It is not done at every start, because a record can name an entry that a restored group then goes on without.
+**Cost:** a running survivor that cannot apply them fails the recovery until it is stopped.
+
+**Tests.** The second test above no longer waits for the commit index to be stored. It then failed in four of six runs before the fix, and in none of six after it.
+`replication.TestOlderSurvivorAppliesItsCommittedEntriesWithoutALeader`, `TestDeposedLeaderAppliesNoReplacedEntry` and `backfill.TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied` test the parts.
 
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 
@@ -23,4 +29,4 @@ would change in the same way once those copies are lost too. That was not built.
 
 **What a client keeps.** The key, its signature and the earlier proof stay valid.
 
-**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds for a proof that no survivor has. For one in a survivor's unapplied entries a fix remains to try: apply them up to the registry's recorded position.
+**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds for a proof that no survivor has. It proposed the fix for unapplied entries.

@@ -47,6 +47,7 @@ type Group interface {
 	CheckMember(network.Identity) error
 	View(func(pebble.Reader) error) error
 	HasUnappliedEntries() bool
+	ApplyCommittedAtPeers(context.Context) error
 }
 
 // Config is what a Service needs from its gateway.

@@ -68,9 +68,10 @@ type unreachablePeer struct {
 	*bidlogtest.Replica
 }
 
-func (unreachablePeer) ListReplicas() []network.Identity   { return []network.Identity{{}, {1}} }
-func (unreachablePeer) CheckMember(network.Identity) error { return nil }
-func (unreachablePeer) HasUnappliedEntries() bool          { return false }
+func (unreachablePeer) ListReplicas() []network.Identity            { return []network.Identity{{}, {1}} }
+func (unreachablePeer) CheckMember(network.Identity) error          { return nil }
+func (unreachablePeer) HasUnappliedEntries() bool                   { return false }
+func (unreachablePeer) ApplyCommittedAtPeers(context.Context) error { return nil }
 func (unreachablePeer) Call(context.Context, network.Identity, transport.Kind, []byte) ([]byte, error) {
 	return nil, transport.ErrConnectionLost
 }

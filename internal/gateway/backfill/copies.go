@@ -38,7 +38,7 @@ func (s *Service) newMarkedReader(peer network.Identity, marker byte) bidstore.R
 	}
 }
 
-// ignoreRefusals takes a peer's refusal for the end of its copy. Without a leader, its last log entries stay unapplied for good.
+// ignoreRefusals takes a peer's refusal for the end of its copy. Entries that nobody knows to be committed stay unapplied for good.
 func ignoreRefusals(read bidstore.RawReader) bidstore.RawReader {
 	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
 		data, err := read(ctx, id, offset, maxBytes)

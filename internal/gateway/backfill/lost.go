@@ -72,6 +72,9 @@ func (s *Service) findLost(ctx context.Context, options salvageOptions) (lost bi
 	if err != nil || missing.IsEmpty() {
 		return lost, err
 	}
+	if err := s.group.ApplyCommittedAtPeers(ctx); err != nil {
+		return lost, err
+	}
 	unclaimed := s.findScarce(ctx, view, missing, s.group.ListReplicas()[1:], 1)
 	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, options)
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -20,6 +19,17 @@ func (m remoteMesh) Call(ctx context.Context, to network.Identity, kind transpor
 		return nil, transport.RemoteError(err.Error())
 	}
 	return response, nil
+}
+
+// recoveringGroup knows the last entries of its peer to be committed.
+type recoveringGroup struct {
+	Group
+	applyEntries func()
+}
+
+func (g recoveringGroup) ApplyCommittedAtPeers(context.Context) error {
+	g.applyEntries()
+	return nil
 }
 
 // The newest survivor has lost its archive, and the older one has the last attestation only in its log.
@@ -37,11 +47,8 @@ func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T)
 
 	_, err := newest.service.FindLostOrUnreadable(t.Context(), false)
 	require.ErrorContains(t, err, "not applied yet")
+	newest.service.group = recoveringGroup{newest.service.group, older.CatchUp}
 	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
 	require.NoError(t, err)
-	attestationCount := newest.countAttestations()
-	require.Positive(t, attestationCount)
-	knownbug.ExpectFailure(t, "the salvage gives up an attestation that a survivor's log holds", func(t require.TestingT) {
-		require.Equal(t, 2, attestationCount)
-	})
+	require.Equal(t, 2, newest.countAttestations())
 }

@@ -76,6 +76,9 @@ const KindFetchExpiry Kind = 24
 // KindFetchValues asks a replica for single keys of its state.
 const KindFetchValues Kind = 25
 
+// KindApplyCommitted makes a replica without a leader apply the entries that the sender knows to be committed.
+const KindApplyCommitted Kind = 29
+
 // Triggers, the schedule and the DKG board: 32 to 63.
 const (
 	KindTicks Kind = 32 + iota
@@ -162,6 +165,7 @@ var kindSpecs = [256]kindSpec{
 	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 2},
 	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 2},
 	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 3},
+	KindApplyCommitted: {"apply committed", Bulk, gateways, MaxMessageSize, 4},
 
 	// Triggers, the schedule and the DKG board.
 	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 2},

@@ -64,9 +64,7 @@ func TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds(t *testing.T) {
 	first := max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
 	last := first + 10
 	expected := r.fetchAttestations(older, first, last)
-	// Later entries store the commit index, so that it applies the expected proofs after its restart.
-	committed := r.Genesis.GetDueRound(time.Now()) + 3
-	r.fetchAttestations(older, committed, committed)
+	// Only a later entry stores the commit index, so the last proof is probably unapplied after the restart.
 	older.Kill()
 	later := r.Genesis.GetDueRound(time.Now()) + 3
 	r.fetchAttestations(newest, later, later)
