@@ -194,7 +194,7 @@ func (c *fixture) signAfterRestore(duringOutage func()) (published, signed netwo
 	duringOutage()
 	waitForExtensions(gateway)
 	published = gateway.getLastEntry().Assignment.Assignment
-	stopNodes(gateway)
+	stopNodes(c.nodes...)
 	restoreBackup()
 	c.keypers[2].isPassive, c.keypers[3].isPassive = false, false
 	startNodes(append(c.keypers, registry)...)
@@ -206,14 +206,45 @@ func (c *fixture) signAfterRestore(duringOutage func()) (published, signed netwo
 	return published, actual.Assignment.Assignment
 }
 
-func TestRestoredRegistryKeepsAnAssignmentOfARosterThatOnlyAStoppedGatewayHolds(t *testing.T) {
+// restartGateway starts the gateway once the others have the longer schedule. It reports whether the gateway follows that schedule.
+func (c *fixture) restartGateway() (isFollowing bool) {
+	gateway, keyper := c.gateways[0], c.keypers[0]
+	entryCount := gateway.follower.GetEntryCount()
+	c.WaitUntil("a longer schedule", func() bool { return keyper.getStoredEntryCount() > entryCount })
+	epoch := keyper.getLastEntry().Assignment.Epoch
+	startNodes(gateway)
+	c.WaitUntil("a new epoch or a conflict", func() bool {
+		isFollowing = gateway.getStoredEntryCount() > entryCount && gateway.getLastEntry().Assignment.Epoch > epoch
+		return isFollowing || gateway.hasProblem("contradicts")
+	})
+	return isFollowing
+}
+
+func TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 1, 4, 10)
 	published, signed := c.signAfterRestore(func() { c.changeRoster(c.registries[0], c.keypers, c.registries) })
-	require.Equal(t, published.EpochHash, signed.EpochHash)
-	knownbug.ExpectFailure(t, "the registry signs the same rounds under an older roster", func(t require.TestingT) {
-		require.Equal(t, published, signed)
+	// The roster version only identifies the signers, and both versions have the same.
+	require.Equal(t, []uint64{1, 0}, []uint64{published.RosterVersion, signed.RosterVersion})
+	signed.RosterVersion = published.RosterVersion
+	require.Equal(t, published, signed)
+
+	require.True(t, c.restartGateway())
+	c.WaitUntil("an epoch of the lost roster", func() bool { return c.gateways[0].getLastEntry().Epoch.Roster.Version == 1 })
+	c.checkTriggersAndProbes(c.gateways[0])
+}
+
+func TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	published, signed := c.signAfterRestore(func() {
+		added := c.addNodes(network.RoleRegistry, 1)
+		startNodes(added...)
+		c.changeRoster(c.registries[0], c.keypers, slices.Concat(c.registries, added))
 	})
+	require.Equal(t, published.EpochHash, signed.EpochHash)
+	isFollowing := c.restartGateway()
+	knownbug.ExpectFailure(t, "other registry nodes sign the same rounds", func(t require.TestingT) { require.True(t, isFollowing) })
 }
 
 func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testing.T) {
@@ -321,22 +352,46 @@ func TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways
 	c.waitForShares(published, c.keypers...)
 }
 
-// The restored log looks like that of a power loss. Its DKG is aborted, because the keypers do not endorse it again in time.
-func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
+// interceptShareWrites returns a function that blocks or unblocks the keypers' writes of secret shares.
+func (c *fixture) interceptShareWrites() (holdWrites func(isHeld bool)) {
 	var isHeld atomic.Bool
-	defer isHeld.Store(false)
 	for _, n := range c.keypers {
 		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "secret-shares/") {
-				for isHeld.Load() && wakeup.Sleep(t.Context(), time.Millisecond) {
+				for isHeld.Load() && wakeup.Sleep(c.t.Context(), time.Millisecond) {
 				}
 			}
 			return nil
 		}))
 	}
-	published, restoreBackup := c.backUpDuringDKG("endorsing", isHeld.Store)
+	return isHeld.Store
+}
+
+func TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry, holdWrites := c.registries[0], c.interceptShareWrites()
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	c.waitForShares(before, c.keypers...)
+	holdWrites(true)
+	c.requestDKG()
+	c.WaitUntil("the endorsements", func() bool { return registry.runtime.GetStatus().GetDkg().GetPhase() == "endorsing" })
+	epoch := registry.runtime.GetStatus().GetDkg().GetEpoch()
+	stopNodes(registry, c.gateways[0])
+	holdWrites(false)
+	for _, n := range c.keypers {
+		n.follower.SetSavedEpoch(network.Epoch(epoch)) // The registry may have stopped before this keyper fetched the board.
+	}
+	startNodes(registry)
+	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > before.Assignment.Epoch })
+}
+
+// The restored log looks like that of a power loss. Its DKG is aborted, because the keypers do not endorse it again in time.
+func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	published, restoreBackup := c.backUpDuringDKG("endorsing", c.interceptShareWrites())
 	c.restoreWithoutAssignment(published, func() {
 		restoreBackup()
 		for _, n := range c.keypers {

@@ -44,16 +44,37 @@ The same holds if the log has that DKG only in its dealing or complaint phase, b
 The first version missed this: a registry that was restored to the dealings gave the same epoch and rounds another key.
 No power loss looks like that. A recovery with `--ignore-unreachable` ends the wait.
 
+## The same extension under another roster
+
+If the roster changed during an outage of the keypers, a restored registry signed the same extensions under the older roster version. The returning gateways saw a conflict and stopped.
+
+That version only identifies the signers. Nodes now compare assignments as if they named the roster that last added or removed a registry node. The gateways go on, and the registry imports the lost roster from them.
+Two nodes can then serve copies of one assignment that differ in the roster version and the signatures. Both verify, and have the same rounds and key.
+
+A second reader proposed extensions that keep the old version. That changes the registry's state machine, so it needs a new data format, and would end downgrades of the registry. It was not built.
+
 ## What remains
 
 All of these need the whole registry to be restored, and to start while every holder is down:
 
-- A roster that was changed during an outage of the keypers. The restored registry's extensions name an older roster, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
-  `TestRestoredRegistryKeepsAnAssignmentOfARosterThatOnlyAStoppedGatewayHolds` is an expected failure. Its keypers see what they would if the roster had never been proposed, so only a wait for every market would help.
+- A registry node was added or removed during an outage of the keypers. The restored registry's extensions have other signers, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
+  Accepting those signers would let retired registry nodes sign again. `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` is an expected failure.
 - By reading, a long extension, if the keypers fail just as it is signed. The effect is the same.
 - A new epoch's assignment, if the keypers fail at the end of its DKG and the backups were taken between the start of its endorsements and that assignment. Such a log looks like that of a power loss.
   It has the epoch's key, but if the DKG is then aborted, the next epoch gets the same rounds, and the bids for them do not open. By reading, an extension that has become due has that effect too.
   `TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` is an expected failure.
+
+### Why the last has no fix
+
+Two rules exclude one: a late or failed DKG extends the newest epoch, and releases need no gateway.
+
+Whatever the protocol, some last message from a keyper lets the registry assign the new epoch. Back the registry up just before it arrives, and crash the keypers just after it is sent.
+If it arrives, the gateways get the new epoch. If it is lost, the first rule gives them an extension for the same rounds. Now restore the registry, and start it with the keypers alone.
+Their disks are the same in both cases, and the same as after a power loss at that moment. By the second rule the registry must assign those rounds, and either choice is wrong in one case.
+
+So syncing the assignment at a threshold of keypers first, as the second reader proposed, only makes their acknowledgement that last message. It would shorten the window, and was not built.
+Waiting for the gateways whenever the keypers have saved an unscheduled epoch was built. A plain restart during the endorsements, with one gateway down, then stopped the schedule:
+`TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway` failed.
 
 ## Cost
 
@@ -69,5 +90,4 @@ and `TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks`,
 and `TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways`.
 `TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.
-
-**A second reader,** a model that wrote none of this, checked the argument on paper. Fixes remain to try: extensions that keep the old roster version until a threshold of keypers has the new one, fixed steps always, and a new epoch's assignment that is synced at a threshold of keypers before it is signed.
+`TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry` failed before the comparison changed, and `TestOlderRosterSignsALaterEntryOnlyWithTheSameRegistryNodes` guards its limit.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -44,7 +45,8 @@ func (f *Follower) computeAssignmentHash(entryCount uint64, mayReadDisk bool) []
 	} else {
 		assignment = new(convert.Reader).ReadAssignment(message.GetAssignment())
 	}
-	hash := assignment.ComputeDigest(f.config.Chain.ID)
+	normalized := schedule.NormalizeAssignment(f.GetChain(), assignment.Assignment)
+	hash := normalized.ComputeDigest(f.config.Chain.ID)
 	return hash[:]
 }
 

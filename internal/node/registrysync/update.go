@@ -74,7 +74,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 		next.first = entry
 	}
 	for _, known := range append([]*network.ScheduleEntry{next.first}, next.recent...) {
-		if err := schedule.CheckEntryOrder(known, entry); err != nil {
+		if err := schedule.CheckEntryOrder(next.chain, known, entry); err != nil {
 			return nil, err
 		}
 	}

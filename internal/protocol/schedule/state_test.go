@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
@@ -155,6 +157,25 @@ func TestPendingAssignmentIsSignedByTheNewRegistry(t *testing.T) {
 	h.signPending()
 	if entries := h.listEntries(); len(entries) != 1 || entries[0].Assignment.RosterVersion != 1 {
 		t.Fatalf("schedule %+v, expected one entry under roster version 1", entries)
+	}
+}
+
+func TestOlderRosterSignsALaterEntryOnlyWithTheSameRegistryNodes(t *testing.T) {
+	for _, role := range []network.Role{network.RoleKeyper, network.RoleRegistry} {
+		h := newHarness(t, networktest.Options{})
+		h.scheduleEpoch(1, 1, 10)
+		h.scheduleEpoch(2, 11, 20)
+		roster := h.buildRoster(role, h.NewNode(role, 9).Member)
+		for _, keyper := range h.Keypers[:3] {
+			h.accept(h.newProposal(keyper, roster))
+		}
+		require.EqualValues(t, 1, h.state.GetChain().GetLatestRoster().Version)
+		known := *h.listEntries()[0]
+		known.Assignment.RosterVersion = 1
+		for _, entry := range h.listEntries() {
+			err := schedule.CheckEntryOrder(h.state.GetChain(), &known, entry)
+			require.Equal(t, role == network.RoleRegistry, err != nil, "replaced %s, index %d: %v", role, entry.Assignment.Index, err)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -22,15 +23,38 @@ func VerifyEntry(chain *network.Chain, message *peerpb.ScheduleEntry) (*network.
 	return chain.VerifyAssignment(signed, epoch)
 }
 
+// NormalizeAssignment lowers the roster version to the one that last added or removed a registry node. That version
+// only identifies the signers, and a registry that has lost a later roster signs the same extension under an earlier one.
+func NormalizeAssignment(chain *network.Chain, assignment network.Assignment) network.Assignment {
+	signers, err := chain.GetRoster(assignment.RosterVersion)
+	if err != nil {
+		return assignment
+	}
+	isRemoved := func(member network.Member) bool {
+		_, found := signers.FindMember(network.RoleRegistry, member.Identity)
+		return !found
+	}
+	for ; assignment.RosterVersion > 0; assignment.RosterVersion-- {
+		previous, err := chain.GetRoster(assignment.RosterVersion - 1)
+		if err != nil || len(previous.Registries) != len(signers.Registries) || slices.ContainsFunc(previous.Registries, isRemoved) {
+			break
+		}
+	}
+	return assignment
+}
+
 // CheckEntryOrder refuses an entry that contradicts a known one. In particular, the
 // registry nodes of a retired roster cannot sign after those of a later one.
-func CheckEntryOrder(known, entry *network.ScheduleEntry) error {
-	earlier, later := &known.Assignment.Assignment, &entry.Assignment.Assignment
+func CheckEntryOrder(chain *network.Chain, known, entry *network.ScheduleEntry) error {
+	earlier, later := known.Assignment.Assignment, entry.Assignment.Assignment
+	if earlier.RosterVersion != later.RosterVersion {
+		earlier, later = NormalizeAssignment(chain, earlier), NormalizeAssignment(chain, later)
+	}
 	if earlier.Index > later.Index {
 		earlier, later = later, earlier
 	}
 	isAdjacent := later.Index == earlier.Index+1
-	if *earlier != *later &&
+	if earlier != later &&
 		(earlier.Index == later.Index || earlier.LastRound >= later.FirstRound || earlier.Epoch > later.Epoch ||
 			earlier.RosterVersion > later.RosterVersion || isAdjacent != (later.FirstRound == earlier.LastRound+1)) {
 		return fmt.Errorf(
