@@ -89,7 +89,10 @@ func (s *stateDatabase) applyEntries(
 	ctx context.Context, machine StateMachine, previous *peerpb.ReplicationAppliedState, entries []*raftpb.Entry,
 ) (*peerpb.ReplicationAppliedState, [][]byte, error) {
 	last := entries[len(entries)-1]
-	applied := &peerpb.ReplicationAppliedState{Index: last.GetIndex(), Term: last.GetTerm(), Membership: previous.GetMembership()}
+	applied := &peerpb.ReplicationAppliedState{
+		Index: last.GetIndex(), Term: last.GetTerm(), Membership: previous.GetMembership(),
+		FenceBoundaries: listFenceBoundaries(previous, entries),
+	}
 	batch := s.db.NewIndexedBatch()
 	defer batch.Close()
 	results := make([][]byte, len(entries))

@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/recovery"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -13,10 +15,36 @@ import (
 // them, or whose other holders were declared lost. A replica that was absent may have applied
 // those entries. Raft would answer the new leader as if the logs matched.
 
+// maxFenceBoundaryCount covers 64 fences. The list is written with every applied batch, at up to 16 bytes per entry.
+const maxFenceBoundaryCount = 128
+
+// listFenceBoundaries returns the boundaries of previous, and those among the entries that follow it. Restored voters resume
+// at a fence of their own, in a term that another history has skipped. The boundaries show that after the log is compacted.
+func listFenceBoundaries(previous *peerpb.ReplicationAppliedState, entries []*raftpb.Entry) []*peerpb.ReplicationPosition {
+	boundaries, previousTerm := slices.Clip(previous.GetFenceBoundaries()), previous.GetTerm()
+	for _, entry := range entries {
+		if recovery.IsFenceBetween(previousTerm, entry.GetTerm()) {
+			boundaries = append(boundaries,
+				&peerpb.ReplicationPosition{Index: entry.GetIndex() - 1, Term: previousTerm},
+				&peerpb.ReplicationPosition{Index: entry.GetIndex(), Term: entry.GetTerm()})
+		}
+		previousTerm = entry.GetTerm()
+	}
+	return boundaries[max(0, len(boundaries)-maxFenceBoundaryCount):]
+}
+
 // contradictsApplied reports whether a log with term at index cannot hold the applied entries. Terms never fall within a log.
 func (r *replica) contradictsApplied(index, term uint64) bool {
+	contradictsEntry := func(ownIndex, ownTerm uint64) bool {
+		return index <= ownIndex && term > ownTerm || index >= ownIndex && term < ownTerm
+	}
+	for _, boundary := range r.applied.GetFenceBoundaries() {
+		if contradictsEntry(boundary.GetIndex(), boundary.GetTerm()) {
+			return true
+		}
+	}
 	appliedIndex, appliedTerm := r.applied.GetIndex(), r.applied.GetTerm()
-	if index <= appliedIndex && term > appliedTerm || index >= appliedIndex && term < appliedTerm {
+	if contradictsEntry(appliedIndex, appliedTerm) {
 		return true
 	}
 	if index >= appliedIndex {

@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // The groups in this file have no external witness, like the registry.
@@ -194,18 +195,46 @@ func TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent(t *testing.T) {
 
 // The returning voter has compacted the entries that would show that the others' logs are no prefixes of its own.
 func TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory(t *testing.T) {
-	runCluster(t, 5, func(c *cluster) {
-		c.forkHistory(func() {
-			c.raiseTerm(1<<62, c.listDesired()...)
-			c.proposeForgotten(compactingCount)
+	for name, needsSnapshot := range map[string]bool{"applied from the log": false, "received in a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 5, func(c *cluster) {
+				c.forkHistory(func() {
+					if needsSnapshot {
+						c.wipe(absentNode)
+						c.raiseTerm(1<<62, restoredNodes...)
+						c.start(absentNode)
+						c.waitHealthy()
+					} else {
+						c.raiseTerm(1<<62, c.listDesired()...)
+					}
+					c.raiseTerm(1<<62+1<<20, c.listDesired()...)
+					c.waitHealthy()
+					c.proposeForgotten(compactingCount)
+				})
+				c.propose(0, 3)
+				c.stopRestoredNodes()
+				// Three voters alone elect nobody.
+				c.start(1, 2, 3, absentNode)
+				require.False(c.t, c.isLossVisible(c.listDesired()...))
+				c.start(0)
+				c.checkConverged()
+			})
 		})
-		c.propose(0, 3)
-		c.stopRestoredNodes()
-		// Three voters alone elect nobody.
-		c.start(1, 2, 3, absentNode)
-		isLossVisible := c.isLossVisible(c.listDesired()...)
-		knownbug.ExpectFailure(c.t, "the returning voter is elected, and lacks the commands since the restore", func(t require.TestingT) {
-			require.False(t, isLossVisible)
-		})
-	})
+	}
+}
+
+func TestFenceBoundariesAreThoseOfTheLatestFences(t *testing.T) {
+	// Each fence is followed by an ordinary election.
+	var entries []*raftpb.Entry
+	const lastIndex = 2*maxFenceBoundaryCount + 1
+	for index := uint64(2); index <= lastIndex; index++ {
+		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(index/2<<20 + index%2)})
+	}
+	boundaries := listFenceBoundaries(&peerpb.ReplicationAppliedState{Index: 1, Term: 1}, entries)
+	require.Len(t, boundaries, maxFenceBoundaryCount)
+	for offset, boundary := range boundaries {
+		expected := entries[len(entries)-1-maxFenceBoundaryCount+offset]
+		require.Equal(t, expected.GetIndex(), boundary.GetIndex())
+		require.Equal(t, expected.GetTerm(), boundary.GetTerm())
+	}
 }

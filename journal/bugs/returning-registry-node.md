@@ -30,9 +30,12 @@ The gateways' terms are unchanged. Only the last part applies to them.
 The others keep working, and an upgrade of that node cured it within a second. A returning node of this version joined restored nodes of a8101f2, and of both versions, in four runs of four.
 By reading, it cannot if only nodes of a8101f2 were restored and have reached exactly its term, or have no leader.
 
-**Still open.** The returning node wins if a wrong clock gave it the higher terms, the others have no leader, and it has compacted its log beyond their applied index.
-It then cannot tell them from restored nodes that have done nothing yet, whose commands it must keep. The three parts that need no clock were the attempt, and pass when any one of
-those conditions is missing. Not tried: a list of each term's first index in the replicated state, which would outlast compaction.
+**After a compaction.** The returning node still won if a wrong clock gave it the higher terms, the others had no leader, and it had compacted its log beyond their applied index.
+It could not tell them from restored nodes that have done nothing yet, whose commands it must keep. The applied state now lists the entries before and after each fence,
+and snapshots carry that list. The restored nodes' own fence lies in a range of terms that the list shows as skipped, so their applied position contradicts it at any index.
 
-**Tests.** In `replication`: `TestVoterThatMissedARestoreJoinsTheRestoredMajority`, `TestRestoredMajorityDoesNotReuseAForgottenTerm`, `TestVoterGivesUpCommandsOfAHigherTermThanTheLeadersEntries`
-and `TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent`. `TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory` is an expected failure.
+Each listed entry is true by itself, so an older version that drops the list causes no false alarm. Listing every term was rejected, because a burst of elections would displace the fence.
+The list is written with every batch, so it keeps 64 fences, or about 2 KB. A backup that is older than all of them is not covered.
+
+**Tests.** In `replication`: `TestVoterThatMissedARestoreJoinsTheRestoredMajority`, `TestRestoredMajorityDoesNotReuseAForgottenTerm`, `TestVoterGivesUpCommandsOfAHigherTermThanTheLeadersEntries`,
+`TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent`, `TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory` and `TestFenceBoundariesAreThoseOfTheLatestFences`.

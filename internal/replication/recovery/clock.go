@@ -19,6 +19,11 @@ func countSkippedTerms(horizon uint64, now time.Time) uint64 {
 	return max(clock-min(clock, horizonClock), spread) * clockTermStride
 }
 
+// IsFenceBetween reports whether two terms are so far apart that a fence of either kind may lie between them.
+func IsFenceBetween(lowerTerm, higherTerm uint64) bool {
+	return higherTerm > lowerTerm+clockTermStride/2
+}
+
 // CountUsedClockTerms returns higherTerm - lowerTerm without the terms that such fences have skipped.
 // The result must be below 1,024.
 func CountUsedClockTerms(lowerTerm, higherTerm uint64) uint64 {

@@ -207,9 +207,11 @@ type ReplicationAppliedState struct {
 	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Membership *ReplicationMembership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Set, instead of the fields above, in a partly received snapshot.
-	Cursor        *ReplicationSnapshotCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor *ReplicationSnapshotCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The applied entries before and after each recent fence, oldest first. An older version drops them.
+	FenceBoundaries []*ReplicationPosition `protobuf:"bytes,5,rep,name=fence_boundaries,json=fenceBoundaries,proto3" json:"fence_boundaries,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicationAppliedState) Reset() {
@@ -268,6 +270,65 @@ func (x *ReplicationAppliedState) GetCursor() *ReplicationSnapshotCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *ReplicationAppliedState) GetFenceBoundaries() []*ReplicationPosition {
+	if x != nil {
+		return x.FenceBoundaries
+	}
+	return nil
+}
+
+type ReplicationPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicationPosition) Reset() {
+	*x = ReplicationPosition{}
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicationPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicationPosition) ProtoMessage() {}
+
+func (x *ReplicationPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicationPosition.ProtoReflect.Descriptor instead.
+func (*ReplicationPosition) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReplicationPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReplicationPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Sent to every peer periodically and on every change.
@@ -344,7 +405,7 @@ type ReplicationStatus struct {
 
 func (x *ReplicationStatus) Reset() {
 	*x = ReplicationStatus{}
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +417,7 @@ func (x *ReplicationStatus) String() string {
 func (*ReplicationStatus) ProtoMessage() {}
 
 func (x *ReplicationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +430,7 @@ func (x *ReplicationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationStatus.ProtoReflect.Descriptor instead.
 func (*ReplicationStatus) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicationStatus) GetIncarnation() uint64 {
@@ -671,7 +732,7 @@ type ReplicationSnapshotCursor struct {
 
 func (x *ReplicationSnapshotCursor) Reset() {
 	*x = ReplicationSnapshotCursor{}
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +744,7 @@ func (x *ReplicationSnapshotCursor) String() string {
 func (*ReplicationSnapshotCursor) ProtoMessage() {}
 
 func (x *ReplicationSnapshotCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +757,7 @@ func (x *ReplicationSnapshotCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationSnapshotCursor.ProtoReflect.Descriptor instead.
 func (*ReplicationSnapshotCursor) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicationSnapshotCursor) GetGroupId() uint64 {
@@ -787,7 +848,7 @@ type ReplicationSnapshotChunk struct {
 
 func (x *ReplicationSnapshotChunk) Reset() {
 	*x = ReplicationSnapshotChunk{}
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +860,7 @@ func (x *ReplicationSnapshotChunk) String() string {
 func (*ReplicationSnapshotChunk) ProtoMessage() {}
 
 func (x *ReplicationSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +873,7 @@ func (x *ReplicationSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*ReplicationSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicationSnapshotChunk) GetMessage() []byte {
@@ -892,14 +953,18 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"generation\x12#\n" +
 	"\ris_rebuilding\x18\v \x01(\bR\fisRebuilding\x12H\n" +
-	"\x0eformer_members\x18\x14 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\rformerMembers\"\xcd\x01\n" +
+	"\x0eformer_members\x18\x14 \x03(\v2!.tuvalo.peer.v1.ReplicationMemberR\rformerMembers\"\x9d\x02\n" +
 	"\x17ReplicationAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12E\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2%.tuvalo.peer.v1.ReplicationMembershipR\n" +
 	"membership\x12A\n" +
-	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\"\xf9\n" +
+	"\x06cursor\x18\x04 \x01(\v2).tuvalo.peer.v1.ReplicationSnapshotCursorR\x06cursor\x12N\n" +
+	"\x10fence_boundaries\x18\x05 \x03(\v2#.tuvalo.peer.v1.ReplicationPositionR\x0ffenceBoundaries\"?\n" +
+	"\x13ReplicationPosition\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\n" +
 	"\n" +
 	"\x11ReplicationStatus\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x17\n" +
@@ -991,29 +1056,31 @@ func file_tuvalo_peer_v1_replication_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_replication_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tuvalo_peer_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tuvalo_peer_v1_replication_proto_goTypes = []any{
 	(*ReplicationMember)(nil),         // 0: tuvalo.peer.v1.ReplicationMember
 	(*ReplicationMembership)(nil),     // 1: tuvalo.peer.v1.ReplicationMembership
 	(*ReplicationAppliedState)(nil),   // 2: tuvalo.peer.v1.ReplicationAppliedState
-	(*ReplicationStatus)(nil),         // 3: tuvalo.peer.v1.ReplicationStatus
-	(*ReplicationSnapshotCursor)(nil), // 4: tuvalo.peer.v1.ReplicationSnapshotCursor
-	(*ReplicationSnapshotChunk)(nil),  // 5: tuvalo.peer.v1.ReplicationSnapshotChunk
+	(*ReplicationPosition)(nil),       // 3: tuvalo.peer.v1.ReplicationPosition
+	(*ReplicationStatus)(nil),         // 4: tuvalo.peer.v1.ReplicationStatus
+	(*ReplicationSnapshotCursor)(nil), // 5: tuvalo.peer.v1.ReplicationSnapshotCursor
+	(*ReplicationSnapshotChunk)(nil),  // 6: tuvalo.peer.v1.ReplicationSnapshotChunk
 }
 var file_tuvalo_peer_v1_replication_proto_depIdxs = []int32{
 	0, // 0: tuvalo.peer.v1.ReplicationMembership.members:type_name -> tuvalo.peer.v1.ReplicationMember
 	0, // 1: tuvalo.peer.v1.ReplicationMembership.former_members:type_name -> tuvalo.peer.v1.ReplicationMember
 	1, // 2: tuvalo.peer.v1.ReplicationAppliedState.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	4, // 3: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	1, // 4: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	1, // 5: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
-	4, // 6: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
-	2, // 7: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 3: tuvalo.peer.v1.ReplicationAppliedState.cursor:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	3, // 4: tuvalo.peer.v1.ReplicationAppliedState.fence_boundaries:type_name -> tuvalo.peer.v1.ReplicationPosition
+	1, // 5: tuvalo.peer.v1.ReplicationStatus.membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	1, // 6: tuvalo.peer.v1.ReplicationStatus.pending_membership:type_name -> tuvalo.peer.v1.ReplicationMembership
+	5, // 7: tuvalo.peer.v1.ReplicationSnapshotChunk.base:type_name -> tuvalo.peer.v1.ReplicationSnapshotCursor
+	2, // 8: tuvalo.peer.v1.ReplicationSnapshotChunk.applied:type_name -> tuvalo.peer.v1.ReplicationAppliedState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_replication_proto_init() }
@@ -1027,7 +1094,7 @@ func file_tuvalo_peer_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_replication_proto_rawDesc), len(file_tuvalo_peer_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
