@@ -132,13 +132,16 @@ func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	devnettest.StopNodes(n.gateways...)
 	successor.Name = dead.Name
 	successor.Start()
-	// Without a replacement in progress, the two would resume by themselves.
 	n.replaceGateway(dead, successor)
+	// Unless one of them is being replaced too, the other two resume by themselves.
+	secondSuccessor := n.AddNode(network.RoleGateway)
+	secondSuccessor.Start()
+	n.replaceGateway(n.gateways[2], secondSuccessor)
 	n.gateways[1].Start()
 	n.gateways[2].Start()
 
 	service := tuvalov1connect.NewReplicaAdminServiceClient(devnettest.NewAdminClient(), n.gateways[1].AdminURL)
-	n.waitForStatus(n.gateways[1], "the new roster", func(status *tuvalov1.NodeStatus) bool { return status.GetRosterVersion() == 1 })
+	n.waitForStatus(n.gateways[1], "the new roster", func(status *tuvalov1.NodeStatus) bool { return status.GetRosterVersion() == 2 })
 	n.waitForProblem(n.gateways[1], "declare them lost", true)
 	requireValue(service.DeclareReplicaLost(n.ctx, connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: dead.Name})))(t)
 	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)

@@ -185,22 +185,19 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 	}
 	return &recovery.ExternalWitness{
 		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
-		KeepsFences: r.witnessed.keepsFences, CoversEveryAnswer: r.isEveryAnswerWitnessed(),
+		KeepsFences: r.witnessed.keepsFences, CoversEveryAnswer: getFormat(r.getNewestMembership()) >= confirmingFormat,
+		JoiningVoterCount: r.countJoiningVoters(),
 	}
 }
 
-// isEveryAnswerWitnessed is false while the voters differ from the roster's, because a replica
-// with an old disk may then have forgotten a membership whose majority shares no node with this one's.
-func (r *replica) isEveryAnswerWitnessed() bool {
-	membership := r.getNewestMembership()
-	if r.recovery.IsVerified() || getFormat(membership) < confirmingFormat {
-		return false
-	}
+// countJoiningVoters returns how many of the roster's voters have no vote in the newest membership.
+func (r *replica) countJoiningVoters() (joiningCount int) {
 	desired, _ := r.group.getDesiredMembers()
-	desired = slices.DeleteFunc(slices.Clone(desired), func(member Member) bool { return member.NonVoting })
-	voters := listVoters(membership)
-	return len(voters) == len(desired) && !slices.ContainsFunc(voters, func(voter *peerpb.ReplicationMember) bool {
-		_, isDesired := findMember(desired, getIdentity(voter))
-		return !isDesired
-	})
+	voters := listVoterIdentities(r.getNewestMembership(), 0)
+	for _, member := range desired {
+		if !member.NonVoting && !slices.Contains(voters, member.Identity) {
+			joiningCount++
+		}
+	}
+	return joiningCount
 }

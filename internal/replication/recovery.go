@@ -69,11 +69,13 @@ func (r *replica) buildRecoveryView() recovery.View {
 		RaftID: r.id, Term: r.term, Horizon: r.getHorizon(), Last: r.last, Now: time.Now(),
 		HasLeader: r.leaderID != raft.None, IsLeader: r.isLeader(), Uptime: time.Since(r.startedAt), External: r.viewWitness(),
 	}
+	desired, _ := r.group.getDesiredMembers()
 	for _, membership := range r.listPossibleMemberships() {
 		var voters []recovery.Voter
 		for _, voter := range listVoters(membership) {
 			isGone := r.isSuperseded(voter) || r.isLost(getIdentity(voter))
-			voters = append(voters, recovery.Voter{RaftID: voter.GetRaftId(), IsGone: isGone})
+			isLeaving := !slices.Contains(desired, Member{Identity: getIdentity(voter)})
+			voters = append(voters, recovery.Voter{RaftID: voter.GetRaftId(), IsGone: isGone, IsLeaving: isLeaving})
 		}
 		view.Memberships = append(view.Memberships, voters)
 	}

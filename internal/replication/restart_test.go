@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -72,6 +71,60 @@ func TestWitnessedGroupResumesWhileTwoVotersAreDown(t *testing.T) {
 	}
 }
 
+func TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+		c.kill(3, 4)
+		leader := c.waitLeader(0, 1, 2)
+		c.propose(leader, 5)
+		checkpoint := c.getGroup(leader).GetCommitted()
+		c.kill(0)
+		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(1, 2) < 0 })
+		c.setMembers(listMembers(0, 1, 2, 3, 5))
+		c.startWitnessed(checkpoint, 0)
+		c.propose(c.waitLeader(0, 1, 2), 5)
+		c.startWitnessed(checkpoint, 3, 5)
+		c.checkConverged()
+	})
+}
+
+func TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+		c.kill(0, 1, 2, 3, 4)
+		c.setMembers(listMembers(0, 1, 3, 4, 5))
+		c.startWitnessed(Checkpoint{}, 0, 1, 2)
+		hasLeader := pollCondition(10*time.Second, func() bool { return c.findLeader(0, 1, 2) >= 0 })
+		knownbug.ExpectFailure(c.t, "three of five voters with all their data elect no leader", func(t require.TestingT) {
+			require.True(t, hasLeader)
+		})
+	})
+}
+
+// Node 0 forgets a replacement that the witness never recorded, and that only the absent nodes know.
+func TestForgottenReplacementElectsNoSecondLeader(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+		checkpoint := c.getGroup(c.waitHealthy()).GetCommitted()
+		c.kill(1, 2)
+		c.waitLeader(0, 3, 4)
+		backup := c.backUp(0)
+		c.setMembers(listMembers(0, 1, 2, 3, 5))
+		c.startWitnessed(checkpoint, 5)
+		c.WaitUntil("the promotion", func() bool { return c.getStatus(5).Voting })
+		<-time.After(2 * time.Second) // The leader removes node 4.
+		c.restore(0, backup)
+		c.network.isolate(dropMessage, 3, 4, 5)
+		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(3, 4, 5) < 0 })
+		c.startWitnessed(checkpoint, 0, 1, 2)
+		leader := c.waitLeader(0, 1, 2)
+		c.propose(leader, 5)
+		for index := range 6 {
+			c.getGroup(index).SetWitnessed(c.getGroup(leader).GetCommitted())
+		}
+		c.requireNever("a second leader", func() bool { return c.findLeader(3, 4, 5) >= 0 })
+		c.network.heal()
+		c.checkConverged()
+	})
+}
+
 func TestBareMajorityThatLacksAWitnessedCommandElectsNobody(t *testing.T) {
 	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
 		c.kill(0, 1, 2)
@@ -102,16 +155,21 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 	t.Run("an absent member may be of an older version", func(t *testing.T) {
 		runWitnessedCluster(t, confirmingFormat-1, false, restartWhileTwoAreDown)
 	})
-	t.Run("a voter is being replaced", func(t *testing.T) {
-		runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
-			c.kill(0, 1, 2, 3, 4)
-			c.setMembers(append(slices.Clone(c.desired[:4]), Member{Identity: getTestIdentity(5)}))
-			c.startWitnessed(Checkpoint{}, 0, 1, 2)
-			c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
-			c.startWitnessed(Checkpoint{}, 3)
-			c.waitLeader(0, 1, 2, 3)
+	// The absent voters and the joining ones could be a majority of a membership that a restored disk has forgotten.
+	for name, desired := range map[string][]int{
+		"a running voter is being replaced": {1, 2, 3, 4, 5}, "two absent voters are being replaced": {0, 1, 2, 5, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+				c.kill(0, 1, 2, 3, 4)
+				c.setMembers(listMembers(desired...))
+				c.startWitnessed(Checkpoint{}, 0, 1, 2)
+				c.requireNever("a leader", func() bool { return c.findLeader(0, 1, 2) >= 0 })
+				c.startWitnessed(Checkpoint{}, 3)
+				c.waitLeader(0, 1, 2, 3)
+			})
 		})
-	})
+	}
 	t.Run("the witness is of an older version", func(t *testing.T) {
 		runWitnessedCluster(t, CurrentFormat, true, restartWhileTwoAreDown)
 	})

@@ -22,7 +22,11 @@ Three conditions keep the former rule of four voters:
 
 - The group has not activated format 4. An absent member could then be of a version that answers without the registry. The format changes no data.
 - The registry majority does not return the fence, because it is of that version.
-- The voters differ from the roster's. One addition and one removal give a majority that shares no node with R, S and T, and R may have forgotten both.
+- The roster replaces R, S or T, or adds two voters. Two changes then give a majority that shares no node with R, S and T, and R may have forgotten both.
+
+At first any difference from the roster kept that rule, also the usual one: the dead X is being replaced by N. But X, Y and N are a majority of no membership on the way to that roster.
+R now computes the worst such membership, and resumes if the running voters are at least half of it. The other replacements would need a leader that has each change of the voters
+recorded at the registry before the next. That was not built.
 
 A model that tested this found that a reachable fourth voter made it worse: with a hung disk, or with links to R alone, its uncommitted tail set a floor that no
 candidate could reach. Under the same conditions R now gives up its floor after a second, because the record covers every entry that matters.
@@ -39,7 +43,8 @@ stops a connected majority too. Only a witness outside the group can tell the hi
 then wait for them, and the schedule must grow during their outage. Triggers need no leader, so rounds go on until the schedule ends.
 
 **Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
+`TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced`, `TestForgottenReplacementElectsNoSecondLeader`,
 `TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
-`replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness.
+`replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness, and `TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` that of a market.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. The proof concerns only the election. The schedule could still grow without a leader, because its extensions are fixed steps, or a commit could need four nodes, or three and the keypers. Neither was built.

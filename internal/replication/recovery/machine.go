@@ -132,9 +132,12 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	needsNoExternal := func(subset []Peer) bool {
 		return hasAllAnswers && len(subset) == len(witnesses) || view.intersectsEveryMajority(subset)
 	}
-	mayRelyOnExternal := view.External != nil && view.External.CoversEveryAnswer && view.Uptime >= majorityFenceDelay
+	mayRelyOnExternal := func(subset []Peer) bool {
+		return view.External != nil && view.External.CoversEveryAnswer && view.Uptime >= majorityFenceDelay &&
+			view.intersectsLaterMajorities(subset)
+	}
 	isSufficient := func(subset []Peer) bool {
-		return needsNoExternal(subset) || mayRelyOnExternal && view.completesMajority(subset)
+		return needsNoExternal(subset) || mayRelyOnExternal(subset) && view.completesMajority(subset)
 	}
 	if !isSufficient(witnesses) {
 		return 0
@@ -174,7 +177,8 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		witnesses, hasAllAnswers = working, false
 	}
 	// So does one that reaches too few voters, which only time shows. The external witness has every entry that matters.
-	if m.floorDeadline = cmp.Or(m.floorDeadline, view.Uptime+floorTimeout); mayRelyOnExternal && view.External.KeepsFences && view.Uptime >= m.floorDeadline {
+	m.floorDeadline = cmp.Or(m.floorDeadline, view.Uptime+floorTimeout)
+	if mayRelyOnExternal(fenced) && view.External.KeepsFences && view.Uptime >= m.floorDeadline {
 		witnesses = nil
 	}
 	for _, witness := range witnesses {

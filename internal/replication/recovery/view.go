@@ -37,6 +37,8 @@ type ExternalWitness struct {
 	KeepsFences bool
 	// CoversEveryAnswer is true if no member of the group shows an entry's effect before the witness has that entry.
 	CoversEveryAnswer bool
+	// JoiningVoterCount is the number of the roster's voters that have no vote in the newest applied membership.
+	JoiningVoterCount int
 }
 
 // Voter is one voter of a membership.
@@ -45,6 +47,8 @@ type Voter struct {
 	// IsGone is true if the voter's log will never answer: its node reports another Raft ID, or an
 	// operator has declared it lost.
 	IsGone bool
+	// IsLeaving is true if the roster no longer gives the voter's node a vote.
+	IsLeaving bool
 }
 
 // Peer is another replica's status.
@@ -107,14 +111,37 @@ func (v *View) completesMajority(witnesses []Peer) bool {
 	})
 }
 
+// intersectsLaterMajorities reports whether witnesses and this replica share a node with every majority of every membership
+// between the known ones and the roster's. A replica with an old disk may have forgotten such a membership, which could elect
+// a second leader. In the worst one, all joining voters are added, and only the leaving ones among these nodes are removed.
+func (v *View) intersectsLaterMajorities(witnesses []Peer) bool {
+	for _, voters := range v.Memberships {
+		insideCount, outsideCount := 0, v.External.JoiningVoterCount
+		for _, voter := range voters {
+			if !v.isSelfOrAmong(witnesses, voter) {
+				outsideCount++
+			} else if !voter.IsLeaving {
+				insideCount++
+			}
+		}
+		if outsideCount > insideCount {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *View) isSelfOrAmong(peers []Peer, voter Voter) bool {
+	return voter.RaftID == v.RaftID || slices.ContainsFunc(peers, func(peer Peer) bool { return peer.RaftID == voter.RaftID })
+}
+
 // hasAllAnswers reports whether every voter has answered or is gone, and a majority is not gone.
 // Waiting longer can then reveal nothing.
 func (v *View) hasAllAnswers() bool {
 	for _, voters := range v.Memberships {
 		intactCount := 0
 		for _, voter := range voters {
-			isPeer := slices.ContainsFunc(v.Peers, func(peer Peer) bool { return peer.RaftID == voter.RaftID })
-			if isPeer || voter.RaftID == v.RaftID {
+			if v.isSelfOrAmong(v.Peers, voter) {
 				intactCount++
 			} else if !voter.IsGone {
 				return false
