@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -134,11 +135,22 @@ func (a *announcer) waitClosed(ctx context.Context, round network.Round) error {
 }
 
 // waitAttested returns once the attestations that have been read of the rounds through last are final.
-// Older rounds need no registry, so their proofs can be exported while it is down.
 func (a *announcer) waitAttested(ctx context.Context, last network.Round) error {
-	changes := a.log.GetAttestationChanges()
-	current := announcedState{attestationVersion: changes.Version}
-	if changes.FirstRound == 0 || last < changes.FirstRound {
+	firstChanged := a.log.GetAttestationChanges().FirstRound
+	return a.waitForAttestationVersion(ctx, firstChanged != 0 && last >= firstChanged)
+}
+
+// waitForFinalProofs returns once proofs, which have been read, are final. One that was announced
+// before needs no registry, even if a late keyper has attested since, so it can be exported while the registry is down.
+func (a *announcer) waitForFinalProofs(ctx context.Context, proofs []proof.Proof) error {
+	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, func(read proof.Proof) bool {
+		return a.log.MayHaveChangedProof(read.Release.Round, len(read.LaterAttestations))
+	}))
+}
+
+func (a *announcer) waitForAttestationVersion(ctx context.Context, needsRegistry bool) error {
+	current := announcedState{attestationVersion: a.log.GetAttestationChanges().Version}
+	if !needsRegistry {
 		return a.waitUntil(ctx, announcedState{}, current)
 	}
 	return a.waitUntil(ctx, current, current)
@@ -156,7 +168,7 @@ func (p announcedProofs) WaitProofs(ctx context.Context, first network.Round, co
 	if err != nil {
 		return nil, err
 	}
-	if err := p.announcer.waitAttested(ctx, first+network.Round(len(proofs)-1)); err != nil {
+	if err := p.announcer.waitForFinalProofs(ctx, proofs); err != nil {
 		return nil, err
 	}
 	if loadCount != p.announcer.log.GetLoadCount() {

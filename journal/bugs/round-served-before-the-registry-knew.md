@@ -38,6 +38,10 @@ announcement. A gateway makes them only while it has had a reader in the last 5 
 Keypers that are down are not awaited. If more than 21 of a committee hang, a read waits for 2 s once, as a receipt does.
 `recoverytest.TestRestoreOfBothGroupsFromJustBeforeAServedRoundIsDetected` and `TestBidRootsDoNotWaitForKeypersThatAreDown` test that.
 
+**Late attestations.** A model that read the change suspected, and `gateway.TestLateAttestationWithholdsNoProofWhileTheRegistryIsDown` showed, that one late attestation
+withheld the proofs from its round on while the registry was down. Only the lowest changed round was recorded. A gateway now counts each round's attestations
+since the last announcement, and a proof waits only if they reach into its threshold. After a restart it has no counts, so every proof waits for its first announcement.
+
 **Left.** The announcement is in memory for the length of one write. A crash of a registry majority and of the keypers within that time, together with such a restore, is undetected.
 A removed keyper's handover does not wait for an announcement.
 

@@ -47,14 +47,50 @@ type AttestationChanges struct {
 	FirstRound network.Round
 }
 
+// maxAdditionCount limits attestationChanges to a few megabytes.
+const maxAdditionCount = 1 << 17
+
+type attestationAddition struct {
+	round            network.Round
+	attestationCount int
+}
+
 type attestationChanges struct {
 	mutex sync.Mutex
 	AttestationChanges
+	forgottenVersion uint64
+	// additions has one element for each of the newest versions, and addedCounts their sums by round.
+	additions   []attestationAddition
+	addedCounts map[network.Round]int
 }
 
-func (c *attestationChanges) add(round network.Round) {
+// getUnlistedVersion returns the highest version that additions lacks.
+func (c *attestationChanges) getUnlistedVersion() uint64 { return c.Version - uint64(len(c.additions)) }
+
+func (c *attestationChanges) dropOldestAddition() {
+	oldest := c.additions[0]
+	c.additions = c.additions[1:]
+	if c.addedCounts[oldest.round] -= oldest.attestationCount; c.addedCounts[oldest.round] == 0 {
+		delete(c.addedCounts, oldest.round)
+	}
+}
+
+func (c *attestationChanges) markAllChanged() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.Version, c.FirstRound, c.additions, c.addedCounts = c.Version+1, 1, nil, nil
+}
+
+func (c *attestationChanges) add(round network.Round, attestationCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.addedCounts == nil {
+		c.addedCounts = map[network.Round]int{}
+	}
+	c.addedCounts[round] += attestationCount
+	if c.additions = append(c.additions, attestationAddition{round, attestationCount}); len(c.additions) > maxAdditionCount {
+		c.dropOldestAddition()
+	}
 	if c.Version++; c.FirstRound == 0 || round < c.FirstRound {
 		c.FirstRound = max(round, 1)
 	}
@@ -68,11 +104,23 @@ func (l *Log) GetAttestationChanges() AttestationChanges {
 	return changes.AttestationChanges
 }
 
-// ForgetAttestationChanges resets FirstRound, unless a change has followed version.
+// MayHaveChangedProof reports whether the changes may include an attestation of round other than its last laterCount.
+func (l *Log) MayHaveChangedProof(round network.Round, laterCount int) bool {
+	changes := &l.machine.attestationChanges
+	changes.mutex.Lock()
+	defer changes.mutex.Unlock()
+	return changes.forgottenVersion < changes.getUnlistedVersion() || changes.addedCounts[round] > laterCount
+}
+
+// ForgetAttestationChanges drops the changes through version. It resets FirstRound, unless a change has followed version.
 func (l *Log) ForgetAttestationChanges(version uint64) {
 	changes := &l.machine.attestationChanges
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
+	changes.forgottenVersion = max(changes.forgottenVersion, version)
+	for changes.getUnlistedVersion() < version {
+		changes.dropOldestAddition()
+	}
 	if changes.Version == version {
 		changes.FirstRound = 0
 	}
@@ -122,11 +170,11 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 	m.attested = true
 	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
 		round, key := items[0].Round, makeRoundKey(prefixAttestations, items[0].Round)
-		m.attestationChanges.add(round)
 		var legacy, added []byte
 		for ; len(items) > 0 && items[0].Round == round; items = items[1:] {
 			added = appendAttestation(added, &items[0].Attestation)
 		}
+		m.attestationChanges.add(round, len(added)/attestationSize)
 		if m.progress.hasLegacyAttestations() {
 			if err := readValue(batch, key, 0, func(stored []byte) { legacy = slices.Clone(stored) }); err != nil {
 				return nil, err

@@ -62,7 +62,7 @@ func (m *Machine) Load(state pebble.Reader) (err error) {
 		return err
 	}
 	m.loadCount.Add(1)
-	m.attestationChanges.add(1)
+	m.attestationChanges.markAllChanged()
 	if err := m.store.Load(view); err != nil {
 		return err
 	}
