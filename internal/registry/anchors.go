@@ -34,9 +34,9 @@ const (
 	maxWriteDuration = anchor.Window
 )
 
-// anchorService countersigns the gateways' bid sets. Nobody sees a countersignature before it is synced,
-// because a gateway serves an anchor before it commits it. Those that arrive during a write share the next.
-// A full disk is the exception: it can last for hours, and would leave all those rounds unanchored.
+// anchorService countersigns the gateways' bid sets. A gateway gets a countersignature once it is synced,
+// and a client once a majority has synced a copy too (anchor_copies.go). Those that arrive during a write share the next.
+// A full disk holds up no countersignature: it can last for hours, and would leave all those rounds unanchored.
 type anchorService struct {
 	*clock
 	// countersigner and unsaved are guarded by the clock's mutex.
@@ -45,11 +45,12 @@ type anchorService struct {
 	write         node.StallTimer
 	slack         prometheus.Histogram
 	saveDue       chan struct{}
+	replicator    *copyReplicator
 }
 
 func registerAnchorService(c *clock, generations *witness.Server) {
 	s := &anchorService{clock: c, countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker)}
-	s.saveDue = make(chan struct{}, 1)
+	s.saveDue, s.replicator = make(chan struct{}, 1), newCopyReplicator(c.runtime, c.follower)
 	s.slack = promauto.With(c.runtime.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_countersignature_slack_seconds", Help: "How much later a bid set could have arrived and still been countersigned.",
 		Buckets: []float64{0.005, 0.01, 0.02, 0.03, 0.04, 0.06, 0.08, 0.1, 0.125, 0.15, 0.175, 0.2, 0.3, 0.5},
@@ -102,15 +103,20 @@ func (s *anchorService) countersignOffer(offer proof.SignedBidSet) error {
 		if signed, err = s.countersigner.Countersign(chain, entry.Epoch.Roster, offer, now); err == nil {
 			_, upper, _ := s.ticker.BoundTrueTime(entry.Epoch.Roster, now)
 			s.slack.Observe(chain.Genesis.GetTriggerTime(offer.Round).Sub(upper).Seconds())
+			s.replicator.addPending(signed)
 			if wakeup.Signal(s.saveDue); !isDiskFull {
 				s.unsaved = append(s.unsaved, signed)
 			}
 		}
 	})
-	if err == nil && isDiskFull {
+	if err != nil {
+		return err
+	}
+	s.replicator.sendCopies(signed)
+	if isDiskFull {
 		s.sendCountersignature(signed)
 	}
-	return err
+	return nil
 }
 
 // sendCountersignature lets every gateway assemble the anchor itself, so that it has it before the round key, without a commit.
@@ -134,10 +140,15 @@ func (s *anchorService) selectMarketOf(peer network.Identity) *network.Chain {
 	return chain.SelectMarketID(marketID)
 }
 
-func (s *anchorService) loadLatest() error {
-	data, err := s.runtime.Data.ReadFileAtStart(countersignatureFile)
+func readCountersignatures(directory *datadir.Directory, fileName string) (*peerpb.Countersignatures, error) {
+	data, err := directory.ReadFileAtStart(fileName)
 	saved := &peerpb.Countersignatures{}
-	if err := errors.Join(err, proto.Unmarshal(data, saved)); err != nil {
+	return saved, errors.Join(err, proto.Unmarshal(data, saved))
+}
+
+func (s *anchorService) loadLatest() error {
+	saved, err := readCountersignatures(s.runtime.Data, countersignatureFile)
+	if err != nil {
 		return err
 	}
 	for _, encoded := range saved.GetCountersignatures() {
@@ -146,6 +157,7 @@ func (s *anchorService) loadLatest() error {
 			return err
 		}
 		s.countersigner.AddCountersignature(s.follower.GetChain(), signed)
+		s.replicator.addPending(signed) // The earlier process may have ended before its copies were synced.
 	}
 	return nil
 }
@@ -197,10 +209,17 @@ func (s *anchorService) serveFetch(_ context.Context, from network.Identity, pay
 		}
 	})
 	response.Countersignatures = convert.Map(found, anchor.EncodeMessage)
+	// The copies could exceed the previous version's limit for a response.
+	if transport.KindAnchorSynced.IsKnownAt(s.runtime.Mesh.GetWireLevel(from)) {
+		for _, round := range request.GetRounds() {
+			copies := s.replicator.store.listCopies(market.MarketID, network.Round(round))
+			response.Copies = append(response.Copies, convert.Map(copies, anchor.EncodeMessage)...)
+		}
+	}
 	return proto.Marshal(response)
 }
 
-func (s *anchorService) GetCountersignature(_ context.Context, request *connect.Request[tuvalov1.GetCountersignatureRequest],
+func (s *anchorService) GetCountersignature(ctx context.Context, request *connect.Request[tuvalov1.GetCountersignatureRequest],
 ) (*connect.Response[tuvalov1.GetCountersignatureResponse], error) {
 	chain := s.follower.GetChain()
 	if encoded := request.Msg.GetMarketId(); len(encoded) > 0 {
@@ -213,7 +232,10 @@ func (s *anchorService) GetCountersignature(_ context.Context, request *connect.
 	signed, found := s.findSaved(chain, network.Round(request.Msg.GetRound()))
 	s.mutex.Unlock()
 	response := &tuvalov1.GetCountersignatureResponse{}
-	if found {
+	if found && !s.replicator.waitUntilReplicated(ctx, signed) {
+		return nil, connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("no registry majority has synced the countersignature of round %d yet", signed.Offer.Round))
+	} else if found {
 		response.Offer, response.Signature = convert.EncodeSignedBidSet(signed.Offer), signed.Signature[:]
 	}
 	return connect.NewResponse(response), nil

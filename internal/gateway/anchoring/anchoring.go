@@ -5,7 +5,8 @@
 //   - Only a committed close is offered.
 //   - An anchor is returned or stored only if it is verified and is for this gateway's own bid set.
 //   - An anchor that the log lacks is assembled again while the registry has its signatures (restore.go).
-//   - The opening of a round waits for this package only while an anchor is being synced (saved.go) or read.
+//   - An anchor is returned only once a registry majority has synced it, or it is committed (durable.go).
+//   - The opening of a round waits for this package only while an anchor is being synced or read.
 package anchoring
 
 import (
@@ -63,7 +64,7 @@ type Service struct {
 	write   node.StallTimer
 
 	mutex      sync.Mutex
-	collectors map[network.Round]*anchor.Collector
+	collectors map[network.Round]*roundCollector
 	// unstored holds the anchors that are not known to be in the log, in the order of their completion.
 	unstored []completedAnchor
 	// unsaved holds the anchors whose write has not ended, and unstoredLoaded those of loaded that are not known to be in the log.
@@ -77,7 +78,7 @@ func New(
 	runtime *node.Runtime, follower *registrysync.Follower, log *bidlog.Log, trees *bidtree.Cache, group *replication.Group, witness *witness.Client,
 ) *Service {
 	s := &Service{runtime: runtime, follower: follower, log: log, trees: trees, group: group, witness: witness}
-	s.collectors = map[network.Round]*anchor.Collector{}
+	s.collectors = map[network.Round]*roundCollector{}
 	factory := promauto.With(runtime.Metrics)
 	s.anchorCount = factory.NewCounter(prometheus.CounterOpts{Name: "tuvalo_gateway_anchors_total", Help: "Anchors that this gateway has assembled."})
 	s.conflictCount = factory.NewCounter(prometheus.CounterOpts{
@@ -87,6 +88,7 @@ func New(
 		func() float64 { return log.GetProgress().Cutoff.Margin.Seconds() })
 	registerSaver(s)
 	runtime.Mesh.Handle(transport.KindCountersignature, s.handleCountersignature)
+	runtime.Mesh.Handle(transport.KindAnchorSynced, s.handleAnchorSynced)
 	runtime.Go("bid set offers", s.runOffers)
 	runtime.Go("anchor commits", s.runCommitter)
 	registerRestorer(s)
@@ -102,16 +104,16 @@ func (s *Service) getTriggeredRound() network.Round {
 func (s *Service) handleCountersignature(from network.Identity, payload []byte) {
 	signed, err := anchor.ParseMessage[anchor.Countersignature](payload)
 	if err == nil {
-		err = s.addCountersignature(from, signed)
+		err = s.updateCollector(signed.Offer.Round, func(collector *roundCollector) error { return s.addCountersignature(collector, from, signed) })
 	}
 	if err != nil {
 		s.runtime.Log.Debug("countersignature refused", "peer", from, "error", err)
 	}
 }
 
-func (s *Service) addCountersignature(from network.Identity, signed anchor.Countersignature) error {
+// updateCollector calls update with the mutex held, unless round is too far ahead.
+func (s *Service) updateCollector(round network.Round, update func(*roundCollector) error) error {
 	// Without this limit, a liar's far rounds would displace the collectors of the near ones.
-	round := signed.Offer.Round
 	if round > s.getTriggeredRound()+keptRoundCount/2 {
 		return nil
 	}
@@ -123,18 +125,29 @@ func (s *Service) addCountersignature(from network.Identity, signed anchor.Count
 	defer s.mutex.Unlock()
 	collector := s.collectors[round]
 	if collector == nil {
-		collector = anchor.NewCollector(s.runtime.MarketID, entry.Epoch.Roster)
+		collector = &roundCollector{
+			Collector: anchor.NewCollector(s.runtime.MarketID, entry.Epoch.Roster),
+			roster:    entry.Epoch.Roster, syncedSets: map[network.Identity]proof.BidSet{},
+		}
 		if s.collectors[round] = collector; len(s.collectors) > keptRoundCount {
 			delete(s.collectors, slices.Min(slices.Collect(maps.Keys(s.collectors))))
 		}
-	} else if collector.GetAnchor() != nil {
+	}
+	return update(collector)
+}
+
+// addCountersignature requires the mutex.
+func (s *Service) addCountersignature(collector *roundCollector, from network.Identity, signed anchor.Countersignature) error {
+	if collector.GetAnchor() != nil {
 		return nil
 	}
+	collector.hasOldSigner = collector.hasOldSigner || s.isPreviousVersion(from)
 	if err := collector.AddCountersignature(from, signed); err != nil || collector.GetAnchor() == nil {
 		return err
 	}
 	s.anchorCount.Inc()
-	item := completedAnchor{collector.GetAnchor(), time.Now()}
+	collector.completedAt = time.Now()
+	item := completedAnchor{collector.GetAnchor(), collector.completedAt}
 	s.unstored = append(s.unstored[max(len(s.unstored)-keptRoundCount, 0):], item)
 	s.unsaved = append(s.unsaved[max(len(s.unsaved)-keptRoundCount, 0):], item)
 	wakeup.Signal(s.saveDue)
@@ -155,17 +168,12 @@ func (s *Service) findCollected(round network.Round) *proof.Anchor {
 // FindAnchor returns the anchor of this gateway's bid set, or nil if its round is unanchored. It waits for no
 // countersignature: each was sent before the trigger time, so it normally arrives before the round key.
 func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
-	if collected := s.waitCollected(set.Round); collected != nil && collected.BidSet == set {
+	if collected := s.waitUntilDurable(set.Round, time.Now()); collected != nil && collected.BidSet == set {
 		return collected, nil
 	}
 	if latest, receivedAt := s.follower.GetTrigger(); set.Round == latest.GetRound() && time.Since(receivedAt) < liveDuration {
 		// A gateway that has missed a countersignature has the anchor only in the log.
-		ctx, cancel := context.WithTimeout(context.Background(), liveRepairTimeout)
-		defer cancel()
-		if stored, err := s.log.ReadAnchorsContext(ctx, set.Round, 1); err == nil {
-			return stored[0], nil
-		}
-		return nil, nil
+		return s.readLiveAnchor(set.Round), nil
 	}
 	stored, err := s.log.ReadAnchors(set.Round, 1)
 	if err != nil {
@@ -177,8 +185,11 @@ func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
 // ListAnchors returns the anchors of count closed rounds from first, with nil for an unanchored one.
 func (s *Service) ListAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors, err := s.log.ReadAnchors(first, count)
-	for offset := 0; offset < count && err == nil; offset++ {
-		if collected := s.waitCollected(first + network.Round(offset)); collected != nil && anchors[offset] == nil {
+	for offset, startedAt := 0, time.Now(); offset < count && err == nil; offset++ {
+		if anchors[offset] != nil {
+			continue
+		}
+		if collected := s.waitUntilDurable(first+network.Round(offset), startedAt); collected != nil {
 			var set proof.BidSet
 			if set, err = s.trees.WaitBidSet(ctx, collected.Round); set == collected.BidSet {
 				anchors[offset] = collected

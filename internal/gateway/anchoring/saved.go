@@ -15,8 +15,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// The registry's copy of an anchor has no redundancy: it needs four signatures, each on its signer's disk alone.
-// So a gateway syncs an anchor that is not committed yet to a file before it serves it, and commits it after a restart.
+// A gateway syncs an anchor that is not committed yet to a file before it serves it, and commits it after a restart.
+// That copy outlasts the loss of every registry disk, and covers an upgrade, during which the registry keeps no copies.
 
 const (
 	// savedFileName holds a peerpb.Countersignatures whose elements are encoded anchors.
@@ -24,6 +24,8 @@ const (
 	savedFileName = "anchors/unstored"
 	// maxSaveDelay is how long a slow disk can delay an anchor, which is then served from memory.
 	maxSaveDelay = 250 * time.Millisecond
+	// loadedCommitInterval leaves a commit most of durabilityTimeout.
+	loadedCommitInterval = durabilityTimeout / 4
 )
 
 // loadSaved reads the anchors that an earlier process may have served. It may be called only during setup.
@@ -50,7 +52,7 @@ func (s *Service) runLoadedCommitter(ctx context.Context) error {
 		s.mutex.Lock()
 		remaining := slices.Clone(s.unstoredLoaded)
 		s.mutex.Unlock()
-		if len(remaining) == 0 || !wakeup.Sleep(ctx, followerDelay) {
+		if len(remaining) == 0 || !wakeup.Sleep(ctx, loadedCommitInterval) {
 			return nil
 		}
 		remaining = slices.DeleteFunc(remaining, func(item completedAnchor) bool { return s.storeAnchors(ctx, []completedAnchor{item}) == nil })

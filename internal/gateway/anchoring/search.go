@@ -104,6 +104,11 @@ func (s *Service) searchRegistry(ctx context.Context, rounds []network.Round) (m
 }
 
 func addResponse(searches map[network.Round]*anchor.Search, from network.Identity, response *peerpb.Countersignatures) {
+	for _, encoded := range response.GetCopies() {
+		if copied, err := anchor.ParseMessage[anchor.Copy](encoded); err == nil && searches[copied.Offer.Round] != nil {
+			_ = searches[copied.Offer.Round].AddCountersignature(copied.Signer, copied.Countersignature) // An invalid copy is ignored.
+		}
+	}
 	received := map[network.Round]anchor.Countersignature{}
 	for _, encoded := range response.GetCountersignatures() {
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil {

@@ -12,7 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// No response of one of five registry nodes decides a search, however often it is repeated.
+// Without the others' signatures, no response of one of five registry nodes decides a search, however often it is repeated.
 func FuzzAddResponse(f *testing.F) {
 	const round = 7
 	fixture := networktest.New(f, networktest.Options{Registries: 5})

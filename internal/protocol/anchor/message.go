@@ -15,9 +15,15 @@ type Countersignature struct {
 	Signature network.Signature
 }
 
-// Message is a gateway's offer or a registry node's answer. Both have a fixed size.
+// Copy is a countersignature that another node than Signer may hold.
+type Copy struct {
+	Signer network.Identity
+	Countersignature
+}
+
+// Message is a gateway's offer or what a registry node sends. Each has a fixed size.
 type Message interface {
-	proof.SignedBidSet | Countersignature
+	proof.SignedBidSet | Countersignature | Copy | proof.BidSet
 }
 
 // EncodeMessage returns the fields of message in order, big-endian.

@@ -134,6 +134,26 @@ func TestCrashThatLosesTheCountersignaturesKeepsAnAnchor(t *testing.T) {
 	}
 }
 
+// The gateways lose their saved anchors, and so the other registry nodes have the only copies.
+func TestCrashThatLosesTheFilesOfARegistryMinorityKeepsAnAnchor(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 5, GatewayCount: 3, EpochDuration: time.Hour}), "", 1)
+	// On a slow machine the anchor can be committed before the gateways are killed, so one attempt shows too little.
+	for range 2 {
+		expected := r.anchorRoundWithout(2)
+		r.restartNodes(r.GetNodes(), func(node *devnet.Node) {
+			if !slices.Contains(r.GetNodes(network.RoleRegistry)[2:], node) {
+				r.deleteCountersignatures(node)
+			}
+		})
+		wait.Until(t, wait.NewCheck("the anchor", func() bool {
+			actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
+			require.False(t, isMarked)
+			return actual != nil && assert.Equal(t, expected.BidSet, actual.BidSet)
+		}))
+	}
+}
+
 // The gateways lose their saved anchors too.
 func TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound(t *testing.T) {
 	t.Parallel()

@@ -75,8 +75,10 @@ type Countersignatures struct {
 	Countersignatures [][]byte `protobuf:"bytes,1,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
 	// The node may have countersigned an earlier round and forgotten it.
 	FirstKnownRound uint64 `protobuf:"varint,2,opt,name=first_known_round,json=firstKnownRound,proto3" json:"first_known_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Countersignatures of any registry node, each after its signer's identity. From wire level 4 on.
+	Copies        [][]byte `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Countersignatures) Reset() {
@@ -123,16 +125,24 @@ func (x *Countersignatures) GetFirstKnownRound() uint64 {
 	return 0
 }
 
+func (x *Countersignatures) GetCopies() [][]byte {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_anchor_proto_rawDesc = "" +
 	"\n" +
 	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"1\n" +
 	"\x17CountersignatureRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"m\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\x85\x01\n" +
 	"\x11Countersignatures\x12,\n" +
 	"\x11countersignatures\x18\x01 \x03(\fR\x11countersignatures\x12*\n" +
-	"\x11first_known_round\x18\x02 \x01(\x04R\x0ffirstKnownRoundB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
+	"\x11first_known_round\x18\x02 \x01(\x04R\x0ffirstKnownRound\x12\x16\n" +
+	"\x06copies\x18\x03 \x03(\fR\x06copiesB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
 var (
 	file_tuvalo_peer_v1_anchor_proto_rawDescOnce sync.Once
