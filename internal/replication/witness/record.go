@@ -109,20 +109,11 @@ func mergeRecords(own, other *record) *record {
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
 	merged.FutureCredentials = mergeFutureCredentials(merged.GetClosedRound(), own.GetFutureCredentials(), other.GetFutureCredentials())
-	merged.TermStarts = mergeTermStarts(own, other)
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
-		// Only a leader knows the voters' progress, but any gateway reports entries.
-		if len(merged.GetSynced()) == 0 {
-			merged.Synced = maps.Clone(older.GetSynced())
-		}
+		merged.Synced = mergeSynced(newer.GetSynced(), older.GetSynced())
 	}
-	// A new leader knows nothing of a voter that is down.
-	for voter, position := range merged.GetSynced() {
-		if earlier := older.GetSynced()[voter]; getGeneration(older) == getGeneration(newer) && earlier.GetIndex() > position.GetIndex() {
-			merged.Synced[voter] = earlier
-		}
-	}
+	merged.TermStarts = mergeTermStarts(own, other, getCheckpoint(merged))
 	starts := slices.Concat(own.GetStarts(), other.GetStarts())
 	slices.SortFunc(starts, func(a, b *peerpb.GenerationStart) int {
 		return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetFirstRound(), b.GetFirstRound()))
@@ -134,6 +125,32 @@ func mergeRecords(own, other *record) *record {
 	}
 	merged.Starts = starts
 	return merged
+}
+
+// mergeSynced returns the voters of the later leader's report, each with its highest position. Only a leader knows the voters,
+// but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.
+func mergeSynced(newer, older map[string]*peerpb.LogPosition) map[string]*peerpb.LogPosition {
+	if len(newer) == 0 || findHighestPosition(newer).Compare(findHighestPosition(older)) < 0 {
+		newer, older = older, newer
+	}
+	merged := maps.Clone(newer)
+	// A new leader knows nothing of a voter that is down.
+	for voter, position := range newer {
+		if older[voter].GetIndex() > position.GetIndex() {
+			merged[voter] = older[voter]
+		}
+	}
+	return merged
+}
+
+// findHighestPosition returns the entry that the leader had applied when it reported synced.
+func findHighestPosition(synced map[string]*peerpb.LogPosition) (highest raftlog.Position) {
+	for _, encoded := range synced {
+		if position := (raftlog.Position{Term: encoded.GetTerm(), Index: encoded.GetIndex()}); position.Compare(highest) > 0 {
+			highest = position
+		}
+	}
+	return highest
 }
 
 // findFirstUncertainRound returns the first round for which a replica of the generation with survivorNumber may lack

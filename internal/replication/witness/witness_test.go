@@ -35,10 +35,24 @@ func TestSecondFoundingReplacesNoRecord(t *testing.T) {
 
 func TestNewLeaderKeepsWhatAnAbsentVoterHadSynced(t *testing.T) {
 	earlier := &record{GroupId: 1, Term: 2, Index: 30, Synced: map[string]*peerpb.LogPosition{"absent": {Index: 30}, "removed": {Index: 30}}}
-	later := &record{GroupId: 1, Term: 3, Index: 31, Synced: map[string]*peerpb.LogPosition{"absent": {}}}
+	later := &record{GroupId: 1, Term: 3, Index: 31, Synced: map[string]*peerpb.LogPosition{"absent": {}, "leader": {Term: 3, Index: 31}}}
 	for _, merged := range []*record{mergeRecords(earlier, later), mergeRecords(later, earlier)} {
-		require.Len(t, merged.GetSynced(), 1)
+		require.Len(t, merged.GetSynced(), 2)
+		require.NotContains(t, merged.GetSynced(), "removed")
 		require.EqualValues(t, 30, merged.GetSynced()["absent"].GetIndex())
+	}
+}
+
+// An announcement has no voters, and usually reaches an entry before the leader's report of it.
+func TestLeadersVotersReplaceThoseThatAnAnnouncementHasInherited(t *testing.T) {
+	newReport := func(index uint64, voter string) *record {
+		return &record{GroupId: 1, Term: 2, Index: index, Synced: map[string]*peerpb.LogPosition{voter: {Term: 2, Index: index}}}
+	}
+	for _, announcedIndex := range []uint64{40, 41} {
+		announced, report := mergeRecords(newReport(30, "removed"), &record{GroupId: 1, Term: 2, Index: announcedIndex}), newReport(40, "added")
+		for _, merged := range []*record{mergeRecords(announced, report), mergeRecords(report, announced)} {
+			require.Equal(t, getCheckpoint(report).Synced, getCheckpoint(merged).Synced)
+		}
 	}
 }
 
