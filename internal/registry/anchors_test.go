@@ -70,7 +70,7 @@ func TestCountersignatureIsSeenOnlyOnceItIsSynced(t *testing.T) {
 
 func TestClientSeesACountersignatureOnlyOnceAMajorityHasSyncedIt(t *testing.T) {
 	t.Parallel()
-	c, disks := newFixture(t, 3, 4, hourRounds), []*faultfs.FS{faultfs.NewCrashFS(1), faultfs.NewCrashFS(2)}
+	c, disks := newFixture(t, 3, 4, hourRounds), []*faultfs.CrashFS{faultfs.NewCrashFS(1), faultfs.NewCrashFS(2)}
 	c.registries[1].Environment.FS, c.registries[2].Environment.FS = disks[0], disks[1]
 	received, isServed, sendOffer := startSigner(t, c)
 

@@ -111,6 +111,15 @@ const KindGatewayRecordCopy Kind = 51
 // KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
+// A registry node's copy of its countersignature for another, and the acknowledgement of that copy.
+const (
+	KindCountersignatureCopy Kind = 52 + iota
+	KindCountersignatureSynced
+)
+
+// KindAnchorSynced tells a gateway the bid set of an anchor that a registry node has synced.
+const KindAnchorSynced Kind = 56
+
 // KindPositionedBidSet is KindBidSet after the log position behind the set.
 const KindPositionedBidSet Kind = 54
 
@@ -188,6 +197,9 @@ var kindSpecs = [256]kindSpec{
 
 	// The restoration of lost anchors.
 	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 3},
+	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
+	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
+	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 4},
 
 	// The gateways' generations.
 	KindGeneration:          {"generation", Live, gateways, 16 << 10, 3},
@@ -226,7 +238,7 @@ func (k Kind) String() string {
 // minResponseLimit bounds the response of a kind whose requests are smaller, unless responseLimits lists it.
 const minResponseLimit = 128 << 10
 
-var responseLimits = map[Kind]int{KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20}
+var responseLimits = map[Kind]int{KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindFetchCountersignatures: 1 << 20}
 
 func checkResponseSize(kind Kind, size int) error {
 	if limit := max(minResponseLimit, kindSpecs[kind].maxSize, responseLimits[kind]); size > limit {

@@ -186,7 +186,11 @@ func TestFirstRoundHasACutoff(t *testing.T) {
 
 func FuzzParseMessage(f *testing.F) {
 	f.Add(anchor.EncodeMessage(anchor.Countersignature{}))
+	f.Add(anchor.EncodeMessage(anchor.Copy{}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if copied, err := anchor.ParseMessage[anchor.Copy](encoded); err == nil {
+			require.Equal(t, encoded, anchor.EncodeMessage(copied))
+		}
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil {
 			require.Equal(t, encoded, anchor.EncodeMessage(signed))
 		}
