@@ -12,12 +12,15 @@ late a bound, because the replaced entries have lower indexes.
 The first version left the starts out of what a registry relearns from the keypers. A model that tested it also wiped the registry, and the bid returned.
 A start that 22 keypers hold is now relearned, and a gateway's copy at the keypers has its newest start.
 
-**What remains.** The registry keeps the starts of the last 12 terms. The same model changed the leader 13 times while the deposed one was down, and the bid returned, in a marked round.
-`witness.TestRecordKeepsTheStartOfADeposedLeadersSuccessor` is an expected failure. Any bound has such a case, and a record without one would grow with every election. Starts could be dropped
-once every voter has synced past them; that was not tried.
+The second version kept only the starts of the last 12 terms. The same model changed the leader 13 times while the deposed one was down, and the bid returned.
+A rebuild needs just the first start after the survivor's last term. So the record now also keeps the first starts after the last entry that each voter is known to have synced.
+The absent voters share ten, because a log can be some terms ahead of its last report. Keeping every start that a voter has missed would grow without a bound.
+
+**What remains.** The record has no position of a non-voting or removed gateway. If one of those holds the replaced bid, misses more than 12 elections and is then the survivor, the bid returns,
+in a marked round. `witness.TestRecordKeepsTheStartThatANonVotingGatewayNeeds` is an expected failure.
 
 By reading, a recovery from a disk of an earlier generation brings back that generation's bids, in marked rounds.
 
-**Cost.** Up to 12 small entries in the registry's record.
+**Cost.** Up to 22 small entries in the registry's record, or 34 during a recovery.
 
-**Test.** `recoverytest.TestRecoveryFromADeposedLeaderStoresNoRefusedBid` and `witness.TestKeypersReturnTheTermStartsThatEnoughOfThemHold` failed before their fixes.
+**Test.** `recoverytest.TestRecoveryFromADeposedLeaderStoresNoRefusedBid`, `witness.TestRecordKeepsTheStartOfADeposedLeadersSuccessor` and `witness.TestKeypersReturnTheTermStartsThatEnoughOfThemHold` failed before their fixes.

@@ -22,21 +22,38 @@ That left the anchor without redundancy: it takes four signatures, each on its s
 Each gateway now syncs the anchors that it has not stored to one file before it serves them, and commits them after a restart.
 A search that finds an anchor of other bids than the log's used to drop it silently. It now raises the alert, and a recovery or a salvage marks the round.
 
+## The third fix
+
+An anchor was still lost if every node crashed before the commit, and two registry nodes and every gateway that had assembled it had lost, full or slow disks.
+The survivors then hold exactly what they would after a round that three nodes signed while two were down, and promise 7 lets that round open without a mark.
+We took that for a proof that no fix exists. A second reader, a model that wrote none of this, noticed that a client need not have seen such an anchor.
+
+A signer now sends its countersignature to every registry node, which syncs a copy. The signer serves it to clients once a majority has acknowledged it.
+A node whose copies make an anchor tells the gateways, which serve it once a majority has done so or it is committed. Their search also reads the copies.
+A node with a full or slow disk acknowledges nothing, so the other three decide.
+
+Serving only committed anchors would not do, because the SDKs also assemble them from the registry. Letting the gateways send the anchor back to the registry
+has the same gap, and takes one more transmission.
+
 ## What remains
 
-Every node must crash before the commit, two registry nodes must lose the signature, and so must every gateway that had assembled the anchor: its disk is lost, full, or took over 250 ms.
-No copy is then left in the network, and the round is unanchored without a mark. Its bids do not change, and the client's copy of the anchor stays valid.
-The survivors hold exactly what they would after a round that three nodes signed while two were down. Promise 7 lets that round open as usual, and a mark would make it unreadable by default, for good.
-Serving only committed anchors would not close this either, because the SDKs also assemble them from the registry.
-`TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` is an expected failure.
+If every node crashes before the commit, and a registry majority and every gateway that had assembled the anchor lose their files, the round is unanchored without a mark.
+Its bids do not change, and the client's copy of the anchor stays valid. `TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` is an expected failure.
+
+By reading: while a registry node runs the previous version, only the second fix applies. And a lying signer can displace the copies of its own signature.
 
 ## Cost
 
 One write with two fsyncs lies within the cutoff margin. A registry node with a hung disk is no signer, so two such nodes leave rounds unanchored.
 A second such write follows at each gateway. An opening waits for it only if the anchor arrives just before the key, and for at most 250 ms. That delay was not measured.
 
+The copies take 40 small messages among five registry nodes for each round and market, five or more to each gateway, and one to five writes at each registry node, which markets share.
+They need no part of the cutoff margin. An anchor can be served about one transmission and one write later than before; that was not measured either.
+While no registry majority can write, clients get anchors only from the gateways, and an opening waits for the commit, for at most 1 s.
+
 ## Tests
 
 `TestCountersignatureIsSeenOnlyOnceItIsSynced` failed before, and so did an earlier form of `TestCrashThatLosesTheCountersignaturesKeepsAnAnchor`. `TestNoOfferDisplacesTheSavedSignaturesOfAnUnstoredAnchor` tests the new rule alone.
 
-**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds if a registry majority loses its files. Otherwise a fix remains to try: show an anchor only once three registry nodes have synced all of it.
+The third fix has `TestCrashThatLosesTheFilesOfARegistryMinorityKeepsAnAnchor`, `TestClientSeesACountersignatureOnlyOnceAMajorityHasSyncedIt` and
+`TestAnchorThatTheRegistryHasNotCopiedIsServedOnlyOnceItIsCommitted`.
