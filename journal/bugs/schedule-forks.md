@@ -37,6 +37,7 @@ was due when it began, and only then a new epoch. Time only advances, so those i
 
 Always using fixed steps was rejected without being built: a devnet with short epochs would need one commit per step of a night's outage. One long extension is still
 allowed once every node has answered, while a threshold of keypers is connected to store it. It covers the same rounds with the same epoch as the steps would.
+At first it ended up to a step later, and a restored registry gave those rounds to the next epoch. Reading found that, and `TestPlannerGivesTheRoundsOfALostLongExtensionTheSameEpoch` showed it.
 
 A new epoch's first assignment cannot be derived again. It is missing from the keypers only if they fail between their endorsement and its arrival, but they have then saved their shares.
 So a keyper's answer names its highest saved epoch. If 22 name one that neither the log nor the schedule has, the registry's disks are certainly old, and it waits for every gateway.
@@ -59,7 +60,7 @@ All of these need the whole registry to be restored, and to start while every ho
 
 - A registry node was added or removed during an outage of the keypers. The restored registry's extensions have other signers, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
   Accepting those signers would let retired registry nodes sign again. `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` is an expected failure.
-- By reading, a long extension, if the keypers fail just as it is signed. The effect is the same.
+- A long extension, if the keypers fail just as it is signed. The effect is the same, and the last assertion of its test is an expected failure.
 - A new epoch's assignment, if the keypers fail at the end of its DKG and the backups were taken between the start of its endorsements and that assignment. Such a log looks like that of a power loss.
   It has the epoch's key, but if the DKG is then aborted, the next epoch gets the same rounds, and the bids for them do not open. By reading, an extension that has become due has that effect too.
   `TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` is an expected failure.

@@ -17,4 +17,6 @@ at ten rounds a second. Once a commit takes over 250 ms, the admission window st
 The first test passed 6 of 6 beside that load. Both demand receipts at the first attempt, which no promise gives.
 
 Two gateway tests with epochs of a second failed once in their set-up, in a run in which that package took twice its usual time: `storeBid` sealed to a round beyond the schedule.
-It now starts again, as `devnettest.SubmitBid` does. One schedule was 9 s behind that round. Whether load alone caused that, or the registry's fixed steps, is not known.
+It now starts again, as `devnettest.SubmitBid` does. One schedule was 9 s behind that round. The registry's fixed steps were suspected, but load is the likelier cause.
+Beside 80 busy loops on 4 cores, a devnet's schedule was a median of 12 rounds ahead both at a8101f2 and with fixed steps, and at worst 1 and 3 rounds behind (one run each).
+In the gateway tests beside 24 loops, 31 of 34 late assignments, by up to 2.6 s, were free to be long extensions. The other three were 0.2 s late at most. The 9 s did not recur.

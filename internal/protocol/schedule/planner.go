@@ -108,6 +108,10 @@ func getEpochDuration(genesis *network.Genesis) time.Duration {
 	return time.Duration(genesis.EpochRounds) * genesis.GetPeriod()
 }
 
+func getExtensionLeadTime(genesis *network.Genesis) time.Duration {
+	return min(getEpochDuration(genesis)/4, extensionLeadTime)
+}
+
 // getSlack returns the time until fewer than epochCount epochs' worth of rounds
 // are scheduled beyond the due round. It is negative once that is the case.
 func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
@@ -123,7 +127,7 @@ func getSlack(s *State, now time.Time, epochCount uint64) time.Duration {
 func (s *State) IsExtensionDue(now time.Time) bool {
 	_, scheduled := s.GetScheduleEnd()
 	return scheduled != 0 && scheduled != s.chain.Genesis.GetMaxRound() &&
-		getSlack(s, now, 1) <= min(getEpochDuration(s.chain.Genesis)/4, extensionLeadTime)
+		getSlack(s, now, 1) <= getExtensionLeadTime(s.chain.Genesis)
 }
 
 // planAssignment schedules an activated epoch, or else extends the newest one when that is due.
@@ -148,7 +152,9 @@ func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.Regi
 	case s.IsExtensionDue(now):
 		step := max(length/10, 1)
 		if last = scheduled + step; scheduled < due+length/2 && !observation.RequiresFixedSteps {
-			last = due + length + step
+			// It ends where the steps would, so a registry that loses it gives none of its rounds to a new epoch.
+			missingCount := genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + length - scheduled
+			last = scheduled + (missingCount+step-1)/step*step
 		}
 	default:
 		return nil

@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -188,6 +190,26 @@ func TestPlannerSignsLostExtensionsAgainBeforeANewEpoch(t *testing.T) {
 	for index, entry := range expected {
 		require.Equal(t, entry.Assignment.Assignment, actual[index].Assignment.Assignment)
 	}
+}
+
+func TestPlannerGivesTheRoundsOfALostLongExtensionTheSameEpoch(t *testing.T) {
+	lost, restored := newDriver(t, 100, 1), newDriver(t, 100, 1)
+	for _, d := range []*driver{lost, restored} {
+		d.run(4*time.Second, nil)
+		d.planner, d.uptime = schedule.Planner{EpochsAhead: 1}, d.uptime+10*time.Minute
+	}
+	lost.run(stepDuration, nil)
+	restored.requiresFixedSteps = true
+	restored.run(5*time.Second, nil)
+
+	published, signed := lost.listEntries(), restored.listEntries()
+	expected := published[len(published)-1].Assignment.Assignment
+	actual := entrycache.FindEntry(signed, expected.LastRound).Assignment.Assignment
+	require.Greater(t, signed[len(signed)-1].Assignment.Epoch, expected.Epoch)
+	require.Equal(t, expected.Epoch, actual.Epoch)
+	knownbug.ExpectFailure(t, "the steps have other indexes than the long extension", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
 }
 
 func TestRepeatedRequestsAddOneEpochAtMost(t *testing.T) {
