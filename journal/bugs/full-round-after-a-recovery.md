@@ -12,5 +12,9 @@ A trader that has moved the order to another round then bids twice.
 **Cost.** The bids that such a round has lost cannot be sent again, as in a closed round, and the traders' reserves of four bids end. The round is marked incomplete.
 Telling the refused bids from the lost ones would take their hashes in the record, which has no bound. The record has room for 64 full rounds. Beyond that a call fails with an unknown outcome.
 
+**Why a lost bid is not taken again.** The script that found the bug also expects that, but no promise does: promise 4 lets an acknowledged bid be lost in a marked round.
+Take two runs in which bids A and B compete for a round's last slot, and each wins once. After the loss the survivor and the registry hold the same bytes in both, and a
+resubmission carries no receipt. So A gets one answer in both runs, and taking it would store a bid whose refusal was final. A refusal is true in both: the bid is not in the round, and never will be.
+
 **Tests.** `bidlog.TestRoundThatALostLogHadFilledRefusesNewBids`, `witness.TestRecordKeepsAFullRoundUntilItCloses` and `TestLyingKeypersMakeNoRoundFull` test the parts.
 No Go test fills a round across a recovery, which takes 1.5 GiB. The script that found the bug does: the refused bid now stays refused, and so do the four lost ones before it.

@@ -19,6 +19,11 @@ Marking the round automatically was rejected. The mark is permanent, and would n
 The ID of a bid of which no gateway has any copy no longer causes `ID_CONFLICT` in another round. That is also so after a discard, but here an operator may still restore the file,
 and the trader then has two bids with one ID. Each batch first asks the peers, which costs a round trip. While a gateway is down, bids still wait, because it may have the round.
 
+## Two bids with one ID
+
+A model that checked this cost found a wrong answer in it. After the restore a search stopped at the first bid with the ID, so sending the other again got the final
+refusal `ID_CONFLICT`, although that bid opens. A submission now finds the bid of its own round. A lookup names no round, so it fails until one of the two expires.
+
 ## Tests
 
-`TestBidsAreAdmittedBesideARoundThatNoGatewayHolds`, `TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids` and `TestGatewaysThatCannotLookUpIDsAreNotReady`.
+`TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored`, `TestBidsAreAdmittedBesideARoundThatNoGatewayHolds`, `TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids` and `TestGatewaysThatCannotLookUpIDsAreNotReady`.

@@ -151,3 +151,27 @@ func TestBidsAreAdmittedBesideARoundThatNoGatewayHolds(t *testing.T) {
 	_, err = replica.LookupBid(t.Context(), lost.Sealed.Trader, lost.Sealed.ID)
 	require.ErrorIs(t, err, bidstore.ErrIncomplete)
 }
+
+func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) {
+	cluster := bidlogtest.NewCluster(t)
+	trader, id := cluster.EnrollTrader("trader", 0), bid.NewID()
+	sealBid := func(round network.Round) *bidlog.Submission {
+		return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), id, nil)
+	}
+	lost, added := sealBid(9), sealBid(50)
+	cluster.Submit(lost)
+	admitter, replica, _ := newAdmitter(t, cluster)
+	replica.InstallSnapshot(cluster.Leader)
+	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
+	requireVerdicts(t, admitter, getBytes(added), stored)
+
+	replica.Backfill(cluster.Leader)
+	for _, acknowledged := range []*bidlog.Submission{lost, added} {
+		requireVerdicts(t, admitter, getBytes(acknowledged), stored)
+	}
+	for _, round := range []network.Round{9, 50, 51} {
+		requireVerdicts(t, admitter, getBytes(sealBid(round)), bidlog.VerdictIDConflict)
+	}
+	_, err := replica.LookupBid(t.Context(), lost.Sealed.Trader, id)
+	require.ErrorContains(t, err, "both have a bid")
+}

@@ -128,7 +128,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	defer cancel()
 	names := make([]bidstore.BidName, len(submissions))
 	for i, submission := range submissions {
-		names[i] = bidstore.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID}
+		names[i] = bidstore.BidName{Trader: submission.Sealed.Trader, ID: submission.Sealed.ID, PreferredRound: submission.Sealed.Round}
 	}
 	loadCount := l.GetLoadCount()
 	findings, progress, err := l.findBids(ctx, names)

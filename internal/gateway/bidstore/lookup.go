@@ -19,6 +19,8 @@ import (
 type BidName struct {
 	Trader network.Identity
 	ID     bid.ID
+	// PreferredRound, unless it is 0, chooses among bids that share the name. The ID of a lost round can be used again before that is restored.
+	PreferredRound network.Round
 }
 
 // Record describes the bid that has a name. Round is 0 if there is none.
@@ -79,9 +81,7 @@ func (s *Store) findBids(ctx context.Context, names []BidName, ignoresLostBids b
 		if err != nil {
 			return Findings{}, err
 		}
-		for ; err == nil && len(locations) > 0 && records[i].Round == 0; locations = locations[1:] {
-			records[i], err = s.readRecord(ctx, name, locations[0])
-		}
+		records[i], err = s.selectRecord(ctx, name, locations)
 		if errors.Is(err, ErrIncomplete) {
 			if unreadable == nil {
 				unreadable = map[int]error{}
@@ -98,6 +98,28 @@ func (s *Store) findBids(ctx context.Context, names []BidName, ignoresLostBids b
 	return Findings{records, sequence, view.ExpiredThrough, unreadable, lost}, nil
 }
 
+// selectRecord fails with ErrIncomplete if several bids have a name without a PreferredRound, because either record would deny the other bid.
+func (s *Store) selectRecord(ctx context.Context, name BidName, locations []idindex.Location) (selected Record, _ error) {
+	for _, location := range locations {
+		if location.Round == selected.Round {
+			continue
+		}
+		switch record, err := s.readRecord(ctx, name, location); {
+		case err != nil:
+			return Record{}, err
+		case record.Round == 0:
+		case record.Round == name.PreferredRound:
+			return record, nil
+		case selected.Round > 0 && name.PreferredRound == 0:
+			return Record{}, fmt.Errorf("%w: rounds %d and %d both have a bid with ID %s; submit a bid again for its receipt",
+				ErrIncomplete, selected.Round, record.Round, name.ID)
+		default:
+			selected = record
+		}
+	}
+	return selected, nil
+}
+
 // readRecord returns the zero record unless the retained bid at location has name.
 func (s *Store) readRecord(ctx context.Context, name BidName, location idindex.Location) (record Record, err error) {
 	id := GetBidsID(location.Round)
@@ -106,7 +128,7 @@ func (s *Store) readRecord(ctx context.Context, name BidName, location idindex.L
 		end := min(location.Offset+uint64(recordHeaderSize+coordinateSize+bid.MaxSealedSize), extent.Size)
 		return reader.scan(location.Offset, end, func(_ uint64, payload []byte) bool {
 			var stored Bid
-			if stored.parse(payload) == nil && name == (BidName{stored.Trader, stored.ID}) {
+			if stored.parse(payload) == nil && name.Trader == stored.Trader && name.ID == stored.ID {
 				record = Record{stored.Round, stored.Epoch, stored.ComputeHash()}
 			}
 			return false
