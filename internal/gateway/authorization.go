@@ -142,6 +142,9 @@ func (g *gateway) checkNotEnded(source *caller) error {
 		return convertError(err)
 	case source.Issuer != g.follower.GetChain().GetExchange():
 		err = fmt.Errorf("the exchange's key %s has been replaced", source.Issuer)
+	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt) && recoveredAt.After(now.Add(credential.MaxStaleness)):
+		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery has ended all up to %s, because an issuer's clock was fast; "+
+			"issue a new one after that time, or with a new root key", source.Name, source.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
 	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt):
 		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
 			source.Name, source.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))

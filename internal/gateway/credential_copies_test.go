@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -55,11 +54,9 @@ func TestKeypersRememberACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(registry.Config.DataDirectory, witness.Subdirectory)))
 	registry.Start()
 	n.recoverFromEmptyDisks()
-	working := slices.DeleteFunc(tokens, func(token string) bool {
-		return connect.CodeOf(n.enrollWithToken(token)) == connect.CodeUnauthenticated
-	})
-	require.LessOrEqual(t, len(working), 1)
-	knownbug.ExpectFailure(t, "the 33rd credential with a future time of issue outlasts the loss of both groups", func(t require.TestingT) {
-		require.Zero(t, len(working))
-	})
+	for index, token := range tokens {
+		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)), "credential %d", index)
+	}
+	token, _ := n.issueCredential("later", credential.ScopeManageTraders)
+	require.ErrorContains(t, n.enrollWithToken(token), "with a new root key")
 }

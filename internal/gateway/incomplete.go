@@ -90,6 +90,10 @@ func (g rebuilder) PrepareRebuild(
 	if err != nil {
 		return nil, err
 	}
+	// The IDs of these credentials may be lost, so they end by their time of issue.
+	if round := grant.GetLastEvictedCredentialRound(); round > 0 {
+		mark.UnixMillis = max(mark.UnixMillis, g.runtime.Chain.Genesis.GetTriggerTime(round).Add(-network.MaxCutoffMargin).UnixMilli())
+	}
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: mark,
 		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds), Segments: lost,

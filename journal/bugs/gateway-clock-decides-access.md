@@ -13,15 +13,21 @@ Before a gateway accepts one whose time of issue is in the future, it now copies
 A model that read this fix saw that a restored registry forgets the ID. Each gateway now repeats its copies when a registry node connects, and every minute.
 For a restore of both groups, the ID is also in the record that the keypers hold, until its time of issue has passed. That record has room for 32, and keeps the latest.
 `gateway.TestRestoredRegistryRelearnsACredentialOfAnIssuerWithAFastClock` and `TestKeypersRememberACredentialOfAnIssuerWithAFastClock` failed before.
-The second one's last assertion, for a 33rd credential, is expected to fail: every confirmation carries the record, so it needs a bound.
 
-**No fix exists for such a credential that was never used before the recovery.** It is issued offline, so no node has seen it, and its bytes are those of a
-credential that a correct clock issues later, which must work. Only a value from the network in each grant would tell them apart, and that ends offline issuing,
-which the guide promises so that the root key can stay offline. Its revocation does survive.
+Every confirmation carries the record, so it needs that bound, and a 33rd credential outlasted the restore. But an evicted one has an earlier time of issue than all 32.
+A recovery that finds the record full now ends every credential up to the earliest of their times. The second test failed for the 33rd before that.
+It also ends those that a correct clock issues until then, so the exchange waits or replaces its root key. Refusing a 33rd credential would only have made it an unused one.
+
+**No fix exists, under defaults, for such a credential that was never used before the recovery.** By default a grant depends only on the root key, the arguments, randomness and the issuer's clock. Take two runs
+with a recovery at noon. In one, a clock that is two hours fast issues a credential at 11:00. In the other, a correct clock issues it at 13:00. With the same randomness the bytes are equal, and
+no node sees them before 14:00. Every node then has the same state in both runs, so it gives the same answer. The released guide and `IssueCredential` require that the second works, so the first does.
+
+Each way out adds a step to the second run. If the operator names the generation, a grant without one either works after a recovery, which fixes nothing by default, or does not, which
+breaks every released issuer just when a market needs new credentials. Asking the network, or activating each credential, takes the root key online. A revocation of such a credential does survive.
 
 **Cost.** One write at the registry and one call to the keypers for each such credential and gateway. After a recovery its refusal says that it is revoked.
 
 **Tests.** `gateway.TestWrongClockOfAGatewayDecidesNoAccess` and `gateway.TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential` failed before the fix.
 So did `gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock`, whose last assertion, for the unused credential, is expected to fail.
 
-**A second reader,** a model that wrote none of this, checked the argument on paper. A fix remains to try: the operator names the generation when issuing a credential, which keeps the issuing offline.
+**A second reader,** a model that wrote none of this, checked the argument on paper. It proposed that the operator name the generation, which the argument now covers.

@@ -31,6 +31,14 @@ func mergeFutureCredentials(closedRound uint64, lists ...[]*futureCredential) []
 	return merged[:min(len(merged), maxFutureCredentialCount)]
 }
 
+// GetLastEvictedCredentialRound returns a bound on the lastRound of each future credential that the record may have had no room for, or 0.
+func (g Grant) GetLastEvictedCredentialRound() network.Round {
+	if recorded := g.known.GetFutureCredentials(); len(recorded) == maxFutureCredentialCount {
+		return network.Round(recorded[len(recorded)-1].GetLastRound())
+	}
+	return 0
+}
+
 // RecordFutureCredential returns once the keypers have id. lastRound must not close before the credential's time of issue.
 func (c *Client) RecordFutureCredential(ctx context.Context, id credential.ID, lastRound network.Round) error {
 	c.learnRecord(&record{FutureCredentials: []*futureCredential{{Id: id[:], LastRound: uint64(lastRound)}}})
