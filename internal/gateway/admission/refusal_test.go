@@ -156,7 +156,7 @@ func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) 
 	cluster := bidlogtest.NewCluster(t)
 	trader, id := cluster.EnrollTrader("trader", 0), bid.NewID()
 	sealBid := func(round network.Round) *bidlog.Submission {
-		return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), id, nil)
+		return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), id, []byte(bid.NewID().String()))
 	}
 	lost, added := sealBid(9), sealBid(50)
 	cluster.Submit(lost)
