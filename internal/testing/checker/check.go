@@ -80,6 +80,7 @@ func (c *checker) checkMarket() {
 	c.checkStreams()
 	c.checkSubmissions()
 	c.collectMarks()
+	c.checkMarkBounds()
 	c.checkOpenings()
 	c.checkOpeningDeadlines()
 	c.checkFollowUps()

@@ -14,7 +14,7 @@
 //	3  late_release, missing_release, out_of_order
 //	4  lost_bid, wrong_plaintext, phantom_bid, missing_opening, opening_changed, early_expiry,
 //	   bid_after_key, wrong_refusal, refused_bid_opened, not_idempotent, conflict_not_refused,
-//	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed, invalid_mark, lost_mark
+//	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed, invalid_mark, lost_mark, unnecessary_mark
 //	6  missing_proof, invalid_proof, proof_changed, missing_attestation, early_opened_at, late_opened_at
 //	7  invalid_anchor, conflicting_anchor, anchor_mismatch, late_anchor, lost_anchor
 //	8  late_opening, missing_opening, out_of_order

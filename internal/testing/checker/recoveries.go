@@ -18,6 +18,8 @@ type Recovery struct {
 	LeaderAt Instant
 	// LostNames lists those gateways. All others are survivors.
 	LostNames []string
+	// MarkedRounds is what "admin recover" has reported, which includes rounds that no client reads.
+	MarkedRounds []network.Round
 }
 
 // countRecoveries returns the generation of the gateways that answer at instant.

@@ -44,6 +44,25 @@ func createRecoveryHistory(fixture *networktest.Network) *History {
 	return h
 }
 
+func markRounds(h *History, first, last network.Round) {
+	for round := first; round <= last; round++ {
+		h.Recoveries[0].MarkedRounds = append(h.Recoveries[0].MarkedRounds, round)
+	}
+}
+
+// markRoundsAtBid also adds a bid for round 70 that is sent delay after the loss.
+func markRoundsAtBid(h *History, delay time.Duration, first, last network.Round) {
+	h.Bids = append(h.Bids, Bid{Round: 70, SentAt: h.Recoveries[0].LostAt.Add(delay)})
+	markRounds(h, first, last)
+}
+
+// addClose adds a lookup at node, just before the loss, that shows closedRound.
+func addClose(h *History, node string, closedRound network.Round) {
+	h.FollowUps = append(h.FollowUps, FollowUp{
+		Kind: FollowUpLookup, Bid: Bid{Round: 70}, Node: node, AnsweredAt: h.Recoveries[0].LostAt - 1, ClosedRound: closedRound,
+	})
+}
+
 func listChecks(histories ...*History) (checks []string) {
 	for _, violation := range Check(histories...) {
 		checks = append(checks, violation.Check)
@@ -111,6 +130,17 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 			addAnchor(h, &h.Proofs[4])
 		}},
 		"a marked round with the anchor of other bids": {[]string{"anchor_mismatch"}, func(h *History) { addAnchor(h, &h.Proofs[2]) }},
+
+		"a mark of every round":                 {[]string{"unnecessary_mark"}, func(h *History) { markRounds(h, 1, 100) }},
+		"marks until 30 s after the loss":       {nil, func(h *History) { markRounds(h, 1, 32) }},
+		"a mark over 30 s after the loss":       {[]string{"unnecessary_mark"}, func(h *History) { markRounds(h, 33, 33) }},
+		"marks around a distant bid":            {nil, func(h *History) { markRoundsAtBid(h, 0, 56, 99) }},
+		"a mark long before a distant bid":      {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, 0, 55, 70) }},
+		"a mark long after a distant bid":       {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, 0, 70, 100) }},
+		"a mark for a bid of the new group":     {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, time.Minute, 70, 70) }},
+		"a mark long before a survivor's close": {[]string{"unnecessary_mark"}, func(h *History) { addClose(h, "survivor", 8) }},
+		"a mark just before a survivor's close": {nil, func(h *History) { addClose(h, "survivor", 7) }},
+		"a mark long before a lost close":       {nil, func(h *History) { addClose(h, "lost", 8) }},
 
 		"a changed proof that a survivor held": {[]string{"proof_changed"}, func(h *History) {
 			h.Proofs = append(h.Proofs, h.Proofs[3])

@@ -2,6 +2,7 @@ package evidencetest
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
@@ -84,6 +86,47 @@ func TestLyingGatewayGetsOneSetAnchoredAndNoneAfterTheKey(t *testing.T) {
 	offerBidSet(unoffered)
 	requireNoAnchor(second)
 	requireNoAnchor(unoffered)
+}
+
+// The survivor has closed a round without bids, and the lost gateway has had another set of that round anchored.
+func TestRecoveryMarksAClosedRoundWhoseAnchorIsOfOtherBids(t *testing.T) {
+	t.Parallel()
+	const margin = 4 * time.Second
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{GatewayCount: 2, EpochDuration: time.Hour})
+	connection, exchange := devnettest.Connect(t, cluster)
+	survivor, lost := cluster.GetNodes(network.RoleGateway)[0], cluster.GetNodes(network.RoleGateway)[1]
+	wait.Until(t, func() error { return exchange.SetCutoffMargin(ctx, margin) })
+	var round network.Round
+	wait.Until(t, wait.NewCheck("a close under the new margin", func() bool {
+		value, _ := devnettest.FetchMetric(ctx, survivor, "tuvalo_gateway_closed_round")
+		round = network.Round(value)
+		return round > cluster.Genesis.GetDueRound(time.Now().Add(margin-time.Second))
+	}))
+	survivor.Stop()
+	t.Run("the other set", func(t *testing.T) {
+		lost.Kill()
+		_, offerBidSet := startLyingGateway(t, lost)
+		wait.Until(t, wait.NewCheck("the trigger time", func() bool {
+			offerBidSet(proof.ComputeBidSet(round-1, nil))
+			offerBidSet(proof.BidSet{Round: round, BidCount: 1})
+			return cluster.Genesis.GetDueRound(time.Now()) >= round
+		}))
+	})
+	anchored, err := connection.FetchAnchor(ctx, round)
+	require.NoError(t, err)
+	require.NotNil(t, anchored)
+	require.EqualValues(t, 1, anchored.BidCount)
+
+	require.NoError(t, os.RemoveAll(lost.Config.DataDirectory))
+	require.NoError(t, errors.Join(lost.Start(), survivor.Start()))
+	wait.UntilEvery(t, 100*time.Millisecond, func() error {
+		return devnettest.RunCommandInProcess(ctx, "", io.Discard, "admin", "recover", "--admin", survivor.AdminURL)
+	})
+	_, err = exchange.OpenRound(ctx, round)
+	require.ErrorIs(t, err, client.ErrIncomplete)
+	opened, err := exchange.OpenRound(ctx, round-1)
+	require.NoError(t, err)
+	require.NotNil(t, opened.Anchor)
 }
 
 // An anchor needs all three registry nodes of the round's epoch, one of which is removed.

@@ -16,6 +16,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // heldProofTimeout bounds the wait for a proof that a gateway without a leader may not hold.
@@ -43,8 +44,16 @@ func (t *timeline) recoverGateways(ctx context.Context, lost []*devnet.Node, los
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		service := tuvalov1connect.NewRecoveryServiceClient(node.NewAdminClient(), target.AdminURL)
-		_, err := service.RecoverGroup(ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
-		return err
+		response, err := service.RecoverGroup(ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{}))
+		if err != nil {
+			return err
+		}
+		for _, span := range response.Msg.GetIncompleteRounds() {
+			for round := span.GetFirstRound(); round <= span.GetLastRound(); round++ {
+				recovery.MarkedRounds = append(recovery.MarkedRounds, network.Round(round))
+			}
+		}
+		return nil
 	})
 	group.Go(func() error {
 		_, err := t.waitForStatus(ctx, gateways, func(status *nodeStatus) bool { return status.GetRaftState() == "leader" && !status.GetNeedsRecovery() })
