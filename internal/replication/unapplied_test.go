@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // crashAfterCommit kills node older after it has applied a command, whose commit index it has not stored.
@@ -56,6 +58,21 @@ func TestOlderSurvivorAppliesItsCommittedEntriesWithoutALeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// No later leader reports how far the former one had synced, and the newest survivor has compacted that term.
+func TestFormerLeaderAppliesACommitThatFollowsItsLastReport(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		older := c.waitHealthy()
+		c.witnessLeader()
+		c.propose(older, 1)
+		expected := c.getStatus(older).AppliedIndex
+		c.kill(older)
+		require.NoError(c.t, c.getGroup(c.loseMajorityAfter(older, 500)).ApplyCommittedAtPeers(c.t.Context()))
+		knownbug.ExpectFailure(c.t, "no survivor knows that the former leader's last entry is committed", func(t require.TestingT) {
+			require.Equal(t, expected, c.getStatus(older).AppliedIndex)
+		})
+	})
 }
 
 func TestDeposedLeaderAppliesNoReplacedEntry(t *testing.T) {

@@ -17,9 +17,11 @@ It sees the first leader by polling every 10 ms, which is that much more lenient
 
 `scenarios/smoke-recovery.toml` runs the rules against a real recovery. In its first run, 134 of 1,007 acknowledged bids were lost, all in marked rounds.
 
-Not covered: the bench runs neither an automatic recovery after a restore nor one of the registry, and it does not check for too many marks. `recoverytest` does.
+Not covered: the bench runs neither an automatic recovery after a restore nor one of the registry. `recoverytest` does.
 
 Tests: `checker.TestEachRecoveryRuleFindsItsMutation` and `checker.TestOnlyTheDefaultMarketsRecoveryChangesAProof`.
 
 A second reader showed that two exceptions were too wide: a doubting lookup passed for any round, and `RATE_LIMITED` for a bid that its marked round still held. Both are narrowed.
-Nothing bounds the marks yet, so a recovery that empties and marks an old round passes.
+
+Nothing bounded the marks either, so a recovery that emptied and marked every round passed. `unnecessary_mark` now holds each mark, and each round that `admin recover` reports, against
+[the guide's bounds](../../docs/guides/recovery.md#gateways). The lower one needs a lookup or an opening at a survivor before the loss. The smoke scenario's schedule is too short to reach the upper one.

@@ -17,6 +17,10 @@ They apply their entries up to there, which also keeps the bids and anchors in t
 **Tests.** The second test above no longer waits for the commit index to be stored. It then failed in four of six runs before the fix, and in none of six after it.
 `replication.TestOlderSurvivorAppliesItsCommittedEntriesWithoutALeader`, `TestDeposedLeaderAppliesNoReplacedEntry` and `backfill.TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied` test the parts.
 
+**Still open.** If the older survivor's term ended with its crash, or it has no vote, and the newest log no longer reaches back to that term, nobody knows its last entries to be committed.
+A log keeps up to 50,000 entries or 256 MiB. `TestFormerLeaderAppliesACommitThatFollowsItsLastReport` is an expected failure.
+A fix remains to try: the recovery repeats the attestations of those entries, which is safe whether they were committed or not.
+
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 
 **Why the rest has no fix.** A proof must exist as soon as any 43 keypers have attested (promises 3 and 6), so its signers depend on who was up and on the order of arrival.

@@ -165,6 +165,7 @@ func TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored(t *testing.T) 
 	require.NoError(t, replica.History.IndexLostRounds(t.Context(), replica.History.GetMissing().Bids, nil))
 	requireVerdicts(t, admitter, getBytes(added), stored)
 
+	replica.CatchUp()
 	replica.Backfill(cluster.Leader)
 	for _, acknowledged := range []*bidlog.Submission{lost, added} {
 		requireVerdicts(t, admitter, getBytes(acknowledged), stored)
