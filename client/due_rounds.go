@@ -132,14 +132,14 @@ func (t *triggerTracker) estimateTimeUntilDue(genesis *network.Genesis, round ne
 	return remaining
 }
 
-// isDueOnlyLocally reports whether the latest report of a trigger shows that the local clock is fast, and that round is not due yet.
-func (t *triggerTracker) isDueOnlyLocally(genesis *network.Genesis, round network.Round) bool {
+// isOverdueOnlyLocally reports whether the latest report of a trigger shows that the local clock is fast, and that round has not been due for overdueInterval yet.
+func (t *triggerTracker) isOverdueOnlyLocally(genesis *network.Genesis, round network.Round) bool {
 	o := t.latest.Load()
 	if o == nil || o.clockOffset >= 0 {
 		return false
 	}
 	networkTime := o.receivedAt.Add(o.clockOffset + time.Since(o.receivedAt))
-	return round > genesis.GetDueRound(networkTime)
+	return round > genesis.GetDueRound(networkTime.Add(-overdueInterval))
 }
 
 func (t *triggerTracker) getReleasedRound() network.Round {

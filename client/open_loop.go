@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
@@ -62,6 +63,8 @@ type opening struct {
 	verifier answerVerifier
 	tasks    sync.WaitGroup
 	events   chan func() error
+	// isCheckingClock is set during the query of checkClock.
+	isCheckingClock atomic.Bool
 
 	// The fields below belong to the goroutine of run.
 	fetcher *fetcher
@@ -125,6 +128,7 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 	for _, gateway := range o.gateways {
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
 	}
+	o.tasks.Go(func() { o.checkClock(ctx) })
 	if err := o.handleEvents(ctx, o.canDeliver); err != nil {
 		return err
 	}
@@ -299,6 +303,18 @@ func (o *opening) describeMissingStep() string {
 	return "the bid keys"
 }
 
+// checkClock asks for the network's time before a round without a key is called overdue, because the local clock may be fast.
+func (o *opening) checkClock(ctx context.Context) {
+	if !wakeup.Sleep(ctx, max(o.estimateTimeUntilDue(), 0)+overdueInterval/2) || o.roundKey.Get() != nil {
+		return
+	}
+	o.isCheckingClock.Store(true)
+	defer o.isCheckingClock.Store(false)
+	ctx, cancel := context.WithTimeout(ctx, overdueInterval)
+	defer cancel()
+	_ = o.exchange.client.refreshObservation(ctx) // Without an answer, the local clock counts as correct.
+}
+
 func (o *opening) handleOverdue() error {
 	attributes := []any{"round", o.target.Round, "waiting_for", o.describeMissingStep()}
 	// A fault that lasts recurs with every retry, so an older error is not the cause.
@@ -307,7 +323,7 @@ func (o *opening) handleOverdue() error {
 		attributes = append(attributes, "error", o.lastError.err)
 	}
 	// The later rounds of OpenRounds wait for the oldest. A released round without errors is merely large.
-	isEarly := o.roundKey.Get() == nil && o.exchange.client.triggers.isDueOnlyLocally(o.exchange.client.genesis, o.target.Round)
+	isEarly := o.isCheckingClock.Load() || o.exchange.client.triggers.isOverdueOnlyLocally(o.exchange.client.genesis, o.target.Round)
 	if o.throttle.isOldest() && !isEarly && (hasCurrentError || o.release == nil) {
 		o.exchange.logWarning("a round is overdue and is being retried", o.describeMissingStep(), attributes...)
 	}

@@ -19,9 +19,9 @@ const (
 	maxWorkingBytes = 24 << 20
 	// While the oldest round is not released, it watches up to maxWatchedRoundCount
 	// and fetches their sealed bids: those of a large round to come, or of an outage.
-	maxWatchedRoundCount = 1024
-	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes, which holds ten minutes of 5,000 bids/s.
-	// After an outage, the client's link would need as long for the remainder as the workers need for their pairings.
+	// Each watch takes up to two connections of a proxy at each gateway, and Debian's nginx has 768.
+	maxWatchedRoundCount = 64
+	// The sealed bids of all rounds but the oldest take at most maxPrefetchBytes, which holds the largest round.
 	maxPrefetchBytes = 2 << 30
 	// For rounds that were released before they were asked for, holding more than maxReplayBytes gains nothing.
 	maxReplayBytes   = 32 << 20
