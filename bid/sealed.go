@@ -108,6 +108,7 @@ type deliveryState struct {
 	isDue            func() bool
 	sentCopyCount    atomic.Int64
 	writtenCopyCount atomic.Int64
+	isPossiblyStored atomic.Bool
 }
 
 // IsExposed reports whether sending the bid would disclose its payload: its encapsulation was marked by MarkExposed,
@@ -145,6 +146,18 @@ func (s *Sealed) AddWrittenCopies(count int) {
 // HasWrittenCopies reports whether the count of AddWrittenCopies is positive.
 func (s *Sealed) HasWrittenCopies() bool {
 	return s.delivery != nil && s.delivery.writtenCopyCount.Load() > 0
+}
+
+// MarkPossiblyStored records that a submission has ended with a receipt or an unknown outcome.
+func (s *Sealed) MarkPossiblyStored() {
+	if s.delivery != nil {
+		s.delivery.isPossiblyStored.Store(true)
+	}
+}
+
+// IsPossiblyStored reports whether the bid is a result of Parse, or was marked by MarkPossiblyStored.
+func (s *Sealed) IsPossiblyStored() bool {
+	return !s.HasDueCheck() || (s.delivery != nil && s.delivery.isPossiblyStored.Load())
 }
 
 // Parse checks the layout of a sealed bid, but neither its signature nor its

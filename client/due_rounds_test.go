@@ -151,7 +151,8 @@ func TestStaleTriggerFarBehindTheLocalClockDecidesNothing(t *testing.T) {
 			_, err := m.client.FindRoundAfter(withTimeout(), 2)
 			require.ErrorIs(t, err, context.DeadlineExceeded)
 			_, err = m.client.Submit(withTimeout(), sealed)
-			require.ErrorIs(t, err, client.ErrNotSent)
+			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+			require.ErrorContains(t, err, client.ErrNotSent.Error())
 			require.Empty(t, m.getRequests())
 
 			// The triggers resume during the call, and show that the clock is fast.

@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -30,11 +33,38 @@ func TestStoredBidHasAnUnknownOutcomeIfItsResubmissionReachesNoGateway(t *testin
 		return new(net.Dialer).DialContext(ctx, protocol, address)
 	}}))
 	defer restarted.Close()
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_, err := restarted.Submit(ctx, check(bid.Parse(sealed.Bytes())))
-	require.Error(t, err)
-	knownbug.ExpectFailure(t, "Submit reports a parsed bid as not sent, although an earlier call has stored it", func(t require.TestingT) {
+	for _, stored := range []*bid.Sealed{sealed, check(bid.Parse(sealed.Bytes()))} {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		_, err := restarted.Submit(ctx, stored)
+		cancel()
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.NotErrorIs(t, err, client.ErrNotSent)
-	})
+	}
+}
+
+func TestOverloadedGatewayDoesNotRefuseAStoredBid(t *testing.T) {
+	t.Parallel()
+	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
+	sealed, unsent := m.sealBid(t), m.sealBid(t)
+	check(m.client.Submit(ctx, sealed))
+	refusal := &tuvalov1.Refusal{Reason: tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, Limit: tuvalov1.Limit_LIMIT_GATEWAY_LOAD}
+	handler := connect.NewUnaryHandlerSimple(tuvalov1connect.BidServiceSubmitBidsProcedure,
+		func(context.Context, *tuvalov1.SubmitBidsRequest) (*tuvalov1.SubmitBidsResponse, error) {
+			return &tuvalov1.SubmitBidsResponse{Verdicts: []*tuvalov1.Verdict{{Outcome: &tuvalov1.Verdict_Refusal{Refusal: refusal}}}}, nil
+		})
+	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		isSubmission := request.URL.Path == tuvalov1connect.BidServiceSubmitBidsProcedure
+		if isSubmission {
+			handler.ServeHTTP(writer, request)
+		}
+		return isSubmission
+	}))
+	for _, stored := range []*bid.Sealed{sealed, check(bid.Parse(sealed.Bytes()))} {
+		_, err := m.client.Submit(ctx, stored)
+		require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+		require.NotErrorIs(t, err, client.ErrRateLimited)
+		_, err = m.client.Submit(ctx, unsent)
+		require.ErrorIs(t, err, client.ErrOverloaded)
+	}
 }

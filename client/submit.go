@@ -23,7 +23,7 @@ import (
 // bid.Parse is then sent only if an inclusion proof shows that the round holds it already.
 //
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
-// the last one may the bid have been stored.
+// the last one may the bid have been stored, by this call or an earlier one.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	tracked := sealed
 	if !sealed.HasDueCheck() {
@@ -34,10 +34,29 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
 		receipt, err = c.resubmitIfIncluded(ctx, tracked)
 	}
-	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+	// After these errors, no gateway has looked for the stored bid.
+	if sealed.IsPossiblyStored() && (errors.Is(err, ErrNotSent) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrLowOnSpace)) {
+		err = &UnknownOutcomeError{Cause: resubmissionError{err}}
+	}
+	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
+	if isUnknown {
 		unknown.Bid = sealed
 	}
+	if isUnknown || err == nil {
+		sealed.MarkPossiblyStored()
+	}
 	return receipt, err
+}
+
+// resubmissionError matches what its cause does, except the errors that deny that the bid is stored.
+type resubmissionError struct{ cause error }
+
+func (e resubmissionError) Error() string {
+	return "an earlier call may have stored it; this call: " + e.cause.Error()
+}
+
+func (e resubmissionError) Is(target error) bool {
+	return !errors.Is(target, ErrNotSent) && !errors.Is(target, ErrRateLimited) && errors.Is(e.cause, target)
 }
 
 // resubmitIfIncluded settles a bid of a due round that an earlier copy may have stored. The query has only its hash.

@@ -151,17 +151,11 @@ func newBidSendCommand() *cobra.Command {
 
 // sendSavedBid submits a bid that may have been sent before.
 func (s *session) sendSavedBid(sealed *bid.Sealed, keepsSealed bool) error {
-	markUnknown := func(err error) error {
+	if _, err := s.client.GetProgress(s.ctx); err != nil {
 		return unknownOutcomeError{fmt.Errorf("bid %s was not sent, but an earlier call may have stored it: %w\nfind out with: %s",
 			sealed.ID, err, s.formatLookupCommand(sealed.ID.String()))}
 	}
-	if _, err := s.client.GetProgress(s.ctx); err != nil {
-		return markUnknown(err)
-	}
 	err := submitBid(s, sealed, keepsSealed)
-	if errors.Is(err, client.ErrNotSent) {
-		return markUnknown(err)
-	}
 	if errors.Is(err, client.ErrBadSignature) {
 		return fmt.Errorf("%w (see --market)", err)
 	}

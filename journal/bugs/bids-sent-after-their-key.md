@@ -65,7 +65,7 @@ A client whose clock is fast by under 4 s asks for the status whenever a bid's r
 for overdue rounds are refused, because their keys can follow at any moment.
 A parsed bid needs a current status, and after its trigger time an inclusion proof. In an unanchored round, a gateway that signs a false root can make the client send it.
 
-The abort runs on a timer of 4 ms, so a blocked thread or a hidden tab delays it. The other bids of an aborted request are sent again.
+The other bids of an aborted request are sent again.
 A node whose wall clock is wrong can misreport the age by up to one period, until its next trigger.
 TCP may deliver bytes after the trigger that were written to an established connection before it.
 
@@ -77,5 +77,13 @@ TCP may deliver bytes after the trigger that were written to an established conn
 `TestStoredBidNeverHasExitStatus1`, `TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
 and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.
 
-**Still open.** A second reader ran the first timing of the test with a caller's `fetch`, and the bid arrived in 88 of 90 runs: the connection opened before the next poll, 4 ms later.
-`late-connection.test.js` has that case as an expected failure. Aborting shortly before the trigger time is untried.
+## The abort came too late
+
+A second reader ran the first timing of the test with a caller's `fetch`, and the bid arrived in 88 of 90 runs: the connection opened before the next poll, 4 ms later.
+
+Such a request is now aborted 100 ms before the trigger time, and none starts after that. With a cutoff margin under 100 ms, that costs a trader the difference.
+In a page the poll also runs on the timeout of `Atomics.waitAsync`. In a hidden tab of Chromium 156, a wait of 4 ms took at most 5 ms that way, and 1,000 ms with `setTimeout`.
+`saved-bids.test.js` and `browser/connections.test.js` test the two changes.
+
+**Still open.** A thread that is blocked for those 100 ms cannot abort, and a browser without `Atomics.waitAsync` has only its throttled timers.
+`late-connection.test.js` has the first case as an expected failure. A streamed body in browsers is untried.

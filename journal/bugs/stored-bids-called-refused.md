@@ -14,6 +14,12 @@ The search for the same mistake found that `bid lookup` exited with 1, as for "n
 
 Tests: `TestOutcomeOfAnotherBidDoesNotMatch`, `TestStoredBidNeverHasExitStatus1`, and "a refusal counts once" in `failures.test.js`.
 
-**Still open.** A model that tested the later client fixes resubmitted a stored bid while no gateway was reachable. `bid send` now exits with 3, but the SDKs still report
-that the bid was not sent. They cannot tell a parsed bid that was sent earlier from one that never was, so an unknown outcome for both is the fix to try.
-`client.TestStoredBidHasAnUnknownOutcomeIfItsResubmissionReachesNoGateway` is its expected failure.
+## Resubmissions
+
+A model that tested the later client fixes resubmitted a stored bid while no gateway was reachable, and the SDKs reported it as not sent. They considered only the copies of the current call.
+An overloaded gateway does not look for the stored bid either, and its refusal was passed on.
+
+A bid now counts as possibly stored if it was parsed, or once a call has ended with a receipt or an unknown outcome. For such a bid, a failure to send and
+the limits `GATEWAY_LOAD` and `DISK_SPACE` are unknown outcomes. The cost is that a parsed bid which was never sent gets them too.
+
+Tests: `TestStoredBidHasAnUnknownOutcomeIfItsResubmissionReachesNoGateway`, `TestOverloadedGatewayDoesNotRefuseAStoredBid` and `saved-bids.test.js`.

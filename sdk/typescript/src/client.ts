@@ -53,6 +53,11 @@ export interface Lookup {
   expiredRound: number;
 }
 
+/** Reports whether a submission failed before a gateway looked for the stored bid. A `RangeError` is about an argument, not the bid. */
+function ignoresEarlierCopies(error: unknown): boolean {
+  return error instanceof RefusalError ? error.reason === "rate_limited" && error.limit !== "trader" : !(error instanceof RangeError);
+}
+
 /**
  * A connection to one market of one network, for any number of traders. It verifies every signed value against the network file,
  * and treats a node whose answer does not verify as failed. Each call retries and fails over until its timeout.
@@ -141,13 +146,14 @@ export class Client {
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
    * again at any time, but it is not sent for the first time once its round is due. An unanswered bid or a result of `parseBid` is then sent only if
    * an inclusion proof shows that the round holds it already. After any error except `UnknownOutcomeError`, this call has stored nothing.
+   * If an earlier call may have stored the bid, as for any result of `parseBid`, a timeout or an overload is an `UnknownOutcomeError`.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
-    const delivery = deliveries.get(bid) ?? { isDue: () => this.#triggers.isDueNow(bid.round), sentCopyCount: 0, unconfirmedCopyCount: 1 };
+    const delivery = deliveries.get(bid) ?? { isDue: (leadMs: number) => this.#triggers.isDueNow(bid.round, leadMs), mayBeStored: true, sentCopyCount: 0, unconfirmedCopyCount: 1 };
     deliveries.set(bid, delivery);
-    return this.#run(options, async (scope) => {
+    const outcome = this.#run(options, async (scope) => {
       try {
         return await this.#submitUnlessExposed(scope, bid);
       } catch (error) {
@@ -160,6 +166,13 @@ export class Client {
         throw error instanceof UnknownOutcomeError ? error : new UnknownOutcomeError(bid, error);
       });
     });
+    const receipt = await outcome.catch((error: unknown) => {
+      if (error instanceof UnknownOutcomeError) delivery.mayBeStored = true;
+      else if (delivery.mayBeStored && ignoresEarlierCopies(error)) throw new UnknownOutcomeError(bid, error);
+      throw error;
+    });
+    delivery.mayBeStored = true;
+    return receipt;
   }
 
   async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
@@ -332,7 +345,7 @@ export class Client {
     const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
-      deliveries.set(bid, { isDue: () => isDue || this.#triggers.isDueNow(round), sentCopyCount: 0, unconfirmedCopyCount: 0 });
+      deliveries.set(bid, { isDue: (leadMs) => isDue || this.#triggers.isDueNow(round, leadMs), sentCopyCount: 0, unconfirmedCopyCount: 0 });
       return bid;
     };
   }

@@ -4,6 +4,9 @@ import { getMessage, TimeoutError } from "./errors.js";
 /** A longer delay overflows setTimeout, which then fires at once. */
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
+/** Shared memory that never changes, so every wait for it times out. */
+let waitCell: Int32Array | undefined;
+
 /** The signal of one call, which aborts with its parent, on a timeout or on `end`. */
 export class Scope {
   /** The latest failure of a node, which a timeout reports. */
@@ -63,6 +66,20 @@ export class Scope {
     if (!signal.aborted) await new Promise((resolve) => signal.addEventListener("abort", resolve));
     this.signal.throwIfAborted();
   }
+}
+
+/** Calls `callback` at least every `intervalMs` until `signal` aborts, also in a hidden tab. */
+export function pollUntilAborted(signal: AbortSignal, intervalMs: number, callback: () => void): void {
+  if (signal.aborted) return;
+  const timer = setInterval(callback, intervalMs);
+  signal.addEventListener("abort", () => clearInterval(timer));
+  const pollWithoutTimer = async () => {
+    // Unlike SharedArrayBuffer, this needs no cross-origin isolation. Unlike a worker, no content security policy forbids it.
+    waitCell ??= new Int32Array(new WebAssembly.Memory({ initial: 1, maximum: 1, shared: true }).buffer);
+    while ((await Atomics.waitAsync(waitCell, 0, 0, intervalMs).value) && !signal.aborted) callback();
+  };
+  // A hidden tab delays timers by up to a minute, but not the timeout of waitAsync. A browser that lacks it has only the timer.
+  if ("document" in globalThis) pollWithoutTimer().catch(() => {});
 }
 
 /** Returns an exponentially growing delay with jitter, from 5 to 250 ms. */

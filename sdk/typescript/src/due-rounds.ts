@@ -23,7 +23,10 @@ const CLOCK_TOLERANCE_MS = 200;
 const OBSERVATION_LIFETIME_MS = 600_000;
 
 interface Delivery {
-  isDue: () => boolean;
+  /** Reports whether the bid's round is due, or will be within `leadMs`. */
+  isDue: (leadMs: number) => boolean;
+  /** Set for a parsed bid, and once a call has ended with a receipt or an unknown outcome. */
+  mayBeStored?: boolean;
   /** The copies that have left the client, and that a gateway may have acted on. */
   sentCopyCount: number;
   /** The copies that a gateway may have acted on, but that may never have left: an earlier process's, or those of an unanswered request. */
@@ -42,12 +45,12 @@ export function isUnsent(bid: SealedBid): boolean {
 export class ExposureError extends RefusalError {}
 
 export function createExposureError(bid: SealedBid): RefusalError {
-  return new ExposureError("too_late", `round ${bid.round} is already due, so anyone could read the bid; it was not sent`);
+  return new ExposureError("too_late", `round ${bid.round} is already due or about to be, so anyone could read the bid; it was not sent`);
 }
 
-/** Reports whether sending `bid` would disclose its payload. */
-export function isExposed(bid: SealedBid): boolean {
-  return isUnsent(bid) && deliveries.get(bid)?.isDue() === true;
+/** Reports whether sending `bid` would disclose its payload, now or within `leadMs`. */
+export function isExposed(bid: SealedBid, leadMs = 0): boolean {
+  return isUnsent(bid) && deliveries.get(bid)?.isDue(leadMs) === true;
 }
 
 /**
@@ -126,13 +129,13 @@ export class TriggerTracker {
     return Math.max(this.#latest.round, this.#releasedRound);
   }
 
-  /** Reports whether `round` is due by what the client knows without a query. */
-  isDueNow(round: number): boolean {
+  /** Reports whether `round` is due, or will be within `leadMs`, by what the client knows without a query. */
+  isDueNow(round: number, leadMs = 0): boolean {
     if (round <= Math.max(this.#releasedRound, this.#latest?.round ?? 0)) return true;
     if (!this.#latest || this.#latest.isOffsetApproximate) return false;
     const { receivedAtMs, clockOffsetMs } = this.#latest;
     const isLeadTrusted = -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs || performance.now() - receivedAtMs <= SMALL_LEAD_LIFETIME_MS;
-    return round <= this.genesis.getDueRound(Date.now() + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
+    return round <= this.genesis.getDueRound(Date.now() + leadMs + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
   }
 
   /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. */

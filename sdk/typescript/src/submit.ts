@@ -1,6 +1,6 @@
 // Submission. A bid is sent at once while few requests are in flight, and otherwise joins the next request. There is no batching timer.
 import { ConnectError } from "@connectrpc/connect";
-import { Scope } from "./deadline.js";
+import { pollUntilAborted, Scope } from "./deadline.js";
 import { createExposureError, deliveries, isExposed, isUnsent } from "./due-rounds.js";
 import { hasCause, HttpStatusError, type Limit, RefusalError, type RefusalReason, UnknownOutcomeError, VerificationError } from "./errors.js";
 import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type SubmitBidsResponse, type Verdict } from "./generated/tuvalo/v1/gateway_pb.js";
@@ -24,6 +24,8 @@ const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
 /** How often a request without an upload gate checks whether a round of its bids has become due. */
 const EXPOSURE_CHECK_INTERVAL_MS = 4;
+/** How long before the trigger time such a request is aborted, because the check and the abort take time. It is half the default cutoff margin. */
+const ABORT_LEAD_MS = 100;
 /** 128 kbit/s. A request is not repeated while its bytes may still be crossing such a link. */
 const SLOW_LINK_BYTES_PER_MS = 16;
 
@@ -163,10 +165,14 @@ export class Submitter {
     return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half)))).includes(true);
   }
 
+  #mayExpose(bid: SealedBid): boolean {
+    return isExposed(bid, this.nodes.hasUploadGate() ? 0 : ABORT_LEAD_MS);
+  }
+
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {
     // A round may have become due while its bid was waiting.
     for (const submission of waiting) {
-      if (isExposed(submission.bid) && waiting.delete(submission)) submission.reject(createExposureError(submission.bid));
+      if (this.#mayExpose(submission.bid) && waiting.delete(submission)) submission.reject(createExposureError(submission.bid));
     }
     const sent = [...waiting];
     if (sent.length === 0) return [];
@@ -188,19 +194,19 @@ export class Submitter {
 
   /**
    * Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established.
-   * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted when a bid becomes exposed.
+   * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted before a bid becomes exposed.
    * A copy counts as sent only once it is answered, because its connection may have been dropped silently.
    */
   async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {
     const upload = { isStarted: false, isWithheld: false, isFinished: false };
     const [request, isGated] = [new Scope(signal), this.nodes.hasUploadGate()];
     const abortIfExposed = () => {
-      upload.isWithheld ||= sent.some(({ bid }) => isExposed(bid));
+      upload.isWithheld ||= sent.some(({ bid }) => this.#mayExpose(bid));
       if (upload.isWithheld) request.end();
     };
-    const exposureTimer = isGated || !sent.some(({ bid }) => isUnsent(bid)) ? undefined : setInterval(abortIfExposed, EXPOSURE_CHECK_INTERVAL_MS);
+    if (!isGated && sent.some(({ bid }) => isUnsent(bid))) pollUntilAborted(request.signal, EXPOSURE_CHECK_INTERVAL_MS, abortIfExposed);
     const bids = this.nodes.createUploadClient(gateway, () => {
-      upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || isExposed(submission.bid));
+      upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || this.#mayExpose(submission.bid));
       if (upload.isWithheld) throw new Error("the request's body was withheld");
       upload.isStarted = true;
       addCopies(sent, 1, false);
@@ -216,7 +222,6 @@ export class Submitter {
       throw error;
     } finally {
       upload.isFinished = true;
-      clearInterval(exposureTimer);
       request.end();
     }
   }

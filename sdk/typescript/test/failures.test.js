@@ -176,10 +176,10 @@ test("a receipt for another bid, or a missing verdict, is not an acknowledgement
 });
 
 test("a timeout is an unknown outcome unless the bid provably never left", async () => {
-  const submitThrough = (code) => new Client(genesis, { fetch: () => Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error(code), { code }) })) }).submit(bid, { timeoutMs: 200 });
+  const submitThrough = (code) => new Client(genesis, { fetch: () => Promise.reject(new TypeError("fetch failed", { cause: Object.assign(new Error(code), { code }) })) }).submit(markSent(bid), { timeoutMs: 200 });
   await assert.rejects(submitThrough("ECONNRESET"), (error) => error instanceof UnknownOutcomeError && error.bid === bid && /gateway-\d: .*fetch failed/.test(error.message));
   await assert.rejects(submitThrough("ECONNREFUSED"), TimeoutError);
-  await assert.rejects(createClient({}).submit(bid, { signal: AbortSignal.abort() }), { name: "AbortError" });
+  await assert.rejects(createClient({}).submit(markSent(bid), { signal: AbortSignal.abort() }), { name: "AbortError" });
 });
 
 test("concurrent bids share requests, and each gets its own verdict", async () => {
@@ -294,7 +294,7 @@ test("a stale trigger far behind the local clock decides nothing", async (contex
   const status = { triggeredRound: 5n, triggerAgeMs: BigInt(genesis.period_ms + 400) };
   const { client, sentBids } = createTradingClient(context, 600, status);
   await assert.rejects(client.findRoundAfter(1, { timeoutMs: 500 }), TimeoutError);
-  await assert.rejects(client.submit(await parseBid(bid.bytes), { timeoutMs: 500 }), TimeoutError);
+  await assert.rejects(client.submit(await parseBid(bid.bytes), { timeoutMs: 500 }), (error) => error instanceof UnknownOutcomeError && error.cause instanceof TimeoutError);
   assert.deepEqual(sentBids, []);
   // The triggers resume, and show that the clock is fast.
   const round = client.findRoundAfter(2, { timeoutMs: 60_000 });

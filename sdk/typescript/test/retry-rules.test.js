@@ -11,8 +11,6 @@ import { decodeHex, readVectors } from "./support/vectors.js";
 
 const table = readVectors("retry_rules");
 const bid = await parseBid(decodeHex(readVectors("bid").valid[0].sealed));
-// A bid that a gateway has received before is sent without a check of its round.
-deliveries.set(bid, { isDue: () => false, sentCopyCount: 1, unconfirmedCopyCount: 0 });
 
 function createResponse(answer, signal) {
   const [kind, value] = answer.split(" ");
@@ -47,6 +45,8 @@ test("the timing of retries follows the shared table", () => {
 
 for (const { name, answers, outcome } of table.cases) {
   test(name, async (context) => {
+    // A bid that a gateway has received before is sent without a check of its round.
+    deliveries.set(bid, { isDue: () => false, sentCopyCount: 1, unconfirmedCopyCount: 0 });
     // The clock advances only while the client waits, so a busy machine causes no further hedge.
     context.mock.timers.enable({ apis: ["setTimeout"] });
     const clock = setInterval(() => context.mock.timers.tick(5), 1);

@@ -1,10 +1,10 @@
 // Bids that may have been stored before, submitted to a devnet after their round is due.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { GetBidHashesResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { GetBidHashesResponseSchema, Limit, RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { Client, parseBid, TraderKey, UnknownOutcomeError } from "../dist/index.js";
-import { startDevnet } from "./support/devnet.js";
+import { startDevnet, waitUntil } from "./support/devnet.js";
 
 const devnet = await startDevnet({ gatewayCount: 1 });
 after(() => devnet.stop());
@@ -48,6 +48,38 @@ test("a caller's fetch that is unanswered at the trigger is settled by the close
     assert.rejects(submitThrough((_, init) => waitForAbort(init.signal)), NOT_SENT),
   ]);
   assert.equal(receipt.round, round);
+});
+
+test("a caller's fetch that is still connecting is aborted before the trigger time", async (context) => {
+  const requestSignals = [];
+  const client = createClient((_, { signal }) => requestSignals.push(signal) && waitForAbort(signal));
+  const round = await client.findRoundAfter(5, options);
+  const bid = await client.seal(trader, round, "1", options);
+  context.mock.timers.enable({ apis: ["setInterval"] });
+  const refusal = assert.rejects(client.submit(bid, options), NOT_SENT);
+  await waitUntil("the request has started", () => requestSignals.length > 0);
+  const clock = context.mock.method(Date, "now", () => client.getTriggerTime(round) - 90);
+  context.mock.timers.tick(10);
+  const isAborted = requestSignals.every(({ aborted }) => aborted);
+  clock.mock.restore();
+  context.mock.timers.reset();
+  assert.ok(isAborted);
+  await refusal;
+});
+
+test("a stored bid has an unknown outcome if no gateway looks for it again", async () => {
+  const first = new Client(devnet.networkFile);
+  const round = await first.findRoundAfter(60, options);
+  const [stored, unsent] = [await first.seal(trader, round, "1", options), await first.seal(trader, round, "2", options)];
+  await first.submit(stored, options);
+  const verdicts = [{ outcome: { case: "refusal", value: { reason: RefusalReason.RATE_LIMITED, limit: Limit.GATEWAY_LOAD } } }];
+  const body = toBinary(SubmitBidsResponseSchema, create(SubmitBidsResponseSchema, { verdicts }));
+  const overloaded = createClient(async () => new Response(body, { headers: { "content-type": "application/proto" } }));
+  const unreachable = createClient(() => Promise.reject(Object.assign(new Error("connect"), { code: "ECONNREFUSED" })));
+  for (const [client, callOptions, name] of [[overloaded, options, "RefusalError"], [unreachable, { timeoutMs: 300 }, "TimeoutError"]]) {
+    for (const bid of [stored, await parseBid(stored.bytes)]) await assert.rejects(client.submit(bid, callOptions), UnknownOutcomeError);
+    await assert.rejects(client.submit(unsent, callOptions), { name });
+  }
 });
 
 test("a burst of parsed bids shares the queries about its round", async () => {
