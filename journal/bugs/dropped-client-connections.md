@@ -29,6 +29,8 @@ Once every node has been asked, it now repeats a request that has been silent fo
 Each repetition replaces the last, and has 250 ms longer. The same calls take 1.2 to 1.6 s in Node. A submission first waits as long as its bytes would need at 128 kbit/s.
 A dispatcher of the SDK's own could close its connections, but would bypass the one that a program has set globally, and would not help a browser.
 
+The live page calls its own origin, for which Chromium has a separate connection without credentials. After a timeout, the page changes between the two.
+
 ## Cost
 
 An idle connection sends a ping every second. A node that is paused for 2.5 s loses its connections, which makes the bids in them unanswered copies. During an outage, the oldest round asks each gateway again every 2 s.
@@ -38,6 +40,8 @@ While all nodes are silent, a TypeScript call holds a second connection to each.
 ## Not covered
 
 Over HTTP/2, Chromium sends the repetitions on the dropped connection too, and a page has no means to close it. `browser/connections.test.js` expects that failure.
+Chromium 156 recovered after 20 s. From another origin, the options `cache`, `keepalive` and `priority` of `fetch` all timed out. `credentials: "include"` got an answer
+only for a request without a preflight, which the SDK's content type needs. It would also require the nodes to accept credentials from every origin.
 In Go, a submission that a proxy has lost at every gateway waits for the 10 s of an attempt.
 After a burst far above its recent rate, or while its answers take over a second, a Go client cannot tell a dead connection from a queue for up to 11 s.
 

@@ -48,7 +48,7 @@ func Register(mux *http.ServeMux, config Config) {
 			handler(writer, request)
 		})
 	}
-	for _, name := range []string{"page.html", "page.js", "lookup.js", "text.js", "page.css", "icon.svg"} {
+	for _, name := range []string{"page.html", "page.js", "lookup.js", "request.js", "text.js", "page.css", "icon.svg"} {
 		pattern := "/live/" + name
 		if name == "page.html" {
 			pattern = "/{$}"

@@ -1,5 +1,6 @@
 // Looks up the round that the page's address names, and checks a pasted receipt.
 // An answer is shown only while its question is the current one.
+import { fetchJson } from "./request.js";
 import { formatCount, formatSentence, getElement, setText } from "./text.js";
 
 const REQUEST_TIMEOUT_MS = 5000;
@@ -10,9 +11,8 @@ const formatInstant = (text) => `${new Date(text).toISOString().replace("T", " "
 /** Returns `{ answer }`, or `{ error, isRetryable }`. */
 async function fetchAnswer(path, options) {
   try {
-    const response = await fetch(path, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     // A proxy's error page is not JSON, and so counts as no answer.
-    const body = await response.json();
+    const { response, body } = await fetchJson(path, REQUEST_TIMEOUT_MS, options);
     return response.ok ? { answer: body } : { error: formatSentence(body.error), isRetryable: response.status !== 400 };
   } catch {
     return { error: "This gateway does not answer.", isRetryable: true };

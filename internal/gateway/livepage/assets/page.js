@@ -1,4 +1,5 @@
 // Polls the gateway and draws its snapshot. Data reaches the document only as text or as numeric styles.
+import { fetchJson } from "./request.js";
 import { formatCount, formatSentence, getElement, setText } from "./text.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -199,8 +200,8 @@ let lastUpdate;
 
 async function fetchState() {
   try {
-    const response = await fetch("live/state.json", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    return response.ok ? await response.json() : undefined;
+    const { response, body } = await fetchJson("live/state.json", REQUEST_TIMEOUT_MS);
+    return response.ok ? body : undefined;
   } catch {
     return undefined;
   }

@@ -1,6 +1,7 @@
 // Submissions from Chromium to a mock gateway whose connections are late or dropped.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { createSecureServer } from "node:http2";
 import { connect, createServer as createTcpServer } from "node:net";
@@ -33,7 +34,8 @@ async function startServer(context, server) {
   return { port: server.address().port, sockets };
 }
 
-test("a bid is not sent if its round becomes due before its request can leave", async (context) => {
+async function checkLateRequest(context) {
+  await page.evaluate(() => (globalThis.isDue = false));
   const [preflights, methods] = [[], []];
   const server = createServer((request, response) => {
     if (request.url.endsWith("/SubmitBids")) methods.push(request.method);
@@ -48,12 +50,28 @@ test("a bid is not sent if its round becomes due before its request can leave", 
   for (const answerPreflight of preflights) answerPreflight();
   await page.evaluate((target) => fetch(target).then(() => {}), url);
   assert.ok(!methods.includes("POST"));
+}
+
+test("a bid is not sent if its round becomes due before its request can leave", checkLateRequest);
+
+test("a late request is aborted although a hidden tab's timers do not run", async (context) => {
+  // Playwright turns Chromium's throttling off, so the timers get the delay that it would add.
+  const timers = await page.evaluateHandle(() => ({ setTimeout, setInterval }));
+  await page.evaluate((originals) => {
+    for (const [name, startTimer] of Object.entries(originals)) globalThis[name] = (callback) => startTimer(callback, 20_000);
+  }, timers);
+  context.after(() => page.evaluate((originals) => void Object.assign(globalThis, originals), timers));
+  await checkLateRequest(context);
 });
+
+async function startNat(context, server) {
+  const { port } = await startServer(context, server);
+  return startServer(context, createTcpServer((socket) => socket.pipe(connect(port, "127.0.0.1").on("error", () => {})).pipe(socket)));
+}
 
 /** Returns the outcome of a bid that is submitted after a NAT has forgotten the connections of an earlier one. */
 async function submitAfterDrop(context, scheme, server, timeoutMs) {
-  const { port } = await startServer(context, server);
-  const nat = await startServer(context, createTcpServer((socket) => socket.pipe(connect(port, "127.0.0.1").on("error", () => {})).pipe(socket)));
+  const nat = await startNat(context, server);
   const submit = (callTimeoutMs) => page.evaluate(([url, limitMs]) => globalThis.sdk.submitBid(globalThis.sdk.createPool(url), () => false, limitMs), [`${scheme}://127.0.0.1:${nat.port}`, callTimeoutMs]);
   assert.equal(await submit(60_000), "id_conflict");
   for (const socket of nat.sockets) socket.unpipe();
@@ -64,9 +82,28 @@ test("a submission leaves a dropped HTTP/1.1 connection before its attempt times
   assert.equal(await submitAfterDrop(context, "http", createServer({ keepAliveTimeout: 120_000 }, answerRequest), 9000), "id_conflict");
 });
 
-test("known bug: a browser keeps to a dropped HTTP/2 connection", async (context) => {
+async function createHttp2Server(handleRequest) {
   const options = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost -keyout -".split(" ");
   const { stdout: pem } = await runCommand("openssl", options);
-  const outcome = await submitAfterDrop(context, "https", createSecureServer({ key: pem, cert: pem }, answerRequest), 3000);
+  return createSecureServer({ key: pem, cert: pem }, handleRequest);
+}
+
+test("the live page leaves a dropped HTTP/2 connection after one timeout", async (context) => {
+  const script = await readFile(new URL("../../../../internal/gateway/livepage/assets/request.js", import.meta.url));
+  const server = await createHttp2Server(({ url }, response) =>
+    (url === "/request.js" ? response.writeHead(200, { "Content-Type": "text/javascript" }).end(script) : response.end("7")));
+  const nat = await startNat(context, server);
+  const livePage = await browserContext.newPage();
+  context.after(() => livePage.close());
+  await livePage.goto(`https://127.0.0.1:${nat.port}/`);
+  const fetchState = (timeoutMs) => livePage.evaluate(async (limitMs) => (await (await import("/request.js")).fetchJson("state.json", limitMs)).body, timeoutMs);
+  assert.equal(await fetchState(60_000), 7);
+  for (const socket of nat.sockets) socket.unpipe();
+  await assert.rejects(fetchState(200));
+  assert.equal(await fetchState(9000), 7);
+});
+
+test("known bug: a browser keeps to a dropped HTTP/2 connection", async (context) => {
+  const outcome = await submitAfterDrop(context, "https", await createHttp2Server(answerRequest), 3000);
   assert.throws(() => assert.equal(outcome, "id_conflict"), assert.AssertionError, "the bug is fixed; remove this expectation");
 });
