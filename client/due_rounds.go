@@ -159,7 +159,18 @@ func (t *triggerTracker) isDueNow(genesis *network.Genesis, round network.Round)
 	if offset > -maxTriggerDelay-genesis.GetPeriod() && time.Since(o.receivedAt) > smallLeadLifetime {
 		offset = max(offset, 0)
 	}
-	return round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(time.Now().Add(offset)))
+	now := o.undoBackwardStep(time.Now(), time.Since(o.receivedAt))
+	return round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(now.Add(offset)))
+}
+
+// undoBackwardStep returns the local time to which clockOffset applies. The wall clock may have
+// been stepped back since the report, and monotonicAge omits the time of a suspension.
+func (o *triggerObservation) undoBackwardStep(wallTime time.Time, monotonicAge time.Duration) time.Time {
+	if o.receivedAt.IsZero() {
+		return wallTime
+	}
+	receivedAt := o.receivedAt.Round(0)
+	return receivedAt.Add(max(wallTime.Sub(receivedAt), monotonicAge))
 }
 
 // decideDue reports whether round is due, if the observation and the local clock agree on it.

@@ -34,3 +34,9 @@ func TestBadTimeSampleDoesNotHideALaterDueRound(t *testing.T) {
 		})
 	}
 }
+
+func TestClockOffsetSurvivesABackwardStepAndASuspension(t *testing.T) {
+	o := &triggerObservation{receivedAt: time.Unix(1000, 0)}
+	require.EqualValues(t, 1005, o.undoBackwardStep(time.Unix(975, 0), 5*time.Second).Unix())
+	require.EqualValues(t, 1060, o.undoBackwardStep(time.Unix(1060, 0), 5*time.Second).Unix())
+}

@@ -77,6 +77,11 @@ TCP may deliver bytes after the trigger that were written to an established conn
 `TestStoredBidNeverHasExitStatus1`, `TestBadTimeSampleDoesNotHideALaterDueRound`, `TestParsedBidIsNotSentAfterItsKey`, `TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome`, `TestParsedBidOfAMarkedRoundHasItsReceipt`,
 and the TypeScript SDK's `failures.test.js`, `saved-bids.test.js`, `late-connection.test.js` and `browser/connections.test.js`.
 
+## A clock that was corrected
+
+A model that tested the clients stepped a fast clock back by 30 s while a bid waited, and both SDKs sent it two rounds after its key. They added the old offset to the new time.
+They now use the later of the wall clock and the report's time plus its monotonic age. Tests: `clock-steps.test.js` and `TestClockOffsetSurvivesABackwardStepAndASuspension`.
+
 ## The abort came too late
 
 A second reader ran the first timing of the test with a caller's `fetch`, and the bid arrived in 88 of 90 runs: the connection opened before the next poll, 4 ms later.

@@ -135,7 +135,9 @@ export class TriggerTracker {
     if (!this.#latest || this.#latest.isOffsetApproximate) return false;
     const { receivedAtMs, clockOffsetMs } = this.#latest;
     const isLeadTrusted = -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs || performance.now() - receivedAtMs <= SMALL_LEAD_LIFETIME_MS;
-    return round <= this.genesis.getDueRound(Date.now() + leadMs + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
+    // The wall clock may have been stepped back since the report, and the monotonic one stops during a suspension.
+    const nowMs = Math.max(Date.now(), this.#clockOriginMs + performance.now());
+    return round <= this.genesis.getDueRound(nowMs + leadMs + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
   }
 
   /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. */

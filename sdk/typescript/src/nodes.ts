@@ -128,12 +128,13 @@ export class NodePool {
     private readonly send: typeof fetch = defaultFetch,
   ) {
     this.#fetch = async (input, init) => {
-      // A node must not be able to send a request elsewhere.
-      const response = await send(input, { ...init, redirect: "error" });
+      // A node must not be able to send a request elsewhere. With "error", Node ignores the abort of a response after a garbage collection.
+      // With "manual", it may copy a streamed body before it has connected, which would open the upload gate.
+      const response = await send(input, { ...init, redirect: init?.body instanceof ReadableStream ? "error" : "manual" });
       if (response.ok) return response;
       // Connect would derive a missing code from the status, which could then pass for the node's refusal.
       const body: { code?: unknown } | undefined = await response.json().catch(() => undefined);
-      if (response.status !== 413 && typeof body?.code === "string") return Response.json(body, { status: response.status, headers: response.headers });
+      if (response.status >= 400 && response.status !== 413 && typeof body?.code === "string") return Response.json(body, { status: response.status, headers: response.headers });
       throw new HttpStatusError(response.status);
     };
   }

@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Scope } from "../dist/deadline.js";
 import { RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
@@ -50,3 +52,17 @@ for (const [name, makeCall] of Object.entries(calls)) {
     });
   }
 }
+
+test("an abort closes the connection of an unfinished response after a garbage collection", async (context) => {
+  const server = createServer((_, response) => response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const nodes = new NodePool({}, (url, init) => fetch(url, init).finally(() => setImmediate(() => server.emit("answered"))));
+  const scope = new Scope();
+  nodes.getEndpoint({ url: `http://127.0.0.1:${server.address().port}` }).node.getStatus({}, { signal: scope.signal }).catch(() => {});
+  const [[, response]] = await Promise.all([once(server, "request"), once(server, "answered")]);
+  setFlagsFromString("--expose-gc");
+  runInNewContext("gc")();
+  scope.end();
+  await once(response, "close", { signal: AbortSignal.timeout(5000) });
+});
