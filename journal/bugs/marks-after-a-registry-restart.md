@@ -32,4 +32,7 @@ Bids would then wait whenever an outage of the keypers begins during one of the 
 
 **Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
 
-**A second reader,** a model that wrote none of this, checked the argument on paper. The argument holds only if the keypers restart too. A fix remains to try: keep the reservations in the keypers' memory.
+**The second attempt: the keypers' memory.** A second reader, a model that wrote none of this, thought that the argument needs a restart of the keypers. In a prototype, each confirmation
+took the reservations to the keypers, and a starting registry node adopted them. Both expected failures disappeared. But keypers that are cut off keep their memory too:
+in run B a bid was acknowledged for round 9008, and the recovery marked only rounds 13 to 224. The prototype was not kept.
+`TestRecoveryMarksARoundThatWasReservedWhileTheKeypersWereCutOff` is that run, and passes without it.

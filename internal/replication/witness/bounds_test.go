@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"math"
+	"slices"
 	"sort"
 	"testing"
 
@@ -10,6 +12,8 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // No node lowers a record, so one without a successor would outlast the gateway that has sent it.
@@ -26,4 +30,22 @@ func TestOneMarketCannotInflateTheTable(t *testing.T) {
 	if checkRecord(inflated) == nil {
 		require.Less(t, proto.Size(mergeRecords(nil, inflated)), 16<<10)
 	}
+}
+
+// A merger that exceeded maxRecordSize would make the registry refuse every later report of its market.
+func TestRecordWithFullListsIsValid(t *testing.T) {
+	const highest = math.MaxUint64
+	full := &record{
+		Number: maxNumber, GroupId: highest, Term: highest, Index: highest, ClosedRound: highest, FenceTerm: highest,
+		TraderRevision: highest, RevocationRevision: highest, OmitsRevocations: true, Synced: map[string]*peerpb.LogPosition{},
+		Starts:     slices.Repeat([]*peerpb.GenerationStart{{Number: highest, FirstRound: highest}}, maxStartCount),
+		TermStarts: slices.Repeat([]*peerpb.TermStart{{Number: highest, GroupId: highest, Term: highest, Index: highest}}, maxTermStartCount),
+		FullRounds: slices.Repeat([]uint64{highest}, maxFullRoundCount),
+
+		FutureCredentials: slices.Repeat([]*peerpb.FutureCredential{{Id: make([]byte, 32), LastRound: highest}}, maxFutureCredentialCount),
+	}
+	for index := range network.MaxGateways {
+		full.Synced[network.Identity{byte(index)}.String()] = &peerpb.LogPosition{Term: highest, Index: highest}
+	}
+	require.NoError(t, checkRecord(full))
 }
