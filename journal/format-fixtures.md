@@ -47,3 +47,8 @@ Changing each of the three prefixes, or the file's name, now fails a test.
 A cursor is stored only between chunks of 4 MiB, and ciphertexts do not compress. So 320 of the full round's pretended bids get bodies of zeros. A kill at the right moment would be a race, so the wiped,
 non-voting gateway runs inside the generator, behind a mesh that refuses every chunk after the first. Its cursor is among those bodies. A bid that is stored afterwards has a smaller key, and
 reaches the receiver only through the voters' flushed change logs. The test opens that bid at the receiver, and fails if the change log's prefix is changed.
+
+## Format 4
+
+`v5` has the archives of `TestGenerate` and `TestGenerateFormat3`, written in data format 4. Two more tests read what that format adds to a recovered market:
+the raised revision of the traders, and the revisions and term starts in the registry's record. No fixture has a full round, which takes 1.5 GiB.

@@ -100,25 +100,36 @@ func (f *fixture) startGatewayMesh(t *testing.T, env node.Environment) *transpor
 	return f.startNode(t, env, marketGatewayNames[0], role, config, func(*node.Runtime) error { return nil }).runtime.Mesh
 }
 
+// fetchGeneration returns what the registry node holds of the market.
+func (f *fixture) fetchGeneration(t *testing.T, recorded format3Record) *peerpb.GenerationResponse {
+	env := newEnvironment(recorded.StoppedAt)
+	registry := f.startServer(t, env, registryName).runtime.Self
+	// An empty claim changes nothing, and is answered with all that the node holds.
+	sendClaim := transport.NewCall[peerpb.GenerationResponse](f.startGatewayMesh(t, env), transport.KindGenerationClaim, &peerpb.GenerationRecord{})
+	var response *peerpb.GenerationResponse
+	wait.Until(t, func() (err error) {
+		response, err = sendClaim(devnettest.NewContext(t), registry)
+		return err
+	})
+	return response
+}
+
 func TestRegistryNodeKeepsTheGenerationAndTheRevocations(t *testing.T) {
 	forEachFormat3Fixture(t, func(t *testing.T, f *fixture, recorded format3Record) {
-		env := newEnvironment(recorded.StoppedAt)
-		registry := f.startServer(t, env, registryName).runtime.Self
-		// An empty claim changes nothing, and is answered with all that the node holds.
-		sendClaim := transport.NewCall[peerpb.GenerationResponse](f.startGatewayMesh(t, env), transport.KindGenerationClaim, &peerpb.GenerationRecord{})
-		var response *peerpb.GenerationResponse
-		wait.Until(t, func() (err error) {
-			response, err = sendClaim(devnettest.NewContext(t), registry)
-			return err
-		})
+		response := f.fetchGeneration(t, recorded)
 		generation := response.GetRecord()
 		require.NotZero(t, generation.GetNumber())
 		require.NotZero(t, generation.GetIndex())
 		require.Len(t, generation.GetSynced(), len(marketGatewayNames))
 		require.NotEmpty(t, generation.GetStarts())
 		require.Greater(t, generation.GetClosedRound(), uint64(recorded.Opened.Release.Round))
-		require.Len(t, response.GetRevocations(), 1)
-		require.Equal(t, recorded.RevokedTrader[:], response.GetRevocations()[0].GetSubject())
+		// Format 4 adds spans of revisions, which have no subject.
+		revocations := response.GetRevocations()
+		if len(revocations) == 2 && len(revocations[1].GetSubject()) == 0 && generation.GetRevocationRevision() > 0 {
+			revocations = revocations[:1]
+		}
+		require.Len(t, revocations, 1)
+		require.Equal(t, recorded.RevokedTrader[:], revocations[0].GetSubject())
 	})
 }
 
