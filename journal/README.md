@@ -282,6 +282,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A stopped market got no advice if its only data was from before two replacements](bugs/no-advice-after-replacements.md)
 - [The key never changed while the registry's leader reached too few keypers](bugs/no-key-change-below-the-threshold.md)
 - [No round got a proof while the gateways' leader reached too few keypers](bugs/no-proofs-below-the-threshold.md)
+- [A Node program did not exit after `watchReleases`](bugs/node-hung-after-a-watch.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
@@ -329,6 +330,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
+- [The registry's record kept a market's former voters](bugs/stale-voters-in-the-record.md)
 - [A stopped group had no way on](bugs/stopped-group-without-a-way-on.md)
 - [`store verify` gave wrong verdicts](bugs/store-verify-verdicts.md)
 - [Clients called a stored bid refused](bugs/stored-bids-called-refused.md)
