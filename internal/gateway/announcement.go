@@ -143,9 +143,7 @@ func (a *announcer) waitAttested(ctx context.Context, last network.Round) error 
 // waitForFinalProofs returns once proofs, which have been read, are final. One that was announced
 // before needs no registry, even if a late keyper has attested since, so it can be exported while the registry is down.
 func (a *announcer) waitForFinalProofs(ctx context.Context, proofs []proof.Proof) error {
-	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, func(read proof.Proof) bool {
-		return a.log.MayHaveChangedProof(read.Release.Round, len(read.LaterAttestations))
-	}))
+	return a.waitForAttestationVersion(ctx, slices.ContainsFunc(proofs, a.log.MayHaveChangedProof))
 }
 
 func (a *announcer) waitForAttestationVersion(ctx context.Context, needsRegistry bool) error {

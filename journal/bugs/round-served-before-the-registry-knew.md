@@ -42,6 +42,11 @@ Keypers that are down are not awaited. If more than 21 of a committee hang, a re
 withheld the proofs from its round on while the registry was down. Only the lowest changed round was recorded. A gateway now counts each round's attestations
 since the last announcement, and a proof waits only if they reach into its threshold. After a restart it has no counts, so every proof waits for its first announcement.
 
+That test then failed in CI, and in 1 of 150 runs under load. The count rises before a reader can see the attestation, so one that was applied just after the read
+exceeded the later attestations of the proof that had been read. A repeated late attestation did so until the registry returned. A gateway now also records the keypers,
+and a proof waits only if one of its own signers is among them. That costs two bytes for each attestation that is not announced.
+`bidlog.TestLateAttestationThatFollowsTheReadChangesNoProof` tests both orders. With a pause of 100 ms after the read, the first test failed in 8 of 8 runs before this fix, and in none after it.
+
 **Left.** The announcement is in memory for the length of one write. A crash of a registry majority and of the keypers within that time, together with such a restore, is undetected.
 A removed keyper's handover does not wait for an announcement.
 

@@ -6,29 +6,51 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
+
+// newReadProof returns a proof of round by keyper 0, with laterCount later attestations.
+func newReadProof(round network.Round, laterCount int) proof.Proof {
+	return proof.Proof{
+		Release: network.Release{Round: round}, Attestations: []network.Attestation{{Keyper: 0}},
+		LaterAttestations: make([]network.Attestation, laterCount),
+	}
+}
 
 func TestProofIsUnchangedOnlyIfItsLaterAttestationsCoverTheChanges(t *testing.T) {
 	log := &Log{machine: &Machine{}}
 	changes := &log.machine.attestationChanges
 	changes.add(5, 1)
-	changes.add(5, 2)
-	require.True(t, log.MayHaveChangedProof(5, 2))
-	require.False(t, log.MayHaveChangedProof(5, 3))
-	require.False(t, log.MayHaveChangedProof(6, 0))
+	changes.add(5, 0, 2)
+	require.True(t, log.MayHaveChangedProof(newReadProof(5, 2)))
+	require.False(t, log.MayHaveChangedProof(newReadProof(5, 3)))
+	require.False(t, log.MayHaveChangedProof(newReadProof(6, 0)))
 	log.ForgetAttestationChanges(1)
-	require.True(t, log.MayHaveChangedProof(5, 1))
-	require.False(t, log.MayHaveChangedProof(5, 2))
+	require.True(t, log.MayHaveChangedProof(newReadProof(5, 1)))
+	require.False(t, log.MayHaveChangedProof(newReadProof(5, 2)))
 
 	changes.markAllChanged()
-	changes.add(5, 1)
-	require.True(t, log.MayHaveChangedProof(6, 10))
+	changes.add(5, 0)
+	require.True(t, log.MayHaveChangedProof(newReadProof(6, 10)))
 	log.ForgetAttestationChanges(changes.Version)
-	require.False(t, log.MayHaveChangedProof(5, 0))
+	require.False(t, log.MayHaveChangedProof(newReadProof(5, 0)))
 
 	for offset := range network.Round(maxAdditionCount + 1) {
-		changes.add(10+offset, 1)
+		changes.add(10+offset, 0)
 	}
-	require.Len(t, changes.addedCounts, maxAdditionCount)
-	require.True(t, log.MayHaveChangedProof(10, 10))
+	require.Len(t, changes.addedKeypers, maxAdditionCount)
+	require.True(t, log.MayHaveChangedProof(newReadProof(10, 10)))
+}
+
+func TestLateAttestationThatFollowsTheReadChangesNoProof(t *testing.T) {
+	log := &Log{machine: &Machine{}}
+	changes, read := &log.machine.attestationChanges, newReadProof(5, 0)
+	changes.add(5, 0)
+	changes.add(5, 1)
+	require.True(t, log.MayHaveChangedProof(read))
+	log.ForgetAttestationChanges(1)
+	require.False(t, log.MayHaveChangedProof(read))
+
+	changes.add(5, 1) // A new leader can propose it again.
+	require.False(t, log.MayHaveChangedProof(newReadProof(5, 1)))
 }

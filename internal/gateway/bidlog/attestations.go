@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // RoundAttestation is a verified attestation with its round.
@@ -47,7 +48,7 @@ type AttestationChanges struct {
 	FirstRound network.Round
 }
 
-// maxAdditionCount limits attestationChanges to a few megabytes.
+// maxAdditionCount limits attestationChanges to about 25 MB with 64 keypers.
 const maxAdditionCount = 1 << 17
 
 type attestationAddition struct {
@@ -59,9 +60,9 @@ type attestationChanges struct {
 	mutex sync.Mutex
 	AttestationChanges
 	forgottenVersion uint64
-	// additions has one element for each of the newest versions, and addedCounts their sums by round.
-	additions   []attestationAddition
-	addedCounts map[network.Round]int
+	// additions has one element for each of the newest versions, and addedKeypers their signers by round, in the same order.
+	additions    []attestationAddition
+	addedKeypers map[network.Round][]network.KeyperIndex
 }
 
 // getUnlistedVersion returns the highest version that additions lacks.
@@ -70,25 +71,25 @@ func (c *attestationChanges) getUnlistedVersion() uint64 { return c.Version - ui
 func (c *attestationChanges) dropOldestAddition() {
 	oldest := c.additions[0]
 	c.additions = c.additions[1:]
-	if c.addedCounts[oldest.round] -= oldest.attestationCount; c.addedCounts[oldest.round] == 0 {
-		delete(c.addedCounts, oldest.round)
+	if c.addedKeypers[oldest.round] = c.addedKeypers[oldest.round][oldest.attestationCount:]; len(c.addedKeypers[oldest.round]) == 0 {
+		delete(c.addedKeypers, oldest.round)
 	}
 }
 
 func (c *attestationChanges) markAllChanged() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.Version, c.FirstRound, c.additions, c.addedCounts = c.Version+1, 1, nil, nil
+	c.Version, c.FirstRound, c.additions, c.addedKeypers = c.Version+1, 1, nil, nil
 }
 
-func (c *attestationChanges) add(round network.Round, attestationCount int) {
+func (c *attestationChanges) add(round network.Round, keypers ...network.KeyperIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.addedCounts == nil {
-		c.addedCounts = map[network.Round]int{}
+	if c.addedKeypers == nil {
+		c.addedKeypers = map[network.Round][]network.KeyperIndex{}
 	}
-	c.addedCounts[round] += attestationCount
-	if c.additions = append(c.additions, attestationAddition{round, attestationCount}); len(c.additions) > maxAdditionCount {
+	c.addedKeypers[round] = append(c.addedKeypers[round], keypers...)
+	if c.additions = append(c.additions, attestationAddition{round, len(keypers)}); len(c.additions) > maxAdditionCount {
 		c.dropOldestAddition()
 	}
 	if c.Version++; c.FirstRound == 0 || round < c.FirstRound {
@@ -104,12 +105,20 @@ func (l *Log) GetAttestationChanges() AttestationChanges {
 	return changes.AttestationChanges
 }
 
-// MayHaveChangedProof reports whether the changes may include an attestation of round other than its last laterCount.
-func (l *Log) MayHaveChangedProof(round network.Round, laterCount int) bool {
+// MayHaveChangedProof reports whether the changes may include one of read.Attestations. read must precede the call.
+func (l *Log) MayHaveChangedProof(read proof.Proof) bool {
 	changes := &l.machine.attestationChanges
 	changes.mutex.Lock()
 	defer changes.mutex.Unlock()
-	return changes.forgottenVersion < changes.getUnlistedVersion() || changes.addedCounts[round] > laterCount
+	if changes.forgottenVersion < changes.getUnlistedVersion() {
+		return true
+	}
+	// An addition that follows the read, or repeats a later attestation, raises only the count.
+	// One that repeats an attestation of the proof matches only the keyper.
+	added := changes.addedKeypers[read.Release.Round]
+	return len(added) > len(read.LaterAttestations) && slices.ContainsFunc(read.Attestations, func(attestation network.Attestation) bool {
+		return slices.Contains(added, attestation.Keyper)
+	})
 }
 
 // ForgetAttestationChanges drops the changes through version. It resets FirstRound, unless a change has followed version.
@@ -171,10 +180,11 @@ func (m *Machine) applyAttest(batch *pebble.Batch, body []byte) (_ []byte, err e
 	for items := decodeItems[RoundAttestation](body); len(items) > 0 && err == nil; {
 		round, key := items[0].Round, makeRoundKey(prefixAttestations, items[0].Round)
 		var legacy, added []byte
+		var keypers []network.KeyperIndex
 		for ; len(items) > 0 && items[0].Round == round; items = items[1:] {
-			added = appendAttestation(added, &items[0].Attestation)
+			added, keypers = appendAttestation(added, &items[0].Attestation), append(keypers, items[0].Attestation.Keyper)
 		}
-		m.attestationChanges.add(round, len(added)/attestationSize)
+		m.attestationChanges.add(round, keypers...)
 		if m.progress.hasLegacyAttestations() {
 			if err := readValue(batch, key, 0, func(stored []byte) { legacy = slices.Clone(stored) }); err != nil {
 				return nil, err
