@@ -17,8 +17,24 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// startSigner starts c. received has the rounds that the first registry node has sent to the gateway, and isServed asks it as a client.
-func startSigner(t *testing.T, c *fixture) (received chan network.Round, isServed func(network.Round) bool, sendOffer func() network.Round) {
+// offerFetcher returns the offer that a registry node serves with its countersignature of a round, or nil.
+type offerFetcher func(network.Round) (*tuvalov1.SignedBidSet, error)
+
+// requireCountersignature retries only after UNAVAILABLE, because a client takes an empty response for a non-signer.
+func requireCountersignature(t *testing.T, c *fixture, fetchOffer offerFetcher, round network.Round) {
+	c.WaitUntil("a majority's copies", func() bool {
+		offer, err := fetchOffer(round)
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			return false
+		}
+		require.NoError(t, err)
+		require.NotNil(t, offer)
+		return true
+	})
+}
+
+// startSigner starts c. received has the rounds that the first registry node has sent to the gateway, and fetchOffer asks it as a client.
+func startSigner(t *testing.T, c *fixture) (received chan network.Round, fetchOffer offerFetcher, sendOffer func() network.Round) {
 	signer, gateway := c.registries[0], c.gateways[0]
 	c.startAll()
 	c.waitForSecondEpoch()
@@ -29,16 +45,15 @@ func startSigner(t *testing.T, c *fixture) (received chan network.Round, isServe
 	})
 	server := httptest.NewServer(signer.runtime.Public)
 	t.Cleanup(server.Close)
-	isServed = func(round network.Round) bool {
+	fetchOffer = func(round network.Round) (*tuvalov1.SignedBidSet, error) {
 		response, err := tuvalov1connect.NewAnchorServiceClient(server.Client(), server.URL).GetCountersignature(
 			t.Context(), connect.NewRequest(&tuvalov1.GetCountersignatureRequest{Round: uint64(round)}))
-		if connect.CodeOf(err) == connect.CodeUnavailable {
-			return false
+		if err != nil {
+			return nil, err
 		}
-		require.NoError(t, err)
-		return response.Msg.GetOffer() != nil
+		return response.Msg.GetOffer(), nil
 	}
-	return received, isServed, func() network.Round {
+	return received, fetchOffer, func() network.Round {
 		round := c.Genesis.GetDueRound(time.Now().Add(anchor.OfferLead))
 		offer := proof.SignBidSet(proof.BidSet{Round: round}, gateway.keys.Identity, gateway.runtime.MarketID, 0)
 		gateway.runtime.Mesh.Send(signer.Identity, transport.KindBidSet, anchor.EncodeMessage(offer))
@@ -51,7 +66,7 @@ func TestCountersignatureIsSeenOnlyOnceItIsSynced(t *testing.T) {
 	c, disk := newFixture(t, 1, 4, hourRounds), faultfs.NewCrashFS(1)
 	signer := c.registries[0]
 	signer.Environment.FS = disk
-	received, isServed, sendOffer := startSigner(t, c)
+	received, fetchOffer, sendOffer := startSigner(t, c)
 
 	unblock := blockSyncs(t, disk)
 	var offered []network.Round
@@ -61,18 +76,19 @@ func TestCountersignatureIsSeenOnlyOnceItIsSynced(t *testing.T) {
 	})
 	require.Empty(t, received)
 	for _, round := range offered {
-		require.False(t, isServed(round))
+		offer, err := fetchOffer(round)
+		require.NoError(t, err)
+		require.Nil(t, offer)
 	}
 	unblock()
-	round := <-received
-	c.WaitUntil("the synced copy", func() bool { return isServed(round) })
+	requireCountersignature(t, c, fetchOffer, <-received)
 }
 
 func TestClientSeesACountersignatureOnlyOnceAMajorityHasSyncedIt(t *testing.T) {
 	t.Parallel()
 	c, disks := newFixture(t, 3, 4, hourRounds), []*faultfs.CrashFS{faultfs.NewCrashFS(1), faultfs.NewCrashFS(2)}
 	c.registries[1].Environment.FS, c.registries[2].Environment.FS = disks[0], disks[1]
-	received, isServed, sendOffer := startSigner(t, c)
+	received, fetchOffer, sendOffer := startSigner(t, c)
 
 	unblock := blockSyncs(t, disks[0])
 	defer blockSyncs(t, disks[1])()
@@ -81,7 +97,8 @@ func TestClientSeesACountersignatureOnlyOnceAMajorityHasSyncedIt(t *testing.T) {
 		return len(received) > 0
 	})
 	round := <-received
-	require.False(t, isServed(round))
+	_, err := fetchOffer(round)
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
 	unblock()
-	c.WaitUntil("a majority's copies", func() bool { return isServed(round) })
+	requireCountersignature(t, c, fetchOffer, round)
 }
