@@ -24,6 +24,13 @@ and the trader then has two bids with one ID. Each batch first asks the peers, w
 A model that checked this cost found a wrong answer in it. After the restore a search stopped at the first bid with the ID, so sending the other again got the final
 refusal `ID_CONFLICT`, although that bid opens. A submission now finds the bid of its own round. A lookup names no round, so it fails until one of the two expires.
 
+A model that tested the operator's tools found the same refusal before the restore: the search found only the newer bid, and a lost round counted only if it found none.
+A bid of a lost round is now unknown unless its own round has a record. The same mistake was in two more places:
+
+- The live page called the lost bid's receipt missing. It now searches by the receipt's round.
+- A lookup at a peer named no round, so after the restore a gateway with an incomplete index failed the whole batch. At wire level 4 the request carries the rounds, which costs 8 bytes a bid.
+
 ## Tests
 
+`TestBidOfALostRoundIsNotDeniedAfterItsIDIsUsedAgain`, `TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID`,
 `TestBothBidsOfAnIDKeepTheirReceiptsAfterALostRoundIsRestored`, `TestBidsAreAdmittedBesideARoundThatNoGatewayHolds`, `TestIDsOfALostRoundAreKnownAsFarAsAnyGatewayHasItsBids` and `TestGatewaysThatCannotLookUpIDsAreNotReady`.

@@ -104,18 +104,29 @@ type Lookup struct {
 
 // LookupBid reads the record of a (trader, bid ID). It is linearizable.
 func (l *Log) LookupBid(ctx context.Context, trader network.Identity, id bid.ID) (Lookup, error) {
+	return l.LookupName(ctx, bidstore.BidName{Trader: trader, ID: id})
+}
+
+// LookupName is LookupBid for a caller that may know the bid's round.
+func (l *Log) LookupName(ctx context.Context, name bidstore.BidName) (Lookup, error) {
 	if err := l.WaitCurrent(ctx); err != nil {
 		return Lookup{}, err
 	}
-	findings, progress, err := l.findBids(ctx, []bidstore.BidName{{Trader: trader, ID: id}})
+	findings, progress, err := l.findBids(ctx, []bidstore.BidName{name})
 	if err := cmp.Or(err, findings.CheckReadable()); err != nil {
 		return Lookup{}, err
 	}
 	record := findings.Records[0]
-	if lost := findings.LostRounds; record.Round == 0 && len(lost) > 0 {
+	if lost := findings.LostRounds; (record.Round == 0 && len(lost) > 0) || mayBeLost(findings, name, record) {
 		return Lookup{}, fmt.Errorf("%w: the bid may be in round %d, of which no gateway has a whole copy", bidstore.ErrIncomplete, lost.GetHighest())
 	}
 	return Lookup{record, record.Round > 0, progress.ClosedThrough, progress.ExpiredThrough}, nil
+}
+
+// mayBeLost reports whether name's PreferredRound may hold a bid that the ID index lacks.
+// A record of another round does not rule that out, because the ID of a lost bid can be used again.
+func mayBeLost(findings bidstore.Findings, name bidstore.BidName, record Record) bool {
+	return record.Round != name.PreferredRound && findings.LostRounds.Contains(name.PreferredRound)
 }
 
 // statusTimeout bounds the wait of ReadAdmissionStatuses for a gateway with a complete ID index.
@@ -138,8 +149,7 @@ func (l *Log) ReadAdmissionStatuses(submissions []*Submission) ([]AdmissionStatu
 	statuses := make([]AdmissionStatus, len(submissions))
 	for i, submission := range submissions {
 		statuses[i] = l.machine.getAdmissionStatus(&progress, submission.Sealed, submission.Hash, findings.Records[i])
-		mayBeLost := findings.Records[i].Round == 0 && findings.LostRounds.Contains(submission.Sealed.Round)
-		if submission.absence = (absence{}); findings.Unreadable[i] != nil || mayBeLost {
+		if submission.absence = (absence{}); findings.Unreadable[i] != nil || mayBeLost(findings, names[i], findings.Records[i]) {
 			statuses[i] = AdmissionStatus{Verdict: VerdictUnreadable}
 		} else if findings.Records[i].Round == 0 {
 			submission.absence = absence{progress.Format, findings.Sequence, loadCount}

@@ -2,7 +2,10 @@
 // another gateway, so that it admits bids during a backfill of any length.
 //
 //	request:  minimum sequence (8) | (trader (32) | bid ID (16))...
+//	     or:  minimum sequence (8) | 1 (1) | (trader (32) | bid ID (16) | preferred round (8))...
 //	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32))...
+//
+// Only the second request has an odd size. It requires RoundsWireLevel.
 package peerlookup
 
 import (
@@ -10,6 +13,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +24,11 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
+// RoundsWireLevel is the lowest wire level at which a peer accepts a request with preferred rounds.
+const RoundsWireLevel = 4
+
 const (
+	roundsTag  = 1
 	traderSize = len(network.Identity{})
 	nameSize   = traderSize + len(bid.ID{})
 	recordSize = 8 + 8 + len(network.Hash{})
@@ -32,6 +40,8 @@ const (
 type Client struct {
 	// ListPeers returns the other gateways.
 	ListPeers func() []network.Identity
+	// AcceptsRounds reports whether peer has RoundsWireLevel. If it is nil, no peer does.
+	AcceptsRounds func(peer network.Identity) bool
 	// Call returns the result of Answer at peer.
 	Call func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error)
 
@@ -41,14 +51,10 @@ type Client struct {
 
 // FindBids is a bidlog.PeerLookup.
 func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequence uint64) (bidstore.Findings, error) {
-	request := binary.BigEndian.AppendUint64(make([]byte, 0, 8+len(names)*nameSize), minSequence)
-	for _, name := range names {
-		request = append(append(request, name.Trader[:]...), name.ID[:]...)
-	}
 	callPeer := func(ctx context.Context, peer network.Identity) (bidstore.Findings, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		response, err := c.Call(ctx, peer, request)
+		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence, c.AcceptsRounds != nil && c.AcceptsRounds(peer)))
 		if err != nil {
 			return bidstore.Findings{}, err
 		}
@@ -73,6 +79,38 @@ func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequ
 	return bidstore.Findings{}, err
 }
 
+func encodeRequest(names []bidstore.BidName, minSequence uint64, hasRounds bool) []byte {
+	request := binary.BigEndian.AppendUint64(make([]byte, 0, 8+1+len(names)*(nameSize+8)), minSequence)
+	if hasRounds {
+		request = append(request, roundsTag)
+	}
+	for _, name := range names {
+		if request = append(append(request, name.Trader[:]...), name.ID[:]...); hasRounds {
+			request = binary.BigEndian.AppendUint64(request, uint64(name.PreferredRound))
+		}
+	}
+	return request
+}
+
+func parseRequest(request []byte) (names []bidstore.BidName, minSequence uint64, err error) {
+	headerSize, itemSize := 8, nameSize
+	hasRounds := len(request) > headerSize && len(request)%2 == 1 && request[headerSize] == roundsTag
+	if hasRounds {
+		headerSize, itemSize = headerSize+1, itemSize+8
+	}
+	if len(request)%itemSize != headerSize {
+		return nil, 0, fmt.Errorf("lookup request has %d bytes, expected %d plus a multiple of %d", len(request), headerSize, itemSize)
+	}
+	for item := range slices.Chunk(request[headerSize:], itemSize) {
+		name := bidstore.BidName{Trader: network.Identity(item), ID: bid.ID(item[traderSize:])}
+		if hasRounds {
+			name.PreferredRound = network.Round(binary.BigEndian.Uint64(item[nameSize:]))
+		}
+		names = append(names, name)
+	}
+	return names, binary.BigEndian.Uint64(request), nil
+}
+
 func parseResponse(response []byte, nameCount int) (findings bidstore.Findings, err error) {
 	if expected := 16 + nameCount*recordSize; len(response) != expected {
 		return findings, fmt.Errorf("lookup response has %d bytes, expected %d", len(response), expected)
@@ -91,14 +129,11 @@ func parseResponse(response []byte, nameCount int) (findings bidstore.Findings, 
 
 // Answer serves a peer's request from the local index of log.
 func Answer(ctx context.Context, log *bidlog.Log, request []byte) ([]byte, error) {
-	if len(request)%nameSize != 8 {
-		return nil, fmt.Errorf("lookup request has %d bytes, expected 8 plus a multiple of %d", len(request), nameSize)
+	names, minSequence, err := parseRequest(request)
+	if err != nil {
+		return nil, err
 	}
-	names := make([]bidstore.BidName, 0, len(request)/nameSize)
-	for rest := request[8:]; len(rest) > 0; rest = rest[nameSize:] {
-		names = append(names, bidstore.BidName{Trader: network.Identity(rest), ID: bid.ID(rest[traderSize:])})
-	}
-	findings, err := log.FindLocalBids(ctx, names, binary.BigEndian.Uint64(request))
+	findings, err := log.FindLocalBids(ctx, names, minSequence)
 	if err != nil {
 		return nil, err
 	}

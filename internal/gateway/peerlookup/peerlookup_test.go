@@ -48,6 +48,38 @@ func TestGatewayWithoutHistoryGivesTheSameVerdicts(t *testing.T) {
 	})
 }
 
+func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := bidlogtest.NewCluster(t)
+		trader := cluster.EnrollTrader("trader", 0)
+		sealBid := func(round network.Round, id byte) *bidlog.Submission {
+			return cluster.Seal(cluster.NewSealer(round).Encapsulate(trader), bid.ID{id}, nil)
+		}
+		lost, added := sealBid(9, 1), sealBid(50, 1)
+		cluster.Submit(lost)
+		wiped := cluster.AddReplica()
+		wiped.InstallSnapshot(cluster.Leader)
+		require.NoError(t, wiped.History.IndexLostRounds(t.Context(), wiped.History.GetMissing().Bids, nil))
+		verdicts, err := wiped.Submit(t.Context(), []*bidlog.Submission{added})
+		require.NoError(t, err)
+		require.Equal(t, []bidlog.Verdict{bidlog.VerdictStored}, verdicts)
+
+		incomplete := cluster.AddReplica()
+		incomplete.InstallSnapshot(cluster.Leader)
+		client := &Client{
+			ListPeers:     func() []network.Identity { return []network.Identity{{0}} },
+			AcceptsRounds: func(network.Identity) bool { return true },
+			Call: func(ctx context.Context, _ network.Identity, request []byte) ([]byte, error) {
+				return Answer(ctx, cluster.Leader.Log, request)
+			},
+		}
+		incomplete.SetPeerLookup(client.FindBids)
+		verdicts, err = incomplete.Submit(t.Context(), []*bidlog.Submission{lost, sealBid(50, 2), sealBid(51, 1)})
+		require.NoError(t, err)
+		require.Equal(t, []bidlog.Verdict{bidlog.VerdictDuplicate, bidlog.VerdictStored, bidlog.VerdictIDConflict}, verdicts)
+	})
+}
+
 func newTimeoutContext(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*callTimeout)
 	t.Cleanup(cancel)
@@ -57,13 +89,16 @@ func newTimeoutContext(t *testing.T) context.Context {
 func FuzzMessages(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	f.Add(make([]byte, 8+2*nameSize))
+	f.Add(encodeRequest(make([]bidstore.BidName, 2), 0, true))
 	f.Add(make([]byte, 16+recordSize))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if findings, err := parseResponse(message, 1); err == nil {
 			require.Len(t, findings.Records, 1)
 		}
 		if response, err := Answer(t.Context(), cluster.Leader.Log, message); err == nil {
-			_, err = parseResponse(response, len(message)/nameSize)
+			names, _, err := parseRequest(message)
+			require.NoError(t, err)
+			_, err = parseResponse(response, len(names))
 			require.NoError(t, err)
 		}
 	})
