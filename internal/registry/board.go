@@ -37,6 +37,9 @@ func (s *server) readBoard(encoded []byte) ([]byte, error) {
 	if err := protolimit.Unmarshal(encoded, &request); err != nil {
 		return nil, err
 	}
+	if page, isRestored, err := s.readBoardCopy(&request); isRestored {
+		return page, err
+	}
 	var response *peerpb.BoardResponse
 	var err error
 	if request.CoverageDealer != nil {

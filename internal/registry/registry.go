@@ -123,6 +123,7 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
+	runtime.Go("board copies", s.runBoardCopies)
 	runtime.Go("keyper connectivity", s.runConnectivitySurvey)
 	runtime.OnStatus(s.fillStatus)
 	s.registerMetrics()

@@ -2,6 +2,7 @@ package registry_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http/httptest"
@@ -20,6 +21,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -477,11 +479,108 @@ func TestWipedKeypersDeriveTheSharesOfAnEpochWhoseBoardTheRegistryHasLost(t *tes
 		wipeNodes(n)
 		startNodes(n)
 		c.waitForShares(entry, n)
+		c.waitForBoardCopies(entry, n)
+	}
+}
+
+func (c *fixture) waitForBoardCopies(entry *network.ScheduleEntry, nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
 		c.WaitUntil(n.Name+" has a copy of the board", func() bool {
 			_, err := n.runtime.Data.ReadFile(fmt.Sprintf("boards/%d", entry.Assignment.Epoch))
 			return err == nil
 		})
 	}
+}
+
+// Version a8101f2 stores shares without boards, and so does a crash between the two writes.
+func TestKeypersCopyTheBoardsOfSharesThatWereStoredWithoutThem(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry := c.registries[0]
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	entry := c.requestEpochAfter(before)
+	c.waitForShares(entry, c.keypers...)
+	stopNodes(c.keypers...)
+	for _, n := range c.keypers {
+		require.NoError(t, n.Environment.FS.RemoveAll("/data/boards"))
+	}
+	startNodes(c.keypers...)
+	c.waitForBoardCopies(before, c.keypers...)
+	c.waitForBoardCopies(entry, c.keypers...)
+
+	restoreBackup()
+	startNodes(registry)
+	c.WaitUntil("the restore", func() bool { return registry.runtime.GetStatus().GetDkg().GetEpoch() > 1000 })
+	wipeNodes(c.keypers[0])
+	startNodes(c.keypers[0])
+	c.waitForShares(entry, c.keypers[0])
+}
+
+func TestAllKeypersDeriveTheirSharesFromARegistryThatHasLostTheBoard(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	registry := c.registries[0]
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	entry := c.requestEpochAfter(before)
+	c.waitForShares(entry, c.keypers...)
+	c.waitForBoardCopies(entry, c.keypers...)
+
+	// One keyper serves a copy without its first dealing.
+	name, forged := fmt.Sprintf("boards/%d", entry.Assignment.Epoch), &peerpb.BoardResponse{}
+	data, err := c.keypers[0].runtime.Data.ReadFile(name)
+	require.NoError(t, errors.Join(err, proto.Unmarshal(data, forged)))
+	forged.Entries = forged.GetEntries()[1:]
+	data, err = proto.Marshal(forged)
+	require.NoError(t, errors.Join(err, c.keypers[0].runtime.Data.WriteFile(name, data)))
+	stopNodes(c.keypers[2:]...)
+	for _, n := range c.keypers[2:] {
+		n.isPassive = true
+	}
+	startNodes(c.keypers[2:]...)
+	restoreBackup()
+	startNodes(registry)
+	c.WaitUntil("the restore", func() bool { return registry.runtime.GetStatus().GetDkg().GetEpoch() > 1000 })
+	c.waitForLeaderRounds(60)
+	_, err = registry.runtime.Data.ReadFile(name)
+	require.ErrorIs(t, err, datadir.ErrNotFound, "only one keyper serves each copy")
+
+	c.restartKeypers(false)
+	c.waitForBoardCopies(entry, registry)
+	wipeNodes(c.keypers...)
+	startNodes(c.keypers...)
+	c.waitForShares(entry, c.keypers...)
+}
+
+func TestRegistryErasesItsCopyOfABoard(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 40)
+	registry := c.registries[0]
+	c.holdErasure()
+	c.startAll()
+	before := c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(registry)
+	startNodes(registry)
+	// The backup may hold the DKGs of the epochs up to the one that the restarted node reports.
+	c.WaitUntil("a DKG status", func() bool {
+		return registry.runtime.GetStatus().GetDkg().GetEpoch() >= uint64(before.Assignment.Epoch)
+	})
+	entry := c.waitForEpochAfter(network.Epoch(registry.runtime.GetStatus().GetDkg().GetEpoch()))
+	c.waitForShares(entry, c.keypers...)
+	restoreBackup()
+	startNodes(registry)
+	c.waitForBoardCopies(entry, registry)
+	c.setDurableLimit(math.MaxUint64)
+	c.WaitUntil("the erasure of the copy", func() bool {
+		_, err := registry.runtime.Data.ReadFile(fmt.Sprintf("boards/%d", entry.Assignment.Epoch))
+		return errors.Is(err, datadir.ErrNotFound)
+	})
 }
 
 func TestKeypersEraseTheirCopiesOfABoard(t *testing.T) {

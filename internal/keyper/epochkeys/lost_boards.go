@@ -1,6 +1,7 @@
 package epochkeys
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/boardcopy"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -21,17 +23,13 @@ import (
 )
 
 // A registry that is recovered or restored imports the schedule again, but not the boards of its epochs. So each keyper
-// stores the entries from which it has derived a share, until that share is erased, and serves them to the other keypers.
+// stores the entries from which it has derived a share, until that share is erased, and serves them to the other nodes.
 // They need no trust: the epoch's record proves the share that they yield.
 
 const (
 	// boardSourceCount keypers are asked at once. With a third of them lying, 1 attempt in 27 fails.
 	boardSourceCount  = 3
 	boardFetchTimeout = 10 * time.Second
-	// boardPageSize is the size at which a response gets no further entry.
-	boardPageSize = 1 << 20
-	// maxBoardSizePerPair covers one keyper's dealt share, commitment and complaint for another.
-	maxBoardSizePerPair = 512
 )
 
 // lostBoardRetries spares the other keypers if no copy yields the share.
@@ -72,7 +70,7 @@ func (m *Manager) eraseBoards() error {
 	return m.eraseBoardsIf(func(epoch network.Epoch) bool { return epoch <= erased })
 }
 
-// dropDamagedBoards does not fetch them again, because the registry and the other keypers have copies.
+// dropDamagedBoards leaves their replacement to runMissingBoards.
 func (m *Manager) dropDamagedBoards() error {
 	return m.eraseBoardsIf(func(epoch network.Epoch) bool {
 		_, err := m.store.LoadBoard(epoch)
@@ -91,15 +89,30 @@ func (m *Manager) serveBoard(_ context.Context, _ network.Identity, encoded []by
 		return nil, err
 	}
 	data, err := m.store.LoadBoard(network.Epoch(request.GetEpoch()))
+	if err != nil {
+		return nil, err
+	}
+	return boardcopy.EncodePage(data, request.GetFirstIndex())
+}
+
+// serveBoardHash returns the canonical hash of the stored board of a scheduled epoch.
+func (m *Manager) serveBoardHash(_ context.Context, _ network.Identity, encoded []byte) ([]byte, error) {
+	var request peerpb.BoardRequest
+	if err := protolimit.Unmarshal(encoded, &request); err != nil {
+		return nil, err
+	}
+	epoch := network.Epoch(request.GetEpoch())
+	// Otherwise the stored board may be that of another record with the same epoch number.
+	if _, found := m.GetSecretShare(epoch); !found {
+		return nil, fmt.Errorf("the keyper has no secret share of epoch %d", epoch)
+	}
+	data, err := m.store.LoadBoard(epoch)
 	stored := &peerpb.BoardResponse{}
 	if err := errors.Join(err, proto.Unmarshal(data, stored)); err != nil {
 		return nil, err
 	}
-	page, entries, size := &peerpb.BoardResponse{Coverage: stored.GetCoverage()}, stored.GetEntries(), 0
-	for index := request.GetFirstIndex(); index < uint64(len(entries)) && size < boardPageSize; index++ {
-		page.Entries, size = append(page.Entries, entries[index]), size+len(entries[index])
-	}
-	return proto.Marshal(page)
+	_, hash, err := boardcopy.EncodeCanonical(stored)
+	return hash[:], err
 }
 
 // runLostBoards derives the missing shares of the epochs for which the registry has no board.
@@ -116,7 +129,7 @@ func (m *Manager) runLostBoards(ctx context.Context, changes <-chan struct{}) er
 		for _, epoch := range missing {
 			hasEpoch := func(board *peerpb.BoardSummary) bool { return board.GetEpoch() == uint64(epoch) }
 			if head != nil && !slices.ContainsFunc(head.GetBoards(), hasEpoch) {
-				err = errors.Join(err, m.deriveFromKeypers(ctx, epoch))
+				err = errors.Join(err, m.deriveFromCopies(ctx, epoch))
 			}
 		}
 		if errors.Is(err, errStorage) {
@@ -130,53 +143,95 @@ func (m *Manager) runLostBoards(ctx context.Context, changes <-chan struct{}) er
 	return nil
 }
 
-func (m *Manager) deriveFromKeypers(ctx context.Context, epoch network.Epoch) error {
+func (m *Manager) deriveFromCopies(ctx context.Context, epoch network.Epoch) error {
 	task := readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
 	if task.Scheduled == nil {
 		return nil // The epoch has been erased.
 	}
-	var sources []network.Identity
-	for _, index := range mathrand.Perm(len(task.Roster.Keypers)) {
-		peer := task.Roster.Keypers[index].Identity
-		if len(sources) < boardSourceCount && peer != m.config.Self && m.config.Mesh.IsConnected(peer) {
-			sources = append(sources, peer)
+	return m.fetchBoardCopy(ctx, task, m.selectBoardSources(task))
+}
+
+// selectBoardSources returns random connected keypers of task, and one such registry node.
+func (m *Manager) selectBoardSources(task Task) []network.Identity {
+	selectConnected := func(members []network.Member, count int) (peers []network.Identity) {
+		for _, index := range mathrand.Perm(len(members)) {
+			if peer := members[index].Identity; len(peers) < count && peer != m.config.Self && m.config.Mesh.IsConnected(peer) {
+				peers = append(peers, peer)
+			}
 		}
+		return peers
 	}
+	registries := m.config.Schedule.GetChain().GetLatestRoster().Registries
+	return append(selectConnected(task.Roster.Keypers, boardSourceCount), selectConnected(registries, 1)...)
+}
+
+// fetchBoardCopy stores the first board from sources that yields the share of the scheduled task, and that share.
+// task.Coverage applies if a response names none, as those from the registry's log do.
+func (m *Manager) fetchBoardCopy(ctx context.Context, task Task, sources []network.Identity) error {
 	ctx, cancel := context.WithTimeout(ctx, boardFetchTimeout)
 	defer cancel()
-	fetch := func(ctx context.Context, peer network.Identity) (*peerpb.BoardResponse, error) {
-		return m.fetchStoredBoard(ctx, peer, task)
-	}
+	fetch := boardcopy.NewFetch(m.config.Mesh, transport.KindBoardFetch, task.Epoch, len(task.Roster.Keypers))
+	coverage := task.Coverage
 	for result := range transport.CallAll(ctx, sources, fetch) {
 		if result.Err != nil {
 			continue
 		}
-		task.Coverage = result.Value.GetCoverage()
+		task.Coverage = cmp.Or(result.Value.GetCoverage(), coverage)
 		board, err := NewBoardCopy(m.config.Chain.ID, task, m.config.Keys.Identity, m.config.Keys.DecryptionSeed, rand.Reader)
 		if err != nil {
 			continue
 		}
 		if share := board.participant.DeriveScheduledShare(&task.Scheduled.Record, result.Value.GetEntries()); share != nil {
-			if err := m.saveShare(epoch, SaveShare{EpochHash: task.Scheduled.Hash, Share: share}); err != nil {
+			if err := m.saveShare(task.Epoch, SaveShare{EpochHash: task.Scheduled.Hash, Share: share}); err != nil {
 				return err
 			}
-			return m.saveBoard(epoch, result.Value)
+			return m.saveBoard(task.Epoch, &peerpb.BoardResponse{Entries: result.Value.GetEntries(), Coverage: task.Coverage})
 		}
 	}
-	return fmt.Errorf("epoch %d: none of %d keypers supplied a board that yields the share", epoch, len(sources))
+	return fmt.Errorf("epoch %d: none of %d nodes supplied a board that yields the share", task.Epoch, len(sources))
 }
 
-// fetchStoredBoard returns all unverified entries that peer has stored for task.
-func (m *Manager) fetchStoredBoard(ctx context.Context, peer network.Identity, task Task) (*peerpb.BoardResponse, error) {
-	keyperCount := len(task.Roster.Keypers)
-	board, maxSize := &peerpb.BoardResponse{}, boardPageSize+keyperCount*keyperCount*maxBoardSizePerPair
-	for proto.Size(board) <= maxSize {
-		request := &peerpb.BoardRequest{Epoch: uint64(task.Epoch), FirstIndex: uint64(len(board.GetEntries()))}
-		page, err := transport.NewCall[peerpb.BoardResponse](m.config.Mesh, transport.KindBoardFetch, request)(ctx, peer)
-		if err != nil || len(page.GetEntries()) == 0 {
-			return board, err
+// runMissingBoards fetches the board of each share that was stored without one: by version
+// a8101f2, or before a crash between the two writes. It also replaces those that dropDamagedBoards has deleted.
+// Every share that this process saves gets its board at once, so nothing is left to do once the loaded ones have theirs.
+func (m *Manager) runMissingBoards(ctx context.Context, epochs []network.Epoch) error {
+	for failureCount := 0; len(epochs) > 0 && wakeup.Sleep(ctx, lostBoardRetries.GetDelay(failureCount)); failureCount++ {
+		var remaining []network.Epoch
+		for _, epoch := range epochs {
+			if err := m.fetchMissingBoard(ctx, epoch); errors.Is(err, errStorage) {
+				return err
+			} else if err != nil {
+				m.config.Log.Debug("the board of a stored share is not copied yet", "error", err)
+				remaining = append(remaining, epoch)
+			}
 		}
-		board.Coverage, board.Entries = page.GetCoverage(), append(board.Entries, page.GetEntries()...)
+		epochs = remaining
 	}
-	return nil, fmt.Errorf("the board of epoch %d exceeds %d bytes", task.Epoch, maxSize)
+	return nil
+}
+
+func (m *Manager) fetchMissingBoard(ctx context.Context, epoch network.Epoch) error {
+	if epoch <= m.config.Schedule.GetErasure().Epoch {
+		return nil
+	}
+	task := readLedger(m, func(ledger *Ledger) Task { return ledger.RefreshTask(Task{Epoch: epoch}, 0) })
+	nodes, head := m.registry.rankNodes()
+	if task.Scheduled == nil || head == nil {
+		return fmt.Errorf("epoch %d is not scheduled, or no registry node has announced its boards", epoch)
+	}
+	m.yieldToRelease(ctx)
+	for _, summary := range head.GetBoards() {
+		if summary.GetEpoch() == uint64(epoch) {
+			task.Coverage = summary.GetCoverage()
+			return m.fetchBoardCopy(ctx, task, nodes[:1])
+		}
+	}
+	return m.fetchBoardCopy(ctx, task, m.selectBoardSources(task))
+}
+
+// listSharesWithoutBoard returns the epochs that have a secret share file and no board file.
+func (m *Manager) listSharesWithoutBoard() ([]network.Epoch, error) {
+	shares, sharesErr := m.store.List()
+	boards, err := m.store.ListBoards()
+	return slices.DeleteFunc(shares, func(epoch network.Epoch) bool { return slices.Contains(boards, epoch) }), errors.Join(sharesErr, err)
 }

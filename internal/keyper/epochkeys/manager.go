@@ -1,5 +1,5 @@
 // Package epochkeys obtains, stores and erases a keyper's secret shares. It takes
-// part in DKGs, and derives a missed or lost share from the registry's board, or from another keyper's copy.
+// part in DKGs, and derives a missed or lost share from the registry's board, or from another node's copy.
 //
 // Invariants:
 //   - A secret share is synced to disk before it is endorsed or handed out.
@@ -88,6 +88,10 @@ func New(config Config) (*Manager, error) {
 	if err := errors.Join(m.loadShares(), m.dropDamagedBoards()); err != nil {
 		return nil, err
 	}
+	epochsWithoutBoard, err := m.listSharesWithoutBoard()
+	if err != nil {
+		return nil, err
+	}
 	factory := promauto.With(config.Metrics)
 	m.savedCount = factory.NewCounter(
 		prometheus.CounterOpts{Name: "tuvalo_secret_shares_derived_total", Help: "Secret shares derived from a DKG board."},
@@ -113,6 +117,9 @@ func New(config Config) (*Manager, error) {
 	config.Go("epoch schedule", func(ctx context.Context) error { return m.runScheduleReader(ctx, changes) })
 	config.Go("epoch keys", m.runWorker)
 	config.Mesh.HandleCall(transport.KindBoardFetch, m.serveBoard)
+	config.Mesh.HandleCall(transport.KindBoardCopyFetch, m.serveBoard)
+	config.Mesh.HandleCall(transport.KindBoardCopyHash, m.serveBoardHash)
+	config.Go("missing boards", func(ctx context.Context) error { return m.runMissingBoards(ctx, epochsWithoutBoard) })
 	ledgerChanges := m.Subscribe()
 	config.Go("lost boards", func(ctx context.Context) error { return m.runLostBoards(ctx, ledgerChanges) })
 	return m, nil

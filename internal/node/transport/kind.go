@@ -126,6 +126,12 @@ const KindPositionedBidSet Kind = 54
 // KindConnectedKeypers asks a registry node for the keypers that are connected to it.
 const KindConnectedKeypers Kind = 55
 
+// A registry node asks a keyper for the hash, or for a page, of its copy of a DKG board.
+const (
+	KindBoardCopyHash Kind = 62 + iota
+	KindBoardCopyFetch
+)
+
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
@@ -188,6 +194,8 @@ var kindSpecs = [256]kindSpec{
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 2},
 
 	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
+	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
+	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
 
 	// Opening times, cutoffs and anchors.
 	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
@@ -238,7 +246,9 @@ func (k Kind) String() string {
 // minResponseLimit bounds the response of a kind whose requests are smaller, unless responseLimits lists it.
 const minResponseLimit = 128 << 10
 
-var responseLimits = map[Kind]int{KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindFetchCountersignatures: 1 << 20}
+var responseLimits = map[Kind]int{
+	KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindBoardCopyFetch: 2 << 20, KindFetchCountersignatures: 1 << 20,
+}
 
 func checkResponseSize(kind Kind, size int) error {
 	if limit := max(minResponseLimit, kindSpecs[kind].maxSize, responseLimits[kind]); size > limit {

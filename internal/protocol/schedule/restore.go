@@ -16,7 +16,7 @@ import (
 // assignment or roster could contradict a published one.
 //
 // DKG boards are not published, so a restored epoch has only its endorsed record. That suffices to
-// extend and to erase it. A keyper derives a lost secret share from another keyper's copy of the board.
+// extend and to erase it. A keyper derives a lost secret share from another node's copy of the board.
 
 // lostEpochCount is the number of epochs that a restore skips. The lost log may have started DKGs
 // that were never published, and keypers may still hold their boards and shares.
@@ -38,6 +38,16 @@ func (s *State) IsBehind(head *peerpb.ScheduleHead) bool {
 func (s *State) MayHaveShares(epoch network.Epoch) bool {
 	board, hasBoard := s.boards[epoch]
 	return epoch < s.GetNextEpoch() && (!hasBoard || board.GetPhase() >= dkg.PhaseEndorsing)
+}
+
+// ListRestoredEpochs returns the number and the roster version of each epoch that is not erased and has no board.
+func (s *State) ListRestoredEpochs() (restored []*peerpb.RegistryEpoch) {
+	for _, open := range s.header.GetEpochs() {
+		if open.GetRestoredRecord() != nil {
+			restored = append(restored, &peerpb.RegistryEpoch{Epoch: open.GetEpoch(), RosterVersion: open.GetRosterVersion()})
+		}
+	}
+	return restored
 }
 
 func (s *State) prepareRestore(restore *peerpb.RegistryRestore) (mutation, error) {

@@ -30,9 +30,15 @@ var ErrNotFound = errors.New("not stored")
 // each: epoch hash (32) | nonce (12) | ciphertext | tag (16). It is safe for
 // concurrent use.
 type SecretStore struct {
-	directory *datadir.Directory
-	cipher    cipher.AEAD
+	BoardStore
+	cipher cipher.AEAD
 }
+
+// BoardStore holds a node's copies of DKG boards, one file each. It is safe for concurrent use.
+type BoardStore struct{ directory *datadir.Directory }
+
+// NewBoardStore returns the board store of directory. The first SaveBoard creates its subdirectory.
+func NewBoardStore(directory *datadir.Directory) BoardStore { return BoardStore{directory} }
 
 // OpenSecretStore opens or creates the secret share store of directory.
 func OpenSecretStore(directory *datadir.Directory, keys *Keys) (*SecretStore, error) {
@@ -46,7 +52,7 @@ func OpenSecretStore(directory *datadir.Directory, keys *Keys) (*SecretStore, er
 	if err != nil {
 		return nil, fmt.Errorf("open secret share store: %w", err)
 	}
-	return &SecretStore{directory: directory, cipher: aead}, nil
+	return &SecretStore{BoardStore: NewBoardStore(directory), cipher: aead}, nil
 }
 
 func getSecretName(epoch network.Epoch) string {
@@ -95,17 +101,17 @@ func getBoardName(epoch network.Epoch) string {
 }
 
 // SaveBoard syncs the DKG entries of epoch. They are encrypted to each keyper, and are erased with the secret share.
-func (s *SecretStore) SaveBoard(epoch network.Epoch, board []byte) error {
+func (s BoardStore) SaveBoard(epoch network.Epoch, board []byte) error {
 	return s.directory.WriteFile(getBoardName(epoch), board)
 }
 
 // LoadBoard returns what SaveBoard stored, with the errors of datadir.Directory.ReadFile.
-func (s *SecretStore) LoadBoard(epoch network.Epoch) ([]byte, error) {
+func (s BoardStore) LoadBoard(epoch network.Epoch) ([]byte, error) {
 	return s.directory.ReadFile(getBoardName(epoch))
 }
 
 // EraseBoard durably removes what SaveBoard stored, if anything.
-func (s *SecretStore) EraseBoard(epoch network.Epoch) error {
+func (s BoardStore) EraseBoard(epoch network.Epoch) error {
 	if err := s.directory.RemoveFile(getBoardName(epoch)); err != nil {
 		return err
 	}
@@ -113,7 +119,7 @@ func (s *SecretStore) EraseBoard(epoch network.Epoch) error {
 }
 
 // ListBoards returns the epochs that have a board file, damaged or not, in ascending order.
-func (s *SecretStore) ListBoards() ([]network.Epoch, error) {
+func (s BoardStore) ListBoards() ([]network.Epoch, error) {
 	return s.listEpochs(boardSubdirectory, getBoardName)
 }
 
@@ -135,7 +141,7 @@ func (s *SecretStore) List() ([]network.Epoch, error) {
 	return s.listEpochs(secretSubdirectory, getSecretName)
 }
 
-func (s *SecretStore) listEpochs(subdirectory string, getName func(network.Epoch) string) ([]network.Epoch, error) {
+func (s BoardStore) listEpochs(subdirectory string, getName func(network.Epoch) string) ([]network.Epoch, error) {
 	names, err := s.directory.ListFiles(subdirectory)
 	var epochs []network.Epoch
 	for _, name := range names {

@@ -1,0 +1,130 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/backoff"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/boardcopy"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// The log has no board for a restored epoch. Each node stores the keypers' copy of it in a file instead, so that
+// one live registry node is still enough for keypers that have all lost their disks.
+
+const boardCopyTimeout = 10 * time.Second
+
+var boardCopyRetries = backoff.Policy{Min: idleInterval, Max: 10 * time.Second}
+
+// runBoardCopies stores a board for each restored epoch, until that epoch is erased.
+func (s *server) runBoardCopies(ctx context.Context) error {
+	var completed []*peerpb.RegistryEpoch
+	haveSameEpoch := func(a, b *peerpb.RegistryEpoch) bool { return a.GetEpoch() == b.GetEpoch() }
+	for failureCount, isFirst := 0, true; wakeup.Sleep(ctx, boardCopyRetries.GetDelay(failureCount)); isFirst = false {
+		restored := readState(s.machine, (*schedule.State).ListRestoredEpochs)
+		if !isFirst && failureCount == 0 && slices.EqualFunc(restored, completed, haveSameEpoch) {
+			continue
+		}
+		err := s.eraseBoardCopies()
+		for _, epoch := range restored {
+			err = errors.Join(err, s.copyBoard(ctx, epoch))
+		}
+		if err != nil {
+			failureCount++
+			s.runtime.Log.Debug("the boards of the restored epochs are not copied yet", "error", err)
+		} else {
+			failureCount, completed = 0, restored
+		}
+	}
+	return nil
+}
+
+func (s *server) eraseBoardCopies() error {
+	store := keystore.NewBoardStore(s.runtime.Data)
+	epochs, err := store.ListBoards()
+	for _, epoch := range epochs {
+		if err == nil && epoch <= s.follower.GetErasure().Epoch {
+			err = store.EraseBoard(epoch)
+		}
+	}
+	return err
+}
+
+// copyBoard stores a copy that more keypers have than may lie, unless an intact one is stored. A registry
+// node cannot verify a copy: a dealer can sign other ciphertexts that leave the epoch's record unchanged.
+func (s *server) copyBoard(ctx context.Context, restored *peerpb.RegistryEpoch) error {
+	store, epoch := keystore.NewBoardStore(s.runtime.Data), network.Epoch(restored.GetEpoch())
+	if _, err := store.LoadBoard(epoch); err == nil {
+		return nil
+	}
+	committee, err := readState(s.machine, (*schedule.State).GetChain).GetRoster(restored.GetRosterVersion())
+	if err != nil {
+		return err
+	}
+	expected, holders, err := s.findBoardHolders(ctx, epoch, committee)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, boardCopyTimeout)
+	defer cancel()
+	fetch := boardcopy.NewFetch(s.runtime.Mesh, transport.KindBoardCopyFetch, epoch, len(committee.Keypers))
+	for result := range transport.CallHedged(ctx, holders, boardCopyTimeout/time.Duration(len(holders)+1), fetch) {
+		if encoded, hash, err := boardcopy.EncodeCanonical(result.Value); result.Err == nil && err == nil && hash == expected {
+			return store.SaveBoard(epoch, encoded)
+		}
+	}
+	return fmt.Errorf("epoch %d: none of %d keypers supplied the board with hash %s", epoch, len(holders), expected)
+}
+
+// findBoardHolders returns the hash of a board copy, and the keypers that have it. They are more than may lie.
+func (s *server) findBoardHolders(
+	ctx context.Context, epoch network.Epoch, committee *network.Roster,
+) (network.Hash, []network.Identity, error) {
+	request, err := proto.Marshal(&peerpb.BoardRequest{Epoch: uint64(epoch)})
+	if err != nil {
+		return network.Hash{}, nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, boardCopyTimeout)
+	defer cancel()
+	var keypers []network.Identity
+	for _, member := range committee.Keypers {
+		keypers = append(keypers, member.Identity)
+	}
+	fetchHash := func(ctx context.Context, peer network.Identity) ([]byte, error) {
+		return s.runtime.Mesh.Call(ctx, peer, transport.KindBoardCopyHash, request)
+	}
+	holders, requiredCount := map[network.Hash][]network.Identity{}, len(keypers)-committee.Threshold+1
+	for result := range transport.CallAll(ctx, keypers, fetchHash) {
+		if result.Err != nil || len(result.Value) != len(network.Hash{}) {
+			continue
+		}
+		hash := network.Hash(result.Value)
+		if holders[hash] = append(holders[hash], result.Peer); len(holders[hash]) == requiredCount {
+			return hash, holders[hash], nil
+		}
+	}
+	return network.Hash{}, nil, fmt.Errorf("epoch %d: fewer than %d keypers have the same copy of the board", epoch, requiredCount)
+}
+
+// readBoardCopy answers a request for entries if its epoch is restored.
+func (s *server) readBoardCopy(request *peerpb.BoardRequest) (page []byte, isRestored bool, err error) {
+	hasEpoch := func(restored *peerpb.RegistryEpoch) bool { return restored.GetEpoch() == request.GetEpoch() }
+	if request.CoverageDealer != nil || !slices.ContainsFunc(readState(s.machine, (*schedule.State).ListRestoredEpochs), hasEpoch) {
+		return nil, false, nil
+	}
+	stored, err := keystore.NewBoardStore(s.runtime.Data).LoadBoard(network.Epoch(request.GetEpoch()))
+	if err == nil {
+		page, err = boardcopy.EncodePage(stored, request.GetFirstIndex())
+	}
+	return page, true, err
+}
