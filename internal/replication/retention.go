@@ -19,6 +19,13 @@ func (r *replica) updateRetainedIndex() {
 				retainedIndex = min(retainedIndex, index)
 			}
 		}
+	} else {
+		// A lagging member fetches commands from every log, because the leader's link alone may be slower than the load.
+		for _, member := range r.membership.GetMembers() {
+			if p := r.peers.FindByRaftID(member.GetRaftId()); r.peers.IsLive(p) && p.Status.GetIsAdmitted() && !p.Status.GetIsDiskStalled() {
+				retainedIndex = min(retainedIndex, p.Status.GetLastIndex())
+			}
+		}
 	}
 	r.maintainer.setIndexes(r.applied.GetIndex(), retainedIndex)
 }

@@ -3,12 +3,14 @@ package replication
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -112,6 +114,30 @@ func TestLaggingFollowerCatchesUpUnderLoad(t *testing.T) {
 			})
 		})
 	}
+}
+
+// hashListMachine keeps only the commands' hashes in its state, so that its snapshot is small, like a gateway's.
+type hashListMachine struct{ listMachine }
+
+func (m *hashListMachine) Apply(batch *pebble.Batch, index uint64, command []byte) ([]byte, error) {
+	hash := sha256.Sum256(command)
+	return m.listMachine.Apply(batch, index, hash[:8])
+}
+
+func TestFollowerCatchesUpUnderLoadAfterOneSnapshot(t *testing.T) {
+	runStoppedCluster(t, 5, 1, func(c *cluster) {
+		c.newMachine = func() StateMachine { return &hashListMachine{} }
+		c.beforeRun = func(_ int, group *Group) {
+			// A log usually holds 3 s of the load, and the snapshot takes about twice as long.
+			group.limits.retainedBytes, group.limits.retainedEntries = defaultLimits.retainedBytes, 300
+			group.limits.snapshotChunkSize = 512
+		}
+		c.start(c.listDesired()...)
+		lagging := c.getGroup(c.listOthers(c.waitHealthy())[0])
+		snapshotCount := getCount(lagging.metrics.snapshots)
+		c.requireCatchUpUnderLoad(10*time.Second, 30*time.Second)
+		require.Equal(c.t, snapshotCount+1, getCount(lagging.metrics.snapshots))
+	})
 }
 
 func (c *cluster) requireCatchUpUnderLoad(absence, timeout time.Duration) {

@@ -25,4 +25,14 @@ An older node is sent what it was before, and can be asked for commands.
 **Cost.** Catching up under load takes a further round trip, a hash of each entry at the leader, and reads of the other followers' logs. A source that has compacted the entry costs 1 s.
 A snapshot still comes from the leader alone.
 
-**Tests.** `replication.TestLaggingFollowerCatchesUpUnderLoad`, `relay.TestFetchesOfASilentSourceGoToTheLeader`, `TestDroppedAppendsAreNotFetched`, `TestEntriesBeforeARejectedAppendAreFetchedToo`
+**After a snapshot** a follower could still lag for good. In fake time it got seven snapshots in 90 s and never caught up. There were two causes.
+
+- Only the leader kept its log for a lagging member. After a transfer that outlasted the usual retention, the leader was the only source again. Now every replica keeps those entries,
+  within the leader's bound: 4 GiB or the size of the state, and nothing while its disk is nearly full.
+- The leader serves each relayed command once per follower. If that copy went into an append that Raft rejected, the later fetch got no answer, and after 2 s the leader sent the whole backlog itself.
+  A reference for fetching now permits another request.
+
+Dropping only the appends before a gap at a timeout did not help, because there was no gap. A follower still lags if the log outgrows that bound during one transfer.
+
+**Tests.** `replication.TestFollowerCatchesUpUnderLoadAfterOneSnapshot`, `relay.TestLeaderServesTheFetchOfACommandThatWasRequestedForARejectedAppend`,
+`replication.TestLaggingFollowerCatchesUpUnderLoad`, `relay.TestFetchesOfASilentSourceGoToTheLeader`, `TestDroppedAppendsAreNotFetched`, `TestEntriesBeforeARejectedAppendAreFetchedToo`

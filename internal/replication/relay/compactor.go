@@ -76,6 +76,7 @@ func (c *Compactor) CompactForFetching(now time.Time, message *raftpb.Message, l
 // selectReference returns what replaces entry for the follower with raftID, or nil, and records it as sent.
 func (c *Compactor) selectReference(raftID uint64, entry *raftpb.Entry, mayFetch bool) *raftpb.Entry {
 	index, span := entry.GetIndex(), c.fetchedSpans[raftID]
+	position, isRelayed := slices.BinarySearchFunc(c.entries, index, compareIndex)
 	if mayFetch && len(c.entries) > 0 && (index < span.first || index > span.last) &&
 		entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 2*referenceSize {
 		// The span starts again at a lower index, because the follower has then rejected it for a gap before it.
@@ -83,10 +84,13 @@ func (c *Compactor) selectReference(raftID uint64, entry *raftpb.Entry, mayFetch
 			span.first = index
 		}
 		c.fetchedSpans[raftID], c.sentIndexes[raftID] = indexSpan{span.first, index}, max(index, c.sentIndexes[raftID])
+		if isRelayed {
+			// The follower may have used an earlier copy for an append that it then rejected.
+			c.entries[position].requesters = nil
+		}
 		reference := NewReference(network.Identity{}, entry.GetData())
 		return &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entryReference.Enum(), Data: reference.encode()}
 	}
-	position, isRelayed := slices.BinarySearchFunc(c.entries, index, compareIndex)
 	if !isRelayed || entry.GetTerm() != c.term || index <= c.sentIndexes[raftID] {
 		return nil
 	}

@@ -232,6 +232,16 @@ func TestDroppedAppendsAreNotFetched(t *testing.T) {
 	require.Empty(t, s.assembler.fetcher.sources[leader].outstanding)
 }
 
+func TestLeaderServesTheFetchOfACommandThatWasRequestedForARejectedAppend(t *testing.T) {
+	s, follower := newScript(t), network.Identity{3}
+	require.True(t, s.compactor.RecordRequest(follower, 9))
+	message := newAppend(testTerm, 9)
+	message.Entries[0].Data = getLargeCommand(9)
+	require.NotNil(t, s.compactor.CompactForFetching(s.now, message, 9))
+	require.True(t, s.compactor.RecordRequest(follower, 9))
+	require.False(t, s.compactor.RecordRequest(follower, 9))
+}
+
 func TestEntriesBeforeARejectedAppendAreFetchedToo(t *testing.T) {
 	s := newScript(t)
 	isFetched := func(index uint64) bool {
