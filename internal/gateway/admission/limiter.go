@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -23,7 +21,7 @@ const (
 // limiter holds each trader's budgets at this gateway: bids per second, bytes per second and bytes per round.
 //
 // A bid pays at its arrival, so the budgets keep growing while bids wait. It is refunded unless it
-// is stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
+// is or may be stored as new. Whoever replays a trader's signed bids therefore cannot drain its budget.
 type limiter struct {
 	mutex    sync.Mutex
 	budgets  map[network.Identity]*budget
@@ -35,10 +33,14 @@ type limiter struct {
 type reservation struct {
 	copyCount int
 	isStored  bool
+	payment   *payment
+	// unknownAt, unless it is zero, is when a proposal of the bid last had an unknown outcome. The reservation
+	// then outlasts its copies for at least limiterPruneInterval, so that a retry does not pay again.
+	unknownAt time.Time
 }
 
 type budget struct {
-	bids, bytes *rate.Limiter
+	rateBuckets
 	// updatedAt is the time of both buckets. It never decreases, or they would earn an interval twice.
 	updatedAt     time.Time
 	reservedCount int
@@ -68,6 +70,7 @@ func (l *limiter) reserveBudgets(
 			l.budgets[outcome.Sealed.Trader] = current
 		}
 		if arrivedAt := cmp.Or(outcome.request.arrivedAt, now); arrivedAt.After(current.updatedAt) {
+			current.refillBuckets(arrivedAt.Sub(current.updatedAt))
 			current.updatedAt = arrivedAt
 		}
 		current.setRates(int(outcome.bidsPerSecond), maxBytesPerBid)
@@ -78,13 +81,15 @@ func (l *limiter) reserveBudgets(
 				outcome.Explanation, excess = share.explainRefusal(outcome, current.getShareWeight()), append(excess, outcome)
 				continue
 			}
-			if limit := current.findExceededLimit(outcome); limit != "" {
-				outcome.Explanation = fmt.Sprintf("trader %s exceeds its limit of %s", outcome.Sealed.Trader, limit)
-				limited = append(limited, outcome)
-				continue
+			if shared.payment == nil {
+				if limit := current.findExceededLimit(outcome); limit != "" {
+					outcome.Explanation = fmt.Sprintf("trader %s exceeds its limit of %s", outcome.Sealed.Trader, limit)
+					limited = append(limited, outcome)
+					continue
+				}
+				shared.payment = current.addPayment(len(outcome.Sealed.Bytes()))
 			}
 			current.addReservations(outcome, 1)
-			current.takeTokens(outcome, 1)
 		}
 		shared.copyCount++
 		l.inFlight[outcome.Hash] = shared
@@ -94,28 +99,28 @@ func (l *limiter) reserveBudgets(
 }
 
 func (b *budget) setRates(bidsPerSecond int, bytesPerBid float64) {
-	bytesPerSecond := rate.Limit(float64(bidsPerSecond) * bytesPerBid)
-	if b.bids == nil || b.bids.Burst() != bidsPerSecond {
-		b.bids = rate.NewLimiter(rate.Limit(bidsPerSecond), bidsPerSecond)
-		b.bytes = rate.NewLimiter(bytesPerSecond, bidsPerSecond*bid.MaxSealedSize)
-	} else if b.bytes.Limit() != bytesPerSecond {
-		b.bytes.SetLimitAt(b.updatedAt, bytesPerSecond)
+	if burst := float64(bidsPerSecond); b.bids.burst != burst {
+		b.rateBuckets = rateBuckets{
+			bids:  bucket{tokens: burst, burst: burst, tokensPerSecond: burst},
+			bytes: bucket{tokens: burst * float64(bid.MaxSealedSize), burst: burst * float64(bid.MaxSealedSize)},
+		}
 	}
+	b.bytes.tokensPerSecond = float64(bidsPerSecond) * bytesPerBid
 }
 
 // findExceededLimit describes the limit that outcome would exceed, or returns "".
 func (b *budget) findExceededLimit(outcome *Outcome) string {
 	switch {
-	case b.bids.TokensAt(b.updatedAt) < 1:
-		return fmt.Sprintf("%d bids per second", b.bids.Burst())
-	case b.bytes.TokensAt(b.updatedAt) < float64(len(outcome.Sealed.Bytes())):
-		return fmt.Sprintf("%.0f bytes per second, which follows from its bid rate and the free disk space", b.bytes.Limit())
+	case b.bids.tokens < 1:
+		return fmt.Sprintf("%.0f bids per second", b.bids.burst)
+	case b.bytes.tokens < float64(len(outcome.Sealed.Bytes())):
+		return fmt.Sprintf("%.0f bytes per second, which follows from its bid rate and the free disk space", b.bytes.tokensPerSecond)
 	}
 	return ""
 }
 
 func (b *budget) getShareWeight() int {
-	return max(b.bids.Burst()*sustainedBytesPerBid*roundShareSeconds, minRoundShare)
+	return max(int(b.bids.burst)*sustainedBytesPerBid*roundShareSeconds, minRoundShare)
 }
 
 // getRoundShare creates the entry of outcome's round if there is none.
@@ -133,10 +138,15 @@ func (b *budget) addReservations(outcome *Outcome, count int) {
 	b.getRoundShare(outcome).inFlightWeight += count * getWeight(outcome)
 }
 
-// takeTokens returns the tokens of a bid if count is -1. A bucket never holds more than its burst.
-func (b *budget) takeTokens(outcome *Outcome, count int) {
-	b.bids.ReserveN(b.updatedAt, count)
-	b.bytes.ReserveN(b.updatedAt, count*len(outcome.Sealed.Bytes()))
+// markOutcomesUnknown keeps settleBudgets from refunding proposed, which the log may still store.
+func (l *limiter) markOutcomesUnknown(proposed []*Outcome, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, outcome := range proposed {
+		shared := l.inFlight[outcome.Hash]
+		shared.unknownAt = now
+		l.inFlight[outcome.Hash] = shared
+	}
 }
 
 // settleBudgets ends the reservations, and refunds those of them that were not stored as new.
@@ -145,28 +155,39 @@ func (l *limiter) settleBudgets(reserved, stored []*Outcome, closedThrough netwo
 	defer l.mutex.Unlock()
 	for _, outcome := range stored {
 		current := l.budgets[outcome.Sealed.Trader]
-		l.inFlight[outcome.Hash] = reservation{l.inFlight[outcome.Hash].copyCount, true}
+		shared := l.inFlight[outcome.Hash]
+		shared.isStored = true
+		l.inFlight[outcome.Hash] = shared
 		current.getRoundShare(outcome).chargeBid(outcome, current.getShareWeight(), now)
 	}
 	for _, outcome := range reserved {
 		current, shared := l.budgets[outcome.Sealed.Trader], l.inFlight[outcome.Hash]
-		if shared.copyCount--; shared.copyCount > 0 {
+		shared.copyCount--
+		if shared.copyCount == 0 {
+			current.addReservations(outcome, -1)
+			current.endPayment(shared.payment, !shared.isStored && shared.unknownAt.IsZero())
+		}
+		if shared.copyCount == 0 && (shared.isStored || shared.unknownAt.IsZero()) {
+			delete(l.inFlight, outcome.Hash)
+		} else {
 			l.inFlight[outcome.Hash] = shared
-			continue
 		}
-		delete(l.inFlight, outcome.Hash)
-		if current.addReservations(outcome, -1); !shared.isStored {
-			current.takeTokens(outcome, -1)
-		}
+	}
+	for _, outcome := range reserved {
+		l.budgets[outcome.Sealed.Trader].applyRefunds()
 	}
 	if now.Sub(l.prunedAt) > limiterPruneInterval {
 		l.prunedAt = now
-		isFull := func(bucket *rate.Limiter) bool { return bucket.TokensAt(now) >= float64(bucket.Burst()) }
+		// A queued bid pays at its arrival, so a new budget must equal the dropped one at any recent time.
+		idleAt := now.Add(-limiterPruneInterval)
+		maps.DeleteFunc(l.inFlight, func(_ network.Hash, shared reservation) bool {
+			return shared.copyCount == 0 && shared.unknownAt.Before(idleAt)
+		})
 		maps.DeleteFunc(l.budgets, func(_ network.Identity, idle *budget) bool {
 			maps.DeleteFunc(idle.rounds, func(round network.Round, share *roundShare) bool {
 				return round <= closedThrough || share.storedWeight+share.inFlightWeight == 0
 			})
-			return idle.reservedCount == 0 && len(idle.rounds) == 0 && isFull(idle.bids) && isFull(idle.bytes)
+			return idle.reservedCount == 0 && len(idle.rounds) == 0 && idle.isFullAfter(idleAt.Sub(idle.updatedAt))
 		})
 	}
 }

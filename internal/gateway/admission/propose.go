@@ -137,6 +137,8 @@ func (b *batch) proposeBids(outcomes []*Outcome, acquired charge) (err error) {
 		for _, outcome := range proposed {
 			outcome.request.addProposed(-1)
 		}
+	} else if err != nil {
+		b.limiter.markOutcomesUnknown(proposed, time.Now())
 	}
 	var stored []*Outcome
 	for i, verdict := range verdicts {

@@ -54,6 +54,8 @@ type Replica struct {
 	Directory *datadir.Directory
 	// AfterView, if set, runs at the end of each view.
 	AfterView func()
+	// ProposalError, if set, replaces the result of each proposal after its commit, like a lost response of the leader.
+	ProposalError error
 }
 
 // NewCluster returns a cluster with an empty log in the newest format.
@@ -139,7 +141,11 @@ func (r *Replica) Propose(_ context.Context, command []byte) ([]byte, error) {
 	r.cluster.mutex.Lock()
 	defer r.cluster.mutex.Unlock()
 	r.cluster.commands = append(r.cluster.commands, command)
-	return r.cluster.Leader.applyCommands()
+	result, err := r.cluster.Leader.applyCommands()
+	if r.ProposalError != nil {
+		return nil, r.ProposalError
+	}
+	return result, err
 }
 
 // WaitReadIndex applies every committed command.
