@@ -125,6 +125,22 @@ func TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory(t *testing.T) {
 	n.waitForStatus(removed, "the retirement", isRetired)
 }
 
+func TestStoppedGroupResumesAfterTheReplacementOfItsDeadVoter(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Second)
+	stored, dead, successor := n.storeBid([]byte("before")), n.gateways[0], n.AddNode(network.RoleGateway)
+	devnettest.StopNodes(n.gateways...)
+	successor.Name = dead.Name
+	successor.Start()
+	n.replaceGateway(dead, successor)
+	n.gateways[1].Start()
+	n.gateways[2].Start()
+
+	n.waitForStatus(successor, "a complete history", (*tuvalov1.NodeStatus).GetHistoryComplete)
+	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t).Bids, 1)
+	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, n.storeBid([]byte("after")).Round))(t).Bids, 1)
+}
+
 func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	t.Parallel()
 	n := startSmallNetwork(t, 3, time.Second)

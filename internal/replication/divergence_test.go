@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
@@ -193,34 +194,75 @@ func TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent(t *testing.T) {
 	})
 }
 
-// The returning voter has compacted the entries that would show that the others' logs are no prefixes of its own.
+// returnWithCompactedLog forks the history after raiseTerms, and starts absentNode while the restored nodes have no leader.
+// It has compacted the entries that would show that their logs are no prefixes of its own.
+func (c *cluster) returnWithCompactedLog(raiseTerms func(*cluster)) {
+	c.forkHistory(func() {
+		raiseTerms(c)
+		c.proposeForgotten(compactingCount)
+	})
+	c.propose(0, 3)
+	c.stopRestoredNodes()
+	// Three voters alone elect nobody.
+	c.start(1, 2, 3, absentNode)
+}
+
+const fastClockTerm = 1 << 62
+
+// addFences raises the term as fenceCount restarts of the whole group do after a fence at fastClockTerm.
+func (c *cluster) addFences(fenceCount uint64) {
+	for offset := range fenceCount {
+		c.raiseTerm(fastClockTerm+(offset+1)<<20, c.listDesired()...)
+		c.waitHealthy()
+	}
+}
+
 func TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory(t *testing.T) {
-	for name, needsSnapshot := range map[string]bool{"applied from the log": false, "received in a snapshot": true} {
+	for name, raiseTerms := range map[string]func(*cluster){
+		"no later fence": func(c *cluster) { c.raiseTerm(fastClockTerm, c.listDesired()...) },
+		"applied from the log": func(c *cluster) {
+			c.raiseTerm(fastClockTerm, c.listDesired()...)
+			c.addFences(1)
+		},
+		"received in a snapshot": func(c *cluster) {
+			c.wipe(absentNode)
+			c.raiseTerm(fastClockTerm, restoredNodes...)
+			c.start(absentNode)
+			c.waitHealthy()
+			c.addFences(1)
+		},
+		"oldest listed fence": func(c *cluster) {
+			c.proposeForgotten(10)
+			c.raiseTerm(fastClockTerm, c.listDesired()...)
+			c.waitHealthy()
+			c.addFences(maxFenceBoundaryCount/2 - 1)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 5, func(c *cluster) {
-				c.forkHistory(func() {
-					if needsSnapshot {
-						c.wipe(absentNode)
-						c.raiseTerm(1<<62, restoredNodes...)
-						c.start(absentNode)
-						c.waitHealthy()
-					} else {
-						c.raiseTerm(1<<62, c.listDesired()...)
-					}
-					c.raiseTerm(1<<62+1<<20, c.listDesired()...)
-					c.waitHealthy()
-					c.proposeForgotten(compactingCount)
-				})
-				c.propose(0, 3)
-				c.stopRestoredNodes()
-				// Three voters alone elect nobody.
-				c.start(1, 2, 3, absentNode)
+				c.returnWithCompactedLog(raiseTerms)
 				require.False(c.t, c.isLossVisible(c.listDesired()...))
 				c.start(0)
 				c.checkConverged()
 			})
 		})
 	}
+}
+
+func TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.returnWithCompactedLog(func(c *cluster) {
+			// The restored nodes' logs end before the oldest boundary.
+			c.proposeForgotten(10)
+			c.raiseTerm(fastClockTerm, c.listDesired()...)
+			c.waitHealthy()
+			c.addFences(maxFenceBoundaryCount / 2)
+		})
+		isLossVisible := c.isLossVisible(c.listDesired()...)
+		knownbug.ExpectFailure(c.t, "the returning voter is elected, and lacks the commands since the restore", func(t require.TestingT) {
+			require.False(t, isLossVisible)
+		})
+	})
 }
 
 func TestFenceBoundariesAreThoseOfTheLatestFences(t *testing.T) {

@@ -43,8 +43,8 @@ stops a connected majority too. Only a witness outside the group can tell the hi
 then wait for them, and the schedule must grow during their outage. Triggers need no leader, so rounds go on until the schedule ends.
 
 **Tests.** `replication.TestWitnessedGroupResumesWhileTwoVotersAreDown`, `TestBareMajorityThatLacksAWitnessedCommandElectsNobody`,
-`TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced`, `TestForgottenReplacementElectsNoSecondLeader`,
-`TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
+`TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced`, `TestForgottenReplacementElectsNoSecondLeader`, `gateway.TestStoppedGroupResumesAfterTheReplacementOfItsDeadVoter`,
+`replication.TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed`, `TestBareMajorityDoesNotWaitForALogThatCannotLead` and `recoverytest.TestMarketResumesAfterARestartDuringTheOutageOfARegion`.
 `replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness, and `TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` that of a market.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. The proof concerns only the election. The schedule could still grow without a leader, because its extensions are fixed steps, or a commit could need four nodes, or three and the keypers. Neither was built.
