@@ -82,10 +82,29 @@ type timedError struct {
 	receivedAt time.Time
 }
 
-// findDecision returns the most frequent refusal once requiredCount nodes (0 means a majority) have
+// findDecision is countRefusals for nodes. A market serves while a majority of its voters runs,
+// so if requiredCount is 0, a majority of the voters among nodes decides too.
+func (r refusals) findDecision(requiredCount int, nodes []*endpoint) error {
+	if decision := r.countRefusals(requiredCount, len(nodes)); decision != nil || requiredCount > 0 {
+		return decision
+	}
+	voterRefusals, voterCount := refusals{}, 0
+	for _, node := range nodes {
+		if node.member.NonVoting {
+			continue
+		}
+		voterCount++
+		if refusal, hasRefused := r[node]; hasRefused {
+			voterRefusals[node] = refusal
+		}
+	}
+	return voterRefusals.countRefusals(0, voterCount)
+}
+
+// countRefusals returns the most frequent refusal once requiredCount nodes (0 means a majority) have
 // given its code, or all nodeCount nodes have refused. Otherwise it returns nil. Only recent refusals
 // count: in a long call, the passing faults of one node after another would add up to a majority.
-func (r refusals) findDecision(requiredCount, nodeCount int) (decision error) {
+func (r refusals) countRefusals(requiredCount, nodeCount int) (decision error) {
 	counts, highestCount, totalCount := map[connect.Code]int{}, 0, 0
 	for _, refusal := range r {
 		if time.Since(refusal.receivedAt) > refusalLifetime {
@@ -217,7 +236,7 @@ func callNodes[T any](ctx context.Context, c *Client, plan callPlan, attempt fun
 				result.node.markFailed()
 			} else {
 				refused[result.node] = timedError{lastError, time.Now()}
-				if decision := refused.findDecision(plan.refusalCount, len(plan.listNodes())); decision != nil {
+				if decision := refused.findDecision(plan.refusalCount, plan.listNodes()); decision != nil {
 					return zero, decision
 				}
 			}

@@ -210,7 +210,7 @@ func (c *Client) refreshObservation(ctx context.Context) error {
 	if c.triggers.latest.Load().isCurrent() {
 		return nil
 	}
-	_, err := c.waitConclusiveProgress(ctx, 0)
+	_, err := c.waitConclusiveProgress(ctx, 0, false)
 	return err
 }
 
@@ -234,7 +234,7 @@ func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, err
 	if err == nil {
 		defer c.triggers.querying.Release(1)
 		if latest := c.triggers.latest.Load(); latest == before || latest.receivedAt.IsZero() {
-			_, err = c.waitConclusiveProgress(queryContext, 0)
+			_, err = c.waitConclusiveProgress(queryContext, 0, false)
 		}
 	}
 	if err != nil && isLocallyDue {

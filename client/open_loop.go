@@ -281,7 +281,7 @@ func (o *opening) handleGatewayError(gateway *endpoint, err error) error {
 		return nil
 	}
 	o.refused[gateway] = o.lastError
-	return o.refused.findDecision(0, len(o.gateways))
+	return o.refused.findDecision(0, o.gateways)
 }
 
 func (o *opening) hasOtherRoster() bool {

@@ -97,17 +97,17 @@ func (c *Client) GetProgress(ctx context.Context) (Progress, error) {
 }
 
 func (c *Client) fetchProgress(ctx context.Context, cutoffWait time.Duration) (Progress, error) {
-	progress, _, err := c.observeProgress(ctx, cutoffWait)
+	progress, _, err := c.observeProgress(ctx, cutoffWait, false)
 	return progress, err
 }
 
 var errInconclusiveTrigger = errors.New("the nodes receive no triggers, and their last one is far behind the local clock")
 
 // waitConclusiveProgress repeats the query until it shows which rounds are due. No bid is admitted without triggers anyway.
-func (c *Client) waitConclusiveProgress(ctx context.Context, cutoffWait time.Duration) (Progress, error) {
+func (c *Client) waitConclusiveProgress(ctx context.Context, cutoffWait time.Duration, requiresCutoff bool) (Progress, error) {
 	var retry retryCounter
 	for {
-		progress, isConclusive, err := c.observeProgress(ctx, cutoffWait)
+		progress, isConclusive, err := c.observeProgress(ctx, cutoffWait, requiresCutoff)
 		if err != nil || isConclusive {
 			return progress, err
 		}
@@ -118,8 +118,9 @@ func (c *Client) waitConclusiveProgress(ctx context.Context, cutoffWait time.Dur
 }
 
 // observeProgress asks registry nodes only once a gateway has answered, all gateways have failed, or cutoffWait has passed.
+// With requiresCutoff it asks them only after a gateway's answer, and waits that long for a gateway that is ready or leads.
 // An inconclusive answer is not recorded, and its CutoffRound is only a lower bound.
-func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) (_ Progress, isConclusive bool, _ error) {
+func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration, requiresCutoff bool) (_ Progress, isConclusive bool, _ error) {
 	var (
 		mutex sync.Mutex
 		// Only gateways know the cutoff, and the answer with the highest trigger may be a registry node's.
@@ -128,7 +129,9 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) 
 		observation            *triggerObservation
 		failed                 = map[*endpoint]bool{}
 		startedAt              = time.Now()
+		firstAnswerAt          time.Time
 	)
+	mayWaitForGateway := func() bool { return len(failed) < len(c.nodes.listGateways()) && time.Since(startedAt) < cutoffWait }
 	listNodes := func() []*endpoint {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -136,7 +139,8 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) 
 			// The first answer disagrees with the local clock, and all gateways may lag together.
 			return c.nodes.listCandidates(network.RoleRegistry, network.RoleGateway)
 		}
-		if gateways := c.nodes.listGateways(); len(failed) < len(gateways) && time.Since(startedAt) < cutoffWait {
+		// A retired market has no gateways.
+		if gateways := c.nodes.listGateways(); len(gateways) > 0 && (requiresCutoff || mayWaitForGateway()) {
 			return gateways
 		}
 		return c.nodes.listCandidates(network.RoleGateway, network.RoleRegistry)
@@ -150,12 +154,21 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) 
 			failed[node] = true
 			return Progress{}, 0, err
 		}
-		observation = mergeObservations(observation, newTriggerObservation(c.genesis, status, sentAt))
 		if status.GetCutoffRound() > 0 {
 			gatewayTrigger = max(gatewayTrigger, progress.TriggeredRound)
-			margin = time.Duration(status.GetCutoffMarginMs()) * time.Millisecond
+			margin = max(margin, time.Duration(status.GetCutoffMarginMs())*time.Millisecond)
 		}
 		cutoff = max(cutoff, min(network.Round(status.GetCutoffRound()), c.genesis.GetMaxRound()))
+		if requiresCutoff && observation == nil && len(status.GetProblems()) > 0 && status.GetRaftState() != "leader" {
+			// An unready follower may have an old margin, and one that has not caught up since its start may have none.
+			if failed[node] = true; status.GetRaftState() == "recovering" || mayWaitForGateway() {
+				return Progress{}, 0, fmt.Errorf("not ready: %s", strings.Join(status.GetProblems(), "; "))
+			}
+		}
+		if observation == nil {
+			firstAnswerAt = time.Now()
+		}
+		observation = mergeObservations(observation, newTriggerObservation(c.genesis, status, sentAt))
 		return progress, progress.TriggeredRound, nil
 	})
 	if err != nil {
@@ -164,8 +177,15 @@ func (c *Client) observeProgress(ctx context.Context, cutoffWait time.Duration) 
 	if isConclusive = !observation.isInconclusive(c.genesis); isConclusive {
 		c.triggers.recordObservation(c.genesis, observation)
 	}
-	if gatewayTrigger < observation.round && !observation.isOffsetApproximate {
-		cutoff = max(cutoff, c.genesis.GetDueRound(observation.receivedAt.Add(observation.clockOffset+margin)))
+	// Rounds have gone on closing while the first answer was compared with those of other nodes.
+	switch comparisonTime := time.Since(firstAnswerAt); {
+	case observation.isOffsetApproximate:
+		if comparisonTime >= maxHedgeWait {
+			cutoff = min(max(cutoff, observation.round)+network.Round(comparisonTime/c.genesis.GetPeriod()), c.genesis.GetMaxRound())
+		}
+	case gatewayTrigger < observation.round || comparisonTime > clockTolerance:
+		networkTime := observation.receivedAt.Add(observation.clockOffset + time.Since(observation.receivedAt))
+		cutoff = max(cutoff, c.genesis.GetDueRound(networkTime.Add(margin)))
 	}
 	progress.CutoffRound = max(cutoff, observation.round, c.triggers.getReleasedRound())
 	return progress, isConclusive, nil
@@ -190,12 +210,24 @@ func (c *Client) fetchNodeProgress(ctx context.Context, node *endpoint) (Progres
 // FindRoundAfter returns the round that is offset rounds after the network's latest
 // cutoff: offset 1 is the first round that still takes bids, for less than one period.
 // Offset 0 is the latest triggered round. A wrong local clock does not change the result.
+// Only gateways know the cutoff, so with a positive offset it waits until one answers.
 func (c *Client) FindRoundAfter(ctx context.Context, offset uint64) (network.Round, error) {
-	getProgress := c.waitConclusiveProgress
-	if offset == 0 {
-		getProgress = c.fetchProgress
+	return c.findRoundAfter(ctx, offset, true)
+}
+
+// EstimateRoundAfter is FindRoundAfter, but counts from the latest due round if no gateway
+// answers. The result may then be closed, so use it to read a round and not to bid.
+func (c *Client) EstimateRoundAfter(ctx context.Context, offset uint64) (network.Round, error) {
+	return c.findRoundAfter(ctx, offset, false)
+}
+
+func (c *Client) findRoundAfter(ctx context.Context, offset uint64, requiresCutoff bool) (_ network.Round, err error) {
+	var progress Progress
+	if cutoffWait := limitToHalfOfDeadline(ctx, maxCutoffWait); offset == 0 {
+		progress, err = c.fetchProgress(ctx, cutoffWait)
+	} else {
+		progress, err = c.waitConclusiveProgress(ctx, cutoffWait, requiresCutoff)
 	}
-	progress, err := getProgress(ctx, limitToHalfOfDeadline(ctx, maxCutoffWait))
 	if err != nil {
 		return 0, err
 	}

@@ -63,7 +63,7 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 		return err
 	}
 	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout}, func(s *session, _ []string) error {
-		target, err := s.resolveRound(selected)
+		target, err := s.resolveRoundWith(selected, s.client.FindRoundAfter)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -48,8 +49,13 @@ func parseTime(text string) (time.Time, error) {
 	return instant, nil
 }
 
-// resolveRound returns the valid round that text selects.
+// resolveRound returns the valid round that text selects for reading, which also works while the gateways are down.
 func (s *session) resolveRound(text string) (network.Round, error) {
+	return s.resolveRoundWith(text, s.client.EstimateRoundAfter)
+}
+
+// resolveRoundWith returns the valid round that text selects. findRoundAfter resolves +N.
+func (s *session) resolveRoundWith(text string, findRoundAfter func(context.Context, uint64) (network.Round, error)) (network.Round, error) {
 	selector, err := parseRoundSelector(text)
 	if err != nil {
 		return 0, err
@@ -63,7 +69,7 @@ func (s *session) resolveRound(text string) (network.Round, error) {
 	case selector.instant != nil:
 		return s.client.FindRoundAt(*selector.instant)
 	case selector.relative:
-		return s.client.FindRoundAfter(ctx, selector.number)
+		return findRoundAfter(ctx, selector.number)
 	}
 	return network.Round(selector.number), s.genesis.CheckRound(network.Round(selector.number))
 }

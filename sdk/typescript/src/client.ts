@@ -21,7 +21,7 @@ import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclus
 import { Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
-/** Bounds how long silent gateways delay `findRoundAfter`, which other nodes answer without the cutoff. */
+/** Bounds how long silent gateways delay `findRoundAfter` while the others are not ready. */
 const MAX_CUTOFF_WAIT_MS = 5000;
 /** How long a call waits for a round before it asks whether the local clock is fast. */
 const CLOCK_QUERY_DELAY_MS = 2500;
@@ -106,14 +106,15 @@ export class Client {
   /**
    * Returns the round `offset` rounds after the latest cutoff that a node reports, so 1 is the first round that
    * still takes bids. 0 is the latest triggered round. It does not use the local clock.
+   * Only gateways know the cutoff, so with a positive `offset` it waits until one answers.
    */
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
     const query = async (scope: Scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
-    const answer = await this.#run(options, offset > 0 ? (scope) => this.#triggers.waitConclusiveStatus(scope, query) : query);
+    const answer = await this.#run(options, offset > 0 ? (scope) => this.#triggers.waitConclusiveStatus(scope, query) : (scope) => this.#schedule.fetchTrigger(scope));
     const { status } = answer;
-    const cutoffRound = offset > 0 ? Math.max(Number(status.cutoffRound), this.#triggers.recordStatus(answer)) : 0;
+    const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer), this.#triggers.recordStatus(answer)) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }

@@ -226,6 +226,12 @@ export class NodePool {
         resolve(result);
         call.end();
       };
+      // A market serves while a majority of its voters runs.
+      const findDecisionOfVoters = () => {
+        if (refusalCount !== undefined) return undefined;
+        const voters = listNodes().filter(({ url }) => !this.chain.getGateways().some((gateway) => gateway.nonVoting && gateway.url === url));
+        return findDecision(voters.flatMap((voter) => refused.get(voter) ?? []), voters.length);
+      };
       const handleError = (endpoint: Endpoint, error: unknown) => {
         if (signal.aborted) return;
         scope.recordFailure(endpoint.name, error);
@@ -233,7 +239,7 @@ export class NodePool {
           this.markFailed(endpoint);
         } else {
           refused.set(endpoint, { error, receivedAtMs: Date.now() });
-          const decision = findDecision([...refused.values()], listNodes().length, refusalCount);
+          const decision = findDecision([...refused.values()], listNodes().length, refusalCount) ?? findDecisionOfVoters();
           if (decision) return call.end(decision);
         }
         startAttempts(1);

@@ -21,6 +21,8 @@ const CONFIRMATION_RETRY_MS = 10_000;
 export interface TimedStatus {
   status: NodeStatus;
   latencyMs: number;
+  /** The value of `performance.now()` at which the trigger's age arrived. */
+  receivedAtMs: number;
 }
 
 export class Schedule {
@@ -36,28 +38,48 @@ export class Schedule {
     return this.nodes.call(scope, { roles: ALL_ROLES }, (endpoint, signal) => this.#fetchReadyStatus(endpoint, signal));
   }
 
-  /** Is `fetchStatus`, but asks other nodes only once all gateways have failed or `waitMs` has passed. Only gateways know the cutoff. */
+  /** Is `fetchStatus` with the cutoff, which only gateways know. It waits until one answers, and for up to `waitMs` until a ready one does. */
   async fetchStatusWithCutoff(scope: Scope, waitMs: number): Promise<TimedStatus> {
+    for (let failureCount = 0; ; failureCount++) {
+      const answer = await this.#askGatewaysForCutoff(scope, waitMs);
+      if (answer) return answer;
+      this.nodes.refreshRoster(scope.signal);
+      await scope.sleep(getBackoffMs(failureCount));
+    }
+  }
+
+  /** Returns undefined once all gateways have failed or `waitMs` has passed, unless one has given its cutoff. */
+  async #askGatewaysForCutoff(scope: Scope, waitMs: number): Promise<TimedStatus | undefined> {
     const [gatewayScope, failed] = [new Scope(scope.signal).setTimeout(waitMs), new Set<Endpoint>()];
     // A gateway that is not ready still takes bids while keypers are down, but its trigger may be stale.
     let unready: NodeStatus | undefined;
     const requireReady = (answer: TimedStatus) => {
       if (answer.status.problems.length === 0) return answer;
-      if (answer.status.cutoffRound > (unready?.cutoffRound ?? 0n)) unready = answer.status;
+      // A gateway that has not caught up since its start may have an old margin, or none.
+      if (answer.status.raftState !== "recovering" && answer.status.cutoffRound >= (unready?.cutoffRound ?? 0n)) unready = answer.status;
       throw new Error(`the node is not ready: ${answer.status.problems.join("; ")}`);
     };
     const askGateway = (gateway: Endpoint, signal: AbortSignal) =>
       this.#fetchReadyStatus(gateway, signal, true).then(requireReady).catch((error: unknown) => {
+        if (!signal.aborted) scope.recordFailure(gateway.name, error);
         if (failed.add(gateway).size >= this.nodes.chain.getGateways().length) gatewayScope.end(error);
         throw error;
       });
     return gatewayScope.run(() => this.nodes.call(gatewayScope, { roles: ["gateways"] }, askGateway)).catch(async () => {
-      if (!unready) return this.fetchStatus(scope);
+      if (!unready) return undefined;
       const [answer, { genesis }] = [await this.fetchTrigger(scope), this.nodes.chain];
       const { triggeredRound, triggerAgeMs = 0n } = answer.status;
       const impliedCutoff = genesis.getDueRound(genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + unready.cutoffMarginMs);
-      return { ...answer, status: { ...answer.status, cutoffRound: BigInt(Math.max(Number(unready.cutoffRound), impliedCutoff)) } };
+      return { ...answer, status: { ...answer.status, cutoffMarginMs: unready.cutoffMarginMs, cutoffRound: BigInt(Math.max(Number(unready.cutoffRound), impliedCutoff)) } };
     });
+  }
+
+  /** Returns the highest round that is past its cutoff now. The gateway may lag, and the queries that followed its answer took time. */
+  estimateCutoffRound({ status, receivedAtMs }: TimedStatus): number {
+    const [{ genesis }, { triggeredRound, triggerAgeMs, cutoffRound, cutoffMarginMs }] = [this.nodes.chain, status];
+    if (triggeredRound === 0n || triggerAgeMs === undefined) return Number(cutoffRound);
+    const networkTimeMs = genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + performance.now() - receivedAtMs;
+    return Math.max(Number(cutoffRound), genesis.getDueRound(networkTimeMs + cutoffMarginMs));
   }
 
   /** An unready follower may have an old margin. The leader's is current whatever else fails, such as the keypers. */
@@ -89,7 +111,7 @@ export class Schedule {
       .catch(() => undefined);
     scope.signal.throwIfAborted();
     if (!other) this.#nextConfirmationMs = performance.now() + CONFIRMATION_RETRY_MS;
-    if (!other || other.status.triggeredRound <= status.triggeredRound) return { status, latencyMs: answer.latencyMs + performance.now() - startMs };
+    if (!other || other.status.triggeredRound <= status.triggeredRound) return { ...answer, latencyMs: answer.latencyMs + performance.now() - startMs };
     return { ...other, status: { ...status, triggeredRound: other.status.triggeredRound, triggerAgeMs: other.status.triggerAgeMs } };
   }
 
@@ -100,7 +122,8 @@ export class Schedule {
       throw new VerificationError(`the node does not belong to network ${encodeHex(networkId)}, which the network file defines`);
     }
     if (status.problems.length > 0 && !(needsOnlyTrigger && status.triggeredRound > 0n)) throw new Error(`the node is not ready: ${status.problems.join("; ")}`);
-    return { status, latencyMs: performance.now() - sentAtMs };
+    const receivedAtMs = performance.now();
+    return { status, latencyMs: receivedAtMs - sentAtMs, receivedAtMs };
   }
 
   #findEntry(round: number): ScheduleEntry | undefined {
