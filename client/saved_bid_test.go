@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -17,7 +19,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -67,4 +71,40 @@ func TestOverloadedGatewayDoesNotRefuseAStoredBid(t *testing.T) {
 		_, err = m.client.Submit(ctx, unsent)
 		require.ErrorIs(t, err, client.ErrOverloaded)
 	}
+}
+
+// The first copy may be in the log and not committed yet, or still on its way.
+func TestRefusalByALimitDoesNotDenyAnEarlierCopy(t *testing.T) {
+	t.Parallel()
+	for reason, expected := range map[tuvalov1.RefusalReason]error{
+		tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED:     client.ErrRateLimited,
+		tuvalov1.RefusalReason_REFUSAL_REASON_ROUND_SHARE_USED: client.ErrRoundShareUsed,
+		tuvalov1.RefusalReason_REFUSAL_REASON_MARKET_RETIRING:  client.ErrMarketRetiring,
+	} {
+		t.Run(reason.String(), func(t *testing.T) {
+			ctx, m := devnettest.NewContext(t), startMockNetwork(t, editAnswer(func(_ *mockNetwork, answer *tuvalov1.SubmitBidsResponse) {
+				answer.Verdicts[0].Outcome = &tuvalov1.Verdict_Refusal{Refusal: &tuvalov1.Refusal{Reason: reason}}
+			}), math.MaxInt32)
+			_, err := m.client.Submit(ctx, check(bid.Parse(m.sealBid(t).Bytes())))
+			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
+			require.ErrorContains(t, err, expected.Error())
+			require.NotErrorIs(t, err, expected)
+			require.NotErrorAs(t, err, new(*client.RefusalError))
+		})
+	}
+}
+
+func TestDelayedCopyIsNotStoredAfterItsBidWasRefusedAsNotEnrolled(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1}), devnettest.NewContext(t)
+	connection, exchange := devnettest.Connect(t, cluster)
+	trader := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	sealed := check(connection.Seal(ctx, trader, check(connection.FindRoundAfter(ctx, 5000)), []byte("1250")))
+	delayedCopy := connect.NewRequest(&tuvalov1.SubmitBidsRequest{Bids: [][]byte{sealed.Bytes()}})
+	require.ErrorIs(t, submitForRefusal(ctx, connection, check(bid.Parse(sealed.Bytes()))), client.ErrNotEnrolled)
+
+	require.NoError(t, exchange.EnrollTraders(ctx, client.Trader{Identity: network.GetIdentity(trader)}))
+	check(tuvalov1connect.NewBidServiceClient(http.DefaultClient, cluster.Genesis.Roster.Gateways[0].URL).SubmitBids(ctx, delayedCopy))
+	lookup := check(connection.LookupBid(ctx, trader, sealed.ID))
+	knownbug.ExpectFailure(t, "an earlier call's delayed copy is stored after the refusal", func(t require.TestingT) { require.Nil(t, lookup.Receipt) })
 }

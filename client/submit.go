@@ -34,8 +34,9 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
 		receipt, err = c.resubmitIfIncluded(ctx, tracked)
 	}
-	// After these errors, no gateway has looked for the stored bid.
-	if sealed.IsPossiblyStored() && (errors.Is(err, ErrNotSent) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrLowOnSpace)) {
+	// After these errors, an earlier copy may be stored already, or still be on its way into the log.
+	isLimited := errors.Is(err, ErrRateLimited) || errors.Is(err, ErrRoundShareUsed) || errors.Is(err, ErrMarketRetiring)
+	if sealed.IsPossiblyStored() && (errors.Is(err, ErrNotSent) || isLimited) {
 		err = &UnknownOutcomeError{Cause: resubmissionError{err}}
 	}
 	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
@@ -56,7 +57,11 @@ func (e resubmissionError) Error() string {
 }
 
 func (e resubmissionError) Is(target error) bool {
-	return !errors.Is(target, ErrNotSent) && !errors.Is(target, ErrRateLimited) && errors.Is(e.cause, target)
+	return !errors.Is(target, ErrNotSent) && !hasRefusalReason(target) && errors.Is(e.cause, target)
+}
+
+func hasRefusalReason(err error) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(refusalReasons)), func(reason error) bool { return errors.Is(err, reason) })
 }
 
 // resubmitIfIncluded settles a bid of a due round that an earlier copy may have stored. The query has only its hash.
@@ -157,8 +162,7 @@ func (c *Client) submitUnlessExposed(ctx context.Context, sealed *bid.Sealed) (*
 func hideOtherOutcome(ctx context.Context, err error) error {
 	_, isRefused := errors.AsType[*RefusalError](err)
 	_, isUnknown := errors.AsType[*UnknownOutcomeError](err)
-	hasReason := slices.ContainsFunc(slices.Collect(maps.Values(refusalReasons)), func(reason error) bool { return errors.Is(err, reason) })
-	if ctx.Err() != nil && (isRefused || isUnknown || hasReason || errors.Is(err, ErrNotSent)) {
+	if ctx.Err() != nil && (isRefused || isUnknown || hasRefusalReason(err) || errors.Is(err, ErrNotSent)) {
 		return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
 	}
 	return err

@@ -136,7 +136,7 @@ func newBidSendCommand() *cobra.Command {
 		Long: "FILE may also be one JSON object with the field \"sealed\", such as a line of \"bid stream\" whose outcome is unknown.",
 	}
 	keepsSealed := addKeepSealedFlag(command)
-	return attachSession(command, sessionFlags{timeout: defaultTimeout}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{timeout: defaultTimeout, concernsEarlierBid: true}, func(s *session, arguments []string) error {
 		text, err := readInput(command, arguments[0], maxBidLineSize)
 		if err != nil {
 			return err
@@ -179,7 +179,7 @@ func parseSealedFile(text []byte) (_ *bid.Sealed, err error) {
 
 func newBidLookupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "lookup BID_ID", Short: "Print the receipt of a bid whose outcome is unknown; fail if it is not stored", Args: cobra.ExactArgs(1)}
-	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, concernsEarlierBid: true}, func(s *session, arguments []string) error {
 		var id bid.ID
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -80,6 +81,17 @@ func TestStoredBidNeverHasExitStatus1(t *testing.T) {
 	require.Equal(t, 3, status, message)
 	status, message = run("bid send - --market power --timeout 3s", string(sealed))
 	require.Equal(t, 3, status, message)
+	status, message = run(lookup+" --market other --timeout 1m", "")
+	require.Equal(t, 1, status, message)
+
+	// The market's name can no longer be looked up.
+	for _, node := range slices.Concat(cluster.GetNodes(network.RoleRegistry), cluster.GetNodes(network.RoleKeyper)) {
+		node.Kill()
+	}
+	for _, line := range []string{lookup, "bid send -"} {
+		status, message = run(line+" --market power --timeout 300ms", string(sealed))
+		require.Equal(t, 3, status, message)
+	}
 }
 
 func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {

@@ -21,6 +21,8 @@ func TestParseTraderList(t *testing.T) {
 	expected := []client.Trader{{Identity: firstTrader, BidsPerSecond: 50}, {Identity: secondTrader, BidsPerSecond: 7}}
 	for _, text := range []string{
 		"$1 50\n$2",
+		"Identity Bids per second # desk A\n$1 50\n$2",
+		"identity\n$1 50\n$2",
 		"sep=;\r\n$1;50\r\n$2;",
 		"\ufeff\"SEP=|\"\nName, legal|identity|rate\nAcme, Inc.|$1|50\n|$2|",
 		"Identity list, desk A;;\nExported 2027-01-08;;\n;;\n\"Name, legal\";Identity;Rate\nAcme;$1;50.0\n;$2;",
@@ -51,6 +53,9 @@ func TestParseTraderList(t *testing.T) {
 		"name,identity,MAXRATE\nAcme,$1,5":      "may be the rate",
 		"name,identity,orderLimit\nAcme,$1,5":   "may be the rate",
 		"identity,account\n$1,50":               "may be the rate",
+		"identity account\n$1 4711":             `line 2: column "account" may be the rate`,
+		"identity rate_per_minute\n$1 4711":     "may be the rate",
+		"identity desk rate\n$1 7":              "may be the rate",
 		"#REF!,5":                               "line 1: identity",
 		"$1 1.000":                              "line 1: rate",
 		"$1 4294967296":                         "line 1: rate",

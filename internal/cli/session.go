@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -66,6 +67,8 @@ type sessionFlags struct {
 	readsBids bool
 	// spansMarkets omits --market.
 	spansMarkets bool
+	// concernsEarlierBid makes a failure to reach the market an unknown outcome, because that bid may be stored.
+	concernsEarlierBid bool
 }
 
 const (
@@ -171,6 +174,9 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		connectContext, cancelConnect := withTimeout(s.ctx, cmp.Or(timeout, defaultTimeout))
 		defer cancelConnect()
 		if s.client, err = client.Connect(connectContext, s.genesis, options); err != nil {
+			if flags.concernsEarlierBid && !errors.Is(err, network.ErrUnknownMarket) {
+				return unknownOutcomeError{fmt.Errorf("an earlier call may have stored the bid: %w", err)}
+			}
 			return err
 		}
 		defer s.client.Close()

@@ -82,6 +82,12 @@ func splitTraderRows(lines []string) (rows []traderRow, err error) {
 	if separator != 0 {
 		return splitTableRows(lines[headerIndex:], headerIndex, separator)
 	}
+	// A column's name may contain spaces, so all words after "identity" count as the second column.
+	var secondColumn string
+	if headerIndex >= 0 {
+		secondColumn = strings.Join(strings.Fields(commentPattern.ReplaceAllString(lines[headerIndex], ""))[1:], " ")
+	}
+	mayHaveRates := secondColumn == "" || slices.Contains(rateColumnNames, normalizeColumnName(secondColumn))
 	isSeparator := func(character rune) bool {
 		return unicode.IsSpace(character) || strings.ContainsRune(separators+`"`, character)
 	}
@@ -89,6 +95,9 @@ func splitTraderRows(lines []string) (rows []traderRow, err error) {
 		fields := strings.FieldsFunc(commentPattern.ReplaceAllString(lines[index], ""), isSeparator)
 		if len(rows) == 0 && slices.ContainsFunc(fields, isIdentityColumn) {
 			return nil, fmt.Errorf(`line %d: separate the columns with commas, semicolons or tabs, and name one just "identity"`, index+1)
+		}
+		if len(fields) > 1 && !mayHaveRates {
+			return nil, fmt.Errorf(`line %d: column %q may be the rate; name it "rate", or separate the columns with commas`, index+1, secondColumn)
 		}
 		if len(fields) > 0 {
 			rows = append(rows, traderRow{index + 1, fields})

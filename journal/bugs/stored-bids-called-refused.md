@@ -23,3 +23,18 @@ A bid now counts as possibly stored if it was parsed, or once a call has ended w
 the limits `GATEWAY_LOAD` and `DISK_SPACE` are unknown outcomes. The cost is that a parsed bid which was never sent gets them too.
 
 Tests: `TestStoredBidHasAnUnknownOutcomeIfItsResubmissionReachesNoGateway`, `TestOverloadedGatewayDoesNotRefuseAStoredBid` and `saved-bids.test.js`.
+
+## A copy that is not committed yet, and named markets
+
+A model that tested the clients found two more cases, both with exit status 1 for a bid that was stored.
+
+- With slow disks, `bid send` timed out, and its repetition was refused by the trader's rate while the first copy waited in the log. A gateway looks only at committed bids.
+  For a possibly stored bid, both SDKs now report a rate limit, a used-up share and a retiring market as an unknown outcome, as they did for the copies of one call.
+  The cost is that the first `bid send` of a trader who is over its rate exits with 3. The message has the cause.
+- While no node answered, `bid send` and `bid lookup` failed to look up a named market, before the code that gives exit status 3. Only an unknown market still gives 1.
+
+Tests: `TestRefusalByALimitDoesNotDenyAnEarlierCopy`, `TestStoredBidNeverHasExitStatus1`, and "a refusal by a limit" in `saved-bids.test.js`.
+
+**Still open.** `not_enrolled` and `unscheduled` stay refusals, because no copy can be stored while they hold. But an earlier call's copy that is delayed until the trader is enrolled,
+or the round is scheduled, is then stored. The first attempt made those two unknown as well. A trader who is not enrolled then never got a refusal from `bid send`, which `TestBadBidsAreRefusedAndAffectNothing` forbids.
+`TestDelayedCopyIsNotStoredAfterItsBidWasRefusedAsNotEnrolled` is an expected failure.

@@ -53,9 +53,9 @@ export interface Lookup {
   expiredRound: number;
 }
 
-/** Reports whether a submission failed before a gateway looked for the stored bid. A `RangeError` is about an argument, not the bid. */
+/** Reports whether an earlier copy may be stored, or be on its way into the log, despite `error`. A `RangeError` is about an argument, not the bid. */
 function ignoresEarlierCopies(error: unknown): boolean {
-  return error instanceof RefusalError ? error.reason === "rate_limited" && error.limit !== "trader" : !(error instanceof RangeError);
+  return error instanceof RefusalError ? ["rate_limited", "round_share_used", "market_retiring"].includes(error.reason) : !(error instanceof RangeError);
 }
 
 /**
@@ -147,7 +147,7 @@ export class Client {
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
    * again at any time, but it is not sent for the first time once its round is due. An unanswered bid or a result of `parseBid` is then sent only if
    * an inclusion proof shows that the round holds it already. After any error except `UnknownOutcomeError`, this call has stored nothing.
-   * If an earlier call may have stored the bid, as for any result of `parseBid`, a timeout or an overload is an `UnknownOutcomeError`.
+   * If an earlier call may have stored the bid, as for any result of `parseBid`, a timeout or a refusal by a limit is an `UnknownOutcomeError`.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.

@@ -82,6 +82,20 @@ test("a stored bid has an unknown outcome if no gateway looks for it again", asy
   }
 });
 
+test("a refusal by a limit does not deny an earlier copy", async () => {
+  const first = new Client(devnet.networkFile);
+  const { bytes } = await first.seal(trader, await first.findRoundAfter(60, options), "1", options);
+  const submitParsedBid = async (value) => {
+    const body = toBinary(SubmitBidsResponseSchema, create(SubmitBidsResponseSchema, { verdicts: [{ outcome: { case: "refusal", value } }] }));
+    return createClient(async () => new Response(body, { headers: { "content-type": "application/proto" } })).submit(await parseBid(bytes), options);
+  };
+  await assert.rejects(submitParsedBid({ reason: RefusalReason.RATE_LIMITED, limit: Limit.TRADER }), UnknownOutcomeError);
+  for (const reason of [RefusalReason.ROUND_SHARE_USED, RefusalReason.MARKET_RETIRING]) {
+    await assert.rejects(submitParsedBid({ reason }), UnknownOutcomeError);
+  }
+  await assert.rejects(submitParsedBid({ reason: RefusalReason.ID_CONFLICT }), { name: "RefusalError" });
+});
+
 test("a burst of parsed bids shares the queries about its round", async () => {
   const first = new Client(devnet.networkFile);
   await first.prepare(trader, await first.findRoundAfter(1, options), options);
