@@ -76,7 +76,18 @@ One of 12 runs of `peak` on one Zen 3 machine had a release of 28,509 and 11 vio
 | `tuvalo-bench` is paused for 28.5 s | 28,444 | Exactly 11 violations, all `late_release` |
 
 So a host that starved and then paused the machine would fit. **That is not proven.** It does not explain why the keypers' CPU time doubled, and a loss of triggers
-would look alike. The bench should record its own pauses, and a failed run's logs must be kept.
+would look alike. The bench now [records its own pauses and keeps a failed run's logs](bugs/bench-kept-no-evidence-of-a-stall.md).
+
+The stall did not recur in 20 runs on an idle 32-core machine: 9 at bc81293, whose slowest release was 92, and 11 at 2de2625. The slowest releases of those 11 were
+52, 64, 43, 45, 46, 53, 41, 40, 72, 59 and 54, and none had a violation. Three more runs at 2de2625 competed with 600 busy loops for 5 s:
+
+| Slowest release | Slowest opening | Bids too late | Violations |
+|---|---|---|---|
+| 231 | 6,450 | 18,983 | 4 `late_opening` |
+| 1,071 | 8,393 | 27,013 | 7 `late_opening` |
+| 2,198 | 5,493 | 22,667 | 1 `late_opening` |
+
+Every acknowledged bid opened. Starvation alone delayed no release beyond its own length, so it does not explain 28.5 s.
 
 ## Simulation and scenarios
 
