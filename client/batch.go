@@ -221,6 +221,18 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 	hasExposedBid := func() bool {
 		return slices.ContainsFunc(items, func(item *submission) bool { return item.sealed.IsExposed() })
 	}
+	checkSecrecy := func() (hasUnsentBid, isExposed bool, timeUntilDue time.Duration) {
+		var earliest *bid.Sealed
+		for _, item := range items {
+			if item.sealed.IsUnsent() && (earliest == nil || item.sealed.Round < earliest.Round) {
+				earliest = item.sealed
+			}
+		}
+		if earliest == nil {
+			return false, false, 0
+		}
+		return true, earliest.IsExposed(), s.client.triggers.estimateTimeUntilDue(s.client.genesis, earliest.Round)
+	}
 	type answer struct {
 		isTooLarge bool
 		// hasExposedBid is set if the request was withheld, because a round became due while its bid was waiting.
@@ -242,7 +254,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			}
 			return answer{hasExposedBid: true}, nil
 		}
-		gate := &uploadGate{allowUpload: func() bool {
+		gate := &uploadGate{checkSecrecy: checkSecrecy, allowUpload: func() bool {
 			if hasExposedBid() {
 				return false
 			}
@@ -259,6 +271,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 				item.sealed.AddSentCopies(1)
 			}
 		}
+		gate.checkUploads()
 		answers.finishCopy(gateway, verdicts)
 		switch {
 		case gate.isWithheld:

@@ -56,7 +56,7 @@ func newHTTPClient(options Options) *http.Client {
 		if err != nil {
 			return nil, err
 		}
-		return &watchedConn{Conn: congestion.NewBidConn(conn), backlog: backlog, dialedAt: dialedAt}, nil
+		return &watchedConn{Conn: congestion.NewBidConn(conn), socket: conn, backlog: backlog, dialedAt: dialedAt}, nil
 	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{

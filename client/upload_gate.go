@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 )
 
@@ -13,17 +15,69 @@ var errUploadWithheld = errors.New("the request's body was withheld")
 // uploadGate decides whether a request's body may be sent when the transport first reads it, which is
 // after the connection has been established. A dial can take any time.
 type uploadGate struct {
-	allowUpload func() bool
-	deciding    sync.Once
-	isAllowed   bool
-	isWithheld  bool
+	allowUpload  func() bool
+	checkSecrecy secrecyCheck
+	deciding     sync.Once
+	isAllowed    bool
+	isWithheld   bool
+
+	mutex sync.Mutex
+	// conn is the request's latest connection. The transport may repeat a request on another one.
+	conn    net.Conn
+	uploads []*queuedUpload
+	// recordEnd notes that the first of uploads has been written.
+	recordEnd func()
 }
 
 type uploadGateKey struct{}
 
 // attachTo returns a context whose request passes through g.
 func (g *uploadGate) attachTo(ctx context.Context) context.Context {
-	return context.WithValue(ctx, uploadGateKey{}, g)
+	return httptrace.WithClientTrace(context.WithValue(ctx, uploadGateKey{}, g), &httptrace.ClientTrace{
+		GotConn: func(info httptrace.GotConnInfo) {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			g.conn = info.Conn
+		},
+		WroteRequest: func(httptrace.WroteRequestInfo) {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			if g.recordEnd != nil {
+				g.recordEnd()
+			}
+		},
+	})
+}
+
+// startUpload precedes the first byte of each copy of the body, and reports whether that copy may be sent.
+func (g *uploadGate) startUpload() bool {
+	if !g.checkUpload() {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	isRepeated := len(g.uploads) > 0
+	if _, isExposed, _ := g.checkSecrecy(); isExposed {
+		return false
+	}
+	if conn, isHTTP2 := unwrapConnection(g.conn); conn != nil {
+		upload := watchUpload(conn, g.checkSecrecy)
+		g.uploads, g.recordEnd = append(g.uploads, upload), nil
+		// The HTTP/1.1 transport calls WroteRequest before it flushes its buffer.
+		if isHTTP2 && !isRepeated {
+			g.recordEnd = func() { upload.endOffset.Store(conn.writtenByteCount.Load()) }
+		}
+	}
+	return true
+}
+
+// checkUploads makes the next check of each upload at once.
+func (g *uploadGate) checkUploads() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, upload := range g.uploads {
+		upload.resetIfExposed()
+	}
 }
 
 func (g *uploadGate) checkUpload() bool {
@@ -39,11 +93,12 @@ func (g *uploadGate) finishRequest() { g.deciding.Do(func() {}) }
 
 type gatedBody struct {
 	io.ReadCloser
-	gate *uploadGate
+	// isAllowed calls startUpload once.
+	isAllowed func() bool
 }
 
 func (b gatedBody) Read(buffer []byte) (int, error) {
-	if !b.gate.checkUpload() {
+	if !b.isAllowed() {
 		return 0, errUploadWithheld
 	}
 	return b.ReadCloser.Read(buffer)
@@ -55,11 +110,11 @@ func applyUploadGate(request *http.Request) {
 	if !hasGate || request.Body == nil {
 		return
 	}
-	request.Body = gatedBody{request.Body, gate}
+	request.Body = gatedBody{request.Body, sync.OnceValue(gate.startUpload)}
 	if getBody := request.GetBody; getBody != nil {
 		request.GetBody = func() (io.ReadCloser, error) {
 			body, err := getBody()
-			return gatedBody{body, gate}, err
+			return gatedBody{body, sync.OnceValue(gate.startUpload)}, err
 		}
 	}
 }

@@ -87,6 +87,12 @@ type watchedConn struct {
 	firstReadOffset, lastReadOffset atomic.Int64
 	isClosed                        atomic.Bool
 	watching                        sync.Once
+
+	// socket is the result of Options.Dial, which Conn wraps.
+	socket            net.Conn
+	writtenByteCount  atomic.Int64
+	lingerMutex       sync.Mutex
+	queuedUploadCount int
 }
 
 func (c *watchedConn) Read(buffer []byte) (int, error) {
@@ -101,7 +107,9 @@ func (c *watchedConn) Read(buffer []byte) (int, error) {
 
 func (c *watchedConn) Write(buffer []byte) (int, error) {
 	c.backlog.addBytes(len(buffer))
-	return c.Conn.Write(buffer)
+	count, err := c.Conn.Write(buffer)
+	c.writtenByteCount.Add(int64(count))
+	return count, err
 }
 
 func (c *watchedConn) Close() error {
@@ -129,14 +137,18 @@ func (c *watchedConn) checkSilence() {
 
 // watchConnection starts the checks of a connection that uses HTTP/2. With HTTP/1.1 a long poll is silent.
 func watchConnection(info httptrace.GotConnInfo) {
-	conn := info.Conn
-	if secure, isSecure := conn.(*tls.Conn); isSecure && secure.ConnectionState().NegotiatedProtocol != "h2" {
-		return
+	if watched, isHTTP2 := unwrapConnection(info.Conn); watched != nil && isHTTP2 {
+		watched.watching.Do(watched.checkSilence)
 	}
+}
+
+// unwrapConnection returns the connection below the TLS layers of conn, or nil if it is no watchedConn.
+func unwrapConnection(conn net.Conn) (_ *watchedConn, isHTTP2 bool) {
+	secure, isSecure := conn.(*tls.Conn)
+	isHTTP2 = !isSecure || secure.ConnectionState().NegotiatedProtocol == "h2"
 	for secure, isSecure := conn.(*tls.Conn); isSecure; secure, isSecure = conn.(*tls.Conn) {
 		conn = secure.NetConn()
 	}
-	if watched, isWatched := conn.(*watchedConn); isWatched {
-		watched.watching.Do(watched.checkSilence)
-	}
+	watched, _ := conn.(*watchedConn)
+	return watched, isHTTP2
 }

@@ -67,7 +67,6 @@ A parsed bid needs a current status, and after its trigger time an inclusion pro
 
 The other bids of an aborted request are sent again.
 A node whose wall clock is wrong can misreport the age by up to one period, until its next trigger.
-TCP may deliver bytes after the trigger that were written to an established connection before it.
 
 ## Tests
 

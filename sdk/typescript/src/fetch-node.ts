@@ -1,4 +1,6 @@
 // The default `fetch` in Node, whose own ignores HTTPS_PROXY and NO_PROXY.
+import { sendWithReset } from "./reset-node.js";
+
 declare const process: { env: Record<string, string | undefined> };
 
 let proxiedFetch: Promise<typeof fetch> | undefined;
@@ -10,10 +12,14 @@ async function createProxiedFetch(): Promise<typeof fetch> {
 }
 
 /** As in the Go SDK, plain HTTP never uses a proxy, because it is allowed only on loopback. */
-export const defaultFetch: typeof fetch = async (input, init) => {
+const fetchThroughProxy: typeof fetch = async (input, init) => {
   if (!(process.env.HTTPS_PROXY || process.env.https_proxy) || !String(input).startsWith("https:")) return fetch(input, init);
   return (await (proxiedFetch ??= createProxiedFetch()))(input, init);
 };
+
+/** Only `gateUpload` makes a body a stream. */
+export const defaultFetch: typeof fetch = (input, init) =>
+  (init?.body instanceof ReadableStream ? sendWithReset(init, (marked) => fetchThroughProxy(input, marked)) : fetchThroughProxy(input, init));
 
 export const CAN_GATE_UPLOADS: boolean = true;
 

@@ -22,9 +22,9 @@ const FAST_UPLOAD_WINDOW = 1 << 20;
 const MAX_UPLOAD_GROWTH = 4;
 const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
-/** How often a request without an upload gate checks whether a round of its bids has become due. */
+/** How often an unanswered request checks whether a round of its bids has become due. */
 const EXPOSURE_CHECK_INTERVAL_MS = 4;
-/** How long before the trigger time such a request is aborted, because the check and the abort take time. It is half the default cutoff margin. */
+/** How long before the trigger time a request without an upload gate is aborted, because the check and the abort take time. It is half the default cutoff margin. */
 const ABORT_LEAD_MS = 100;
 /** 128 kbit/s. A request is not repeated while its bytes may still be crossing such a link. */
 const SLOW_LINK_BYTES_PER_MS = 16;
@@ -195,16 +195,17 @@ export class Submitter {
   /**
    * Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established.
    * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted before a bid becomes exposed.
+   * With one, it is aborted at that time, so that the kernel stops retransmitting it.
    * A copy counts as sent only once it is answered, because its connection may have been dropped silently.
    */
   async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {
     const upload = { isStarted: false, isWithheld: false, isFinished: false };
-    const [request, isGated] = [new Scope(signal), this.nodes.hasUploadGate()];
+    const request = new Scope(signal);
     const abortIfExposed = () => {
       upload.isWithheld ||= sent.some(({ bid }) => this.#mayExpose(bid));
       if (upload.isWithheld) request.end();
     };
-    if (!isGated && sent.some(({ bid }) => isUnsent(bid))) pollUntilAborted(request.signal, EXPOSURE_CHECK_INTERVAL_MS, abortIfExposed);
+    if (sent.some(({ bid }) => isUnsent(bid))) pollUntilAborted(request.signal, EXPOSURE_CHECK_INTERVAL_MS, abortIfExposed);
     const bids = this.nodes.createUploadClient(gateway, () => {
       upload.isWithheld = upload.isFinished || sent.some((submission) => !waiting.has(submission) || this.#mayExpose(submission.bid));
       if (upload.isWithheld) throw new Error("the request's body was withheld");

@@ -4,9 +4,9 @@ import { deliveries } from "../../dist/due-rounds.js";
 import { NodePool } from "../../dist/nodes.js";
 import { Submitter } from "../../dist/submit.js";
 
-export function createPool(url) {
+export function createPool(url, send) {
   const roster = { version: 0n, gateways: [{ name: "gateway", url }], registries: [], keypers: [], markets: [] };
-  return new NodePool({ getGateways: () => roster.gateways, getLatestRoster: () => roster, getRoster: () => roster });
+  return new NodePool({ getGateways: () => roster.gateways, getLatestRoster: () => roster, getRoster: () => roster }, send);
 }
 
 /** Resolves to the reason of the refusal, or to the name of another error. */

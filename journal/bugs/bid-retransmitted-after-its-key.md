@@ -1,0 +1,36 @@
+# The kernel retransmitted a bid after its key
+
+Found by a model that tested the clients. With the packets to the gateways dropped until after the release, the gateways then received the bid, and could open it.
+The client had long reported it as too late, or had exited.
+
+## Cause
+
+The SDKs checked the round before they wrote a bid. The kernel keeps written bytes until they are acknowledged, also after the request is cancelled and the socket closed.
+
+## Fix
+
+Only a reset discards those bytes. It applies while no gateway is known to have the bid.
+
+| | Go | Node |
+|---|---|---|
+| The round becomes due | Resets the connection, unless the peer has acknowledged the request's bytes. Only Linux with HTTP/2 shows that | Aborts the request, with a reset |
+| The caller leaves first | Goes on watching until the round is due | Resets at once |
+| The process ends | `SO_LINGER` is 0, so the kernel resets | Resets in the `exit` event |
+
+The bid then counts as unanswered: an inclusion proof gives its outcome, and without one that is unknown. The Go transport's own repetition of a request now checks the round too.
+
+Node has no `SO_LINGER`, and `resetAndDestroy` refuses a TLS socket, so the SDK replaces `close` on the socket's internal handle. It finds the socket by the new request header `Tuvalo-Upload-Id`.
+
+With `nft` dropping the packets of a devnet's bid for 4 s, each SDK sent 3 to 6 copies after the key before the fix, and none after it.
+
+## What remains
+
+- No client can recall a packet that has left its machine. A router, a proxy or a paused gateway can hold a timely bid until after its key.
+- A client that is paused at the trigger time resets late. A Node process that is killed by a signal closes without a reset.
+- A browser, or a caller's `fetch`, offers only an abort. `kernel-buffer.test.js` has the second as an expected failure.
+
+## Cost
+
+A reset fails the connection's other requests, which are repeated. In Node, a bid that is unanswered at its trigger time now always needs an inclusion proof. Go makes two more system calls for a request.
+
+Tests: `client/kernel_buffer_linux_test.go` and `kernel-buffer.test.js`. Their peer does not read, which keeps a large bid in the sender's kernel without root.
