@@ -19,15 +19,25 @@ import (
 // committed commands, so whatever the state holds may be signed and published.
 type machine struct {
 	genesis *network.Chain
-	// assignmentCount is read without the mutex, which an Apply can hold for long.
-	assignmentCount atomic.Uint64
+	// assignments is read without the mutex, which an Apply can hold for long.
+	assignments atomic.Pointer[assignmentStatus]
 	// Each task has its own signal for a change of the state.
-	wakePublisher, wakeSigner, wakePlanner chan struct{}
+	wakePublisher, wakeSigner, wakePlanner, wakeAnnouncer chan struct{}
 	// onCommit runs before the group counts the committed entries as applied.
 	onCommit func()
 
 	mutex sync.RWMutex
 	state *schedule.State
+}
+
+// assignmentStatus holds the results of GetAssignmentCount and GetUnsignedEpoch for one state.
+type assignmentStatus struct {
+	count         uint64
+	unsignedEpoch network.Epoch
+}
+
+func (m *machine) storeAssignmentStatus() {
+	m.assignments.Store(&assignmentStatus{m.state.GetAssignmentCount(), m.state.GetUnsignedEpoch()})
 }
 
 type emptyReader struct{}
@@ -36,10 +46,13 @@ func (emptyReader) Get(string) ([]byte, error) { return nil, nil }
 
 func newMachine(genesis *network.Chain, onCommit func()) (*machine, error) {
 	state, err := schedule.Load(genesis, emptyReader{})
-	return &machine{
+	m := &machine{
 		genesis: genesis, state: state, onCommit: onCommit,
 		wakePublisher: make(chan struct{}, 1), wakeSigner: make(chan struct{}, 1), wakePlanner: make(chan struct{}, 1),
-	}, err
+		wakeAnnouncer: make(chan struct{}, 1),
+	}
+	m.assignments.Store(&assignmentStatus{})
+	return m, err
 }
 
 func readState[T any](m *machine, read func(*schedule.State) T) T {
@@ -75,7 +88,7 @@ func (m *machine) Load(stored pebble.Reader) error {
 	}
 	m.mutex.Lock()
 	m.state = state
-	m.assignmentCount.Store(state.GetAssignmentCount())
+	m.storeAssignmentStatus()
 	m.mutex.Unlock()
 	m.wakeTasks()
 	return nil
@@ -90,7 +103,7 @@ func (m *machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	refusal, err := m.state.Apply(pebbleWriter{batch}, &command)
-	m.assignmentCount.Store(m.state.GetAssignmentCount())
+	m.storeAssignmentStatus()
 	if refusal != nil && !errors.Is(refusal, schedule.ErrRedundant) {
 		return []byte(refusal.Error()), nil
 	}
@@ -106,4 +119,5 @@ func (m *machine) wakeTasks() {
 	wakeup.Signal(m.wakePublisher)
 	wakeup.Signal(m.wakeSigner)
 	wakeup.Signal(m.wakePlanner)
+	wakeup.Signal(m.wakeAnnouncer)
 }
