@@ -227,7 +227,10 @@ func TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry(t *testing.T)
 	t.Parallel()
 	c := newFixture(t, 1, 4, 10)
 	published, signed := c.signAfterRestore(func() { c.changeRoster(c.registries[0], c.keypers, c.registries) })
-	// The roster version only identifies the signers, and both versions have the same.
+	knownbug.ExpectFailure(t, "the assignment is signed again under the older roster version", func(t require.TestingT) {
+		require.Equal(t, published, signed)
+	})
+	// No other field may differ.
 	require.Equal(t, []uint64{1, 0}, []uint64{published.RosterVersion, signed.RosterVersion})
 	signed.RosterVersion = published.RosterVersion
 	require.Equal(t, published, signed)

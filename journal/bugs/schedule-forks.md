@@ -67,13 +67,17 @@ If the roster changed during an outage of the keypers, a restored registry signe
 
 That version only identifies the signers. Nodes now compare assignments as if they named the roster that last added or removed a registry node. The gateways go on, and the registry imports the lost roster from them.
 Two nodes can then serve copies of one assignment that differ in the roster version and the signatures. Both verify, and have the same rounds and key.
+That still breaks the promise that an assignment never changes, so it is listed below.
 
 A second reader proposed extensions that keep the old version. That changes the registry's state machine, so it needs a new data format, and would end downgrades of the registry. It was not built.
+The leader cannot choose the version within the present format: each node fills it in when it applies the command, and again at each roster change.
 
 ## What remains
 
 All of these need the whole registry to be restored, and to start while every holder is down:
 
+- The roster changed during an outage of the keypers, and two nodes serve an extension with different roster versions. The first assertion of
+  `TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry` is an expected failure. For a while that test ignored the version, which a second reader found.
 - A registry node was added or removed during an outage of the keypers. The restored registry's extensions have other signers, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
   Accepting those signers would let retired registry nodes sign again. `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` is an expected failure.
 - A long extension, if the keypers fail just as it is signed. The effect is the same, and the last assertion of its test is an expected failure.
