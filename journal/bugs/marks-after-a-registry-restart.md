@@ -19,7 +19,7 @@ misses the rounds that were reserved after those copies, where before it marked 
 **Fixed: a rolling restart.** A restarted node now pulls the reservations from a majority of nodes that have them all, which is what a recovery reads. It waits 5 s first, the
 timeout of a report: one that its last process answered could otherwise reach the other nodes after the pull, and be confirmed.
 
-**A restart of a majority at once has no safe fix** while bids are accepted during an outage of the keypers. In run A, the gateways lose their disks and the registry loses power at time T.
+**One case has no safe fix: the gateways and a registry majority crash at the same moment.** That holds while bids are accepted during an outage of the keypers. In run A, the gateways lose their disks and the registry loses power at time T.
 In run B the keypers are cut off at T, a bid for a distant round is acknowledged, the gateways lose their disks, and the registry is restored to T. The keypers
 have heard the same in both, and all disks are equal. B must mark that round, which can be any scheduled one, so A marks them all.
 
@@ -27,8 +27,15 @@ The only way out is to forbid B, by letting a new reservation wait for a thresho
 wait for all bids [was tried](restore-of-both-groups.md#what-remains-no-keyper-remembers), and not kept. Reservations on the keypers' disks would also turn a restore of the
 registry and the keypers, which marks all rounds today, into a loss without a mark.
 
-**Not tried.** If the registry outlives the gateways by some seconds, it could leave its reservations in the keypers' memory, and take none until it has withdrawn them.
-Bids would then wait whenever an outage of the keypers begins during one of the gateways.
+**The other cases have a fix that was designed but not built: a handover.** A registry node that is shut down, or outlives the gateways by some seconds, could leave its
+reservations in the keypers' memory, and take no more until it has withdrawn them from a threshold. Its next process would adopt them. The design has these costs:
+
+- A node's disk may be an old copy, so no starting node knows whether a handover exists. Each must withdraw one before it confirms a reservation.
+  After a restart of a registry majority during an outage of the keypers, no bid would be accepted. Today they are, as `TestRecoveryMarksARoundThatWasReservedWhileTheKeypersWereCutOff` requires.
+- A handover that expires bounds that wait, but then covers only restarts that are faster than the wait. A reboot needs minutes.
+- Bids would also wait whenever an outage of the keypers begins during one of the gateways.
+
+A mistake in it would lose bids without a mark, whereas the bug marks intact rounds. Nobody has measured it.
 
 **Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
 
