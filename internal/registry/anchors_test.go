@@ -33,6 +33,21 @@ func requireCountersignature(t *testing.T, c *fixture, fetchOffer offerFetcher, 
 	})
 }
 
+// A rolling restart goes on once a node is ready. Two of five nodes that do not countersign leave rounds unanchored.
+func TestRestartedNodeIsNotReadyWhileItAbstainsFromAnchors(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	c.startAll()
+	c.waitForSecondEpoch()
+	for _, n := range c.registries {
+		stopNodes(n)
+		stoppedAt := time.Now()
+		startNodes(n)
+		c.WaitUntil("readiness", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
+		require.Greater(t, time.Since(stoppedAt), anchor.Abstention, n.Name)
+	}
+}
+
 // startSigner starts c. received has the rounds that the first registry node has sent to the gateway, and fetchOffer asks it as a client.
 func startSigner(t *testing.T, c *fixture) (received chan network.Round, fetchOffer offerFetcher, sendOffer func() network.Round) {
 	signer, gateway := c.registries[0], c.gateways[0]

@@ -21,6 +21,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
@@ -189,6 +190,10 @@ func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
 	}
 	if s.runtime.Data.IsFull() {
 		status.Problems = append(status.Problems, "the disk is full; free some bytes or inodes")
+	}
+	// A rolling restart stops the next node once this one is ready, and an anchor needs all but one.
+	if s.clock.getUptime() <= anchor.Abstention {
+		status.Problems = append(status.Problems, fmt.Sprintf("the node countersigns no bid set for %s after its start", anchor.Abstention))
 	}
 	if _, ok := s.clock.getAgreedTime(); !ok {
 		status.Problems = append(status.Problems, "the node has not sampled the clocks of a registry majority")

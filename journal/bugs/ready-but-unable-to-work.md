@@ -19,6 +19,12 @@ A node is not ready while a write of its round log or its countersignatures has 
 `status` counts ready keypers. If none is ready the cause is shared, and counting those would always give minus the threshold. It then counts the keypers that answer, as far as one of them reaches the others.
 The serving committee is that of the first unreleased round. `TuvaloProofsStalled` fires when a round that was due 8 s ago is released but has no proof.
 
+## A registry node that abstained
+
+A model that tested the operator's tools found this later. A started registry node countersigns nothing for 1.375 s, but was ready after 0.2 s. The runbook's rolling restart then
+stopped the next one, and 11 of 17 rounds stayed unanchored. The node is now not ready until it countersigns, which adds a second to each step.
+In the same run on separate processes, none of 55 rounds was unanchored. `TestRestartedNodeIsNotReadyWhileItAbstainsFromAnchors` failed before.
+
 ## Cost
 
 A keyper that is catching up is no spare meanwhile.
