@@ -85,11 +85,27 @@ func newBidClient(member *devnettest.InProcessNode) tuvalov1connect.BidServiceCl
 	return tuvalov1connect.NewBidServiceClient(http.DefaultClient, member.URL)
 }
 
+// storeBid fails once this many consecutive refusals, over at least this duration, name a schedule that ends before
+// the round that was due at the request. The count keeps a pause of the whole process from failing a test.
+const (
+	maxLaggingRefusalCount = 10
+	maxScheduleLagDuration = 5 * time.Second
+)
+
 // storeBid submits payload to ever later rounds until one is still open.
 func (n *fixture) storeBid(payload []byte) *bid.Sealed {
+	laggingCount, caughtUpAt := 0, time.Now()
 	for offset := uint64(3); ; offset *= 2 {
 		round := requireValue(n.client.FindRoundAfter(n.ctx, offset))(n.t)
+		dueRound := n.Genesis.GetDueRound(time.Now())
 		sealed, err := n.client.Seal(n.ctx, n.TraderKey, round, payload)
+		var refusal *client.RefusalError
+		if !errors.Is(err, client.ErrUnscheduled) || !errors.As(err, &refusal) || refusal.LastScheduledRound >= dueRound {
+			laggingCount, caughtUpAt = 0, time.Now()
+		} else if laggingCount++; laggingCount >= maxLaggingRefusalCount && time.Since(caughtUpAt) >= maxScheduleLagDuration {
+			n.t.Fatalf("the schedule has been behind the due round for %s: it ends at round %d, and round %d is due",
+				time.Since(caughtUpAt), refusal.LastScheduledRound, dueRound)
+		}
 		// With epochs of a second, a busy machine lets the offset pass the end of the schedule.
 		if errors.Is(err, client.ErrUnscheduled) && wakeup.Sleep(n.ctx, 10*time.Millisecond) {
 			offset = 2

@@ -20,3 +20,4 @@ Two gateway tests with epochs of a second failed once in their set-up, in a run 
 It now starts again, as `devnettest.SubmitBid` does. One schedule was 9 s behind that round. The registry's fixed steps were suspected, but load is the likelier cause.
 Beside 80 busy loops on 4 cores, a devnet's schedule was a median of 12 rounds ahead both at a8101f2 and with fixed steps, and at worst 1 and 3 rounds behind (one run each).
 In the gateway tests beside 24 loops, 31 of 34 late assignments, by up to 2.6 s, were free to be long extensions. The other three were 0.2 s late at most. The 9 s did not recur.
+That retry first had no limit, so it would have hidden a stalled schedule for two minutes. `storeBid` now fails once the schedule has stayed behind the due round for 5 s and ten answers.
