@@ -209,8 +209,8 @@ func (s *anchorService) serveFetch(_ context.Context, from network.Identity, pay
 		}
 	})
 	response.Countersignatures = convert.Map(found, anchor.EncodeMessage)
-	// The copies could exceed the previous version's limit for a response.
-	if transport.KindAnchorSynced.IsKnownAt(s.runtime.Mesh.GetWireLevel(from)) {
+	// The caller's wire level is unknown until this node has dialled it, so the request decides.
+	if request.GetIncludeCopies() {
 		for _, round := range request.GetRounds() {
 			copies := s.replicator.store.listCopies(market.MarketID, network.Round(round))
 			response.Copies = append(response.Copies, convert.Map(copies, anchor.EncodeMessage)...)

@@ -18,12 +18,16 @@ import (
 
 const (
 	restoreInterval = time.Second
-	// recheckInterval bounds how long an anchor stays lost if its search failed although no connection did.
+	// recheckInterval bounds how long an old anchor stays lost if its search failed although no connection did.
 	recheckInterval = time.Minute
 	restoreTimeout  = 30 * time.Second
 	// maxCommitDelay is how long after a round's trigger time runCommitter may take to store its anchor.
 	maxCommitDelay = followerDelay + commitTimeout
 )
+
+// retryAges are the ages, in rounds, at which an unanchored round is searched again. A search can time out or precede
+// a write, and the copies of a wiped signer's countersignature last for only anchor.SavedRoundCount rounds.
+var retryAges = [...]network.Round{2, 4, 8, 16, 32, 48}
 
 // restorer makes the leader store the anchors that the log lacks.
 type restorer struct {
@@ -32,6 +36,8 @@ type restorer struct {
 	checked   roundset.Set
 	term      uint64
 	checkedAt time.Time
+	// lastRound is the round from which the previous pass has counted retryAges.
+	lastRound network.Round
 	// substituted holds the rounds that may have lost their anchor in a salvage.
 	substituted roundset.Set
 }
@@ -78,6 +84,10 @@ func (r *restorer) restoreAnchors(ctx context.Context) error {
 		return nil // No new round has an anchor.
 	}
 	last := min(r.getTriggeredRound(), progress.ClosedThrough)
+	for _, age := range retryAges {
+		r.checked = r.checked.Subtract(roundset.New(r.lastRound-min(r.lastRound, age)+1, last-min(last, age)))
+	}
+	r.lastRound = last
 	recent := roundset.New(last-min(last, anchor.RecentRoundCount)+1, last)
 	rounds := recent.Union(substituted).Intersect(r.getScheduledRounds(last)).Subtract(r.checked)
 	findings, err := r.findMissingAnchors(ctx, r.log, r.trees, rounds)

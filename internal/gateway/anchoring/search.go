@@ -80,7 +80,7 @@ func listUnanchoredRounds(log *bidlog.Log, rounds roundset.Set) (unanchored []ne
 
 // searchRegistry returns as soon as the search of each of rounds is decided.
 func (s *Service) searchRegistry(ctx context.Context, rounds []network.Round) (map[network.Round]*anchor.Search, error) {
-	searches, request := map[network.Round]*anchor.Search{}, &peerpb.CountersignatureRequest{}
+	searches, request := map[network.Round]*anchor.Search{}, &peerpb.CountersignatureRequest{IncludeCopies: true}
 	for _, round := range rounds {
 		entry, err := s.follower.FetchEntry(ctx, round)
 		if err != nil {

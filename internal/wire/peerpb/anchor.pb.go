@@ -26,7 +26,9 @@ const (
 type CountersignatureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256 rounds of the caller's market.
-	Rounds        []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	// Set from wire level 4 on. The copies could exceed an earlier version's limit for a response.
+	IncludeCopies bool `protobuf:"varint,2,opt,name=include_copies,json=includeCopies,proto3" json:"include_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -68,6 +70,13 @@ func (x *CountersignatureRequest) GetRounds() []uint64 {
 	return nil
 }
 
+func (x *CountersignatureRequest) GetIncludeCopies() bool {
+	if x != nil {
+		return x.IncludeCopies
+	}
+	return false
+}
+
 // The response to a CountersignatureRequest, and a registry node's file.
 type Countersignatures struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -75,7 +84,7 @@ type Countersignatures struct {
 	Countersignatures [][]byte `protobuf:"bytes,1,rep,name=countersignatures,proto3" json:"countersignatures,omitempty"`
 	// The node may have countersigned an earlier round and forgotten it.
 	FirstKnownRound uint64 `protobuf:"varint,2,opt,name=first_known_round,json=firstKnownRound,proto3" json:"first_known_round,omitempty"`
-	// Countersignatures of any registry node, each after its signer's identity. From wire level 4 on.
+	// Countersignatures of any registry node, each after its signer's identity. Only with include_copies.
 	Copies        [][]byte `protobuf:"bytes,3,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -136,9 +145,10 @@ var File_tuvalo_peer_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_anchor_proto_rawDesc = "" +
 	"\n" +
-	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"1\n" +
+	"\x1btuvalo/peer/v1/anchor.proto\x12\x0etuvalo.peer.v1\"X\n" +
 	"\x17CountersignatureRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\x85\x01\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12%\n" +
+	"\x0einclude_copies\x18\x02 \x01(\bR\rincludeCopies\"\x85\x01\n" +
 	"\x11Countersignatures\x12,\n" +
 	"\x11countersignatures\x18\x01 \x03(\fR\x11countersignatures\x12*\n" +
 	"\x11first_known_round\x18\x02 \x01(\x04R\x0ffirstKnownRound\x12\x16\n" +
