@@ -69,6 +69,10 @@ func (g rebuilder) PrepareRebuild(
 			rounds.GetHighest(),
 		)
 	}
+	attestations, err := g.fetchUnappliedAttestations(ctx, lost.Archive.Union(g.survivor.GetSalvagedRounds()))
+	if err != nil {
+		return nil, err
+	}
 	scheduled, err := g.fetchScheduledRange(ctx)
 	if err != nil {
 		return nil, err
@@ -124,7 +128,17 @@ func (g rebuilder) PrepareRebuild(
 	// A bid that the lost log has refused as too late must not be admitted now.
 	closing, closeErr := bidlog.EncodeClose(g.witness.GetClosedRound())
 	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
-	return append([][]byte{start, restoration, closing, fullRounds}, traderChanges...), errors.Join(startErr, err, closeErr)
+	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, attestations), errors.Join(startErr, err, closeErr)
+}
+
+// fetchUnappliedAttestations returns commands that repeat the attestations of rounds from the other survivors' last log entries.
+// A survivor may have served proofs from those before its restart. An uncommitted attestation is as valid, and changes no complete proof.
+func (g rebuilder) fetchUnappliedAttestations(ctx context.Context, rounds roundset.Set) ([][]byte, error) {
+	if len(rounds) == 0 || !g.runtime.Chain.IsDefaultMarket() {
+		return nil, nil
+	}
+	commands, err := g.group.FetchUnappliedCommands(ctx)
+	return bidlog.SelectAttestations(commands, rounds), err
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

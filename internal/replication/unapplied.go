@@ -5,10 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -129,4 +132,54 @@ func (g *Group) handleApplyCommitted(ctx context.Context, from network.Identity,
 		return nil, err
 	}
 	return nil, g.waitApplied(ctx, commitIndex)
+}
+
+// unappliedRange is the part of a peer's log that follows its applied state.
+type unappliedRange struct {
+	peer       network.Identity
+	firstIndex uint64
+	last       raftlog.Position
+}
+
+// FetchUnappliedCommands returns the commands that the running replicas of this generation have logged but not applied.
+// They may be uncommitted, or repeated. Each replica's are in log order, and the newest log is first: in an older one,
+// an entry that differs was replaced.
+func (g *Group) FetchUnappliedCommands(ctx context.Context) (commands [][]byte, err error) {
+	var ranges []unappliedRange
+	err = g.callReplica(ctx, func(r *replica) error {
+		peers := slices.SortedFunc(slices.Values(r.peers.ListRunning()), func(p, other *peertable.Peer) int { return compareLogs(other, p) })
+		for _, p := range peers {
+			if getPeerGeneration(p) == getGeneration(r.applied.GetMembership()) {
+				ranges = append(ranges, unappliedRange{p.Identity, p.Status.GetAppliedIndex() + 1, p.GetLast()})
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, unapplied := range ranges {
+		entries, err := g.fetchUnappliedEntries(ctx, unapplied)
+		if err != nil {
+			return nil, fmt.Errorf("read the last log entries of %s: %w; repeat the command, or stop that node", unapplied.peer, err)
+		}
+		for _, entry := range entries {
+			if entry.GetType() == raftpb.EntryNormal && len(entry.GetData()) > 0 {
+				commands = append(commands, entry.GetData())
+			}
+		}
+	}
+	return commands, nil
+}
+
+// fetchUnappliedEntries reads backwards, and ends early at the start of the peer's log or at a damaged entry.
+func (g *Group) fetchUnappliedEntries(ctx context.Context, unapplied unappliedRange) (entries []*raftpb.Entry, err error) {
+	for index := unapplied.last.Index; index >= unapplied.firstIndex; index = entries[0].GetIndex() - 1 {
+		earlier, err := g.repairer.fetchEntries(ctx, unapplied.peer, unapplied.firstIndex, raftlog.Position{Index: index})
+		if err != nil || len(earlier) == 0 {
+			return entries, err
+		}
+		entries = append(earlier, entries...)
+	}
+	return entries, nil
 }

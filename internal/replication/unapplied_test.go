@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // crashAfterCommit kills node older after it has applied a command, whose commit index it has not stored.
@@ -61,17 +59,20 @@ func TestOlderSurvivorAppliesItsCommittedEntriesWithoutALeader(t *testing.T) {
 }
 
 // No later leader reports how far the former one had synced, and the newest survivor has compacted that term.
-func TestFormerLeaderAppliesACommitThatFollowsItsLastReport(t *testing.T) {
+func TestCommitThatFollowsTheLastReportOfAFormerLeaderIsFetched(t *testing.T) {
 	runCluster(t, 5, func(c *cluster) {
 		older := c.waitHealthy()
 		c.witnessLeader()
-		c.propose(older, 1)
-		expected := c.getStatus(older).AppliedIndex
+		expected, _, err := c.tryPropose(older)
+		require.NoError(c.t, err)
+		appliedIndex := c.getStatus(older).AppliedIndex
 		c.kill(older)
-		require.NoError(c.t, c.getGroup(c.loseMajorityAfter(older, 500)).ApplyCommittedAtPeers(c.t.Context()))
-		knownbug.ExpectFailure(c.t, "no survivor knows that the former leader's last entry is committed", func(t require.TestingT) {
-			require.Equal(t, expected, c.getStatus(older).AppliedIndex)
-		})
+		newest := c.getGroup(c.loseMajorityAfter(older, 500))
+		require.NoError(c.t, newest.ApplyCommittedAtPeers(c.t.Context()))
+		require.Less(c.t, c.getStatus(older).AppliedIndex, appliedIndex)
+		commands, err := newest.FetchUnappliedCommands(c.t.Context())
+		require.NoError(c.t, err)
+		require.Equal(c.t, [][]byte{[]byte(expected)}, commands)
 	})
 }
 

@@ -17,9 +17,19 @@ They apply their entries up to there, which also keeps the bids and anchors in t
 **Tests.** The second test above no longer waits for the commit index to be stored. It then failed in four of six runs before the fix, and in none of six after it.
 `replication.TestOlderSurvivorAppliesItsCommittedEntriesWithoutALeader`, `TestDeposedLeaderAppliesNoReplacedEntry` and `backfill.TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied` test the parts.
 
-**Still open.** If the older survivor's term ended with its crash, or it has no vote, and the newest log no longer reaches back to that term, nobody knows its last entries to be committed.
-A log keeps up to 50,000 entries or 256 MiB. `TestFormerLeaderAppliesACommitThatFollowsItsLastReport` is an expected failure.
-A fix remains to try: the recovery repeats the attestations of those entries, which is safe whether they were committed or not.
+**Second fix.** If the older survivor's term ended with its crash, or it has no vote, and the newest log does not reach back to that term, nobody knows its last entries to be committed.
+That takes 50,000 entries or 256 MiB, or only a newest survivor that has joined from a snapshot. A recovery that has salvaged or given up an archive segment now reads the other survivors'
+unapplied entries, and repeats their attestations of that segment's rounds in its own log record. That is safe whether they were committed or not: each was verified, and follows those that the archive has.
+**Cost:** a running survivor that does not serve those entries fails such a recovery until it is stopped.
+`recoverytest.TestRecoveryKeepsTheLastProofsOfAFormerLeader` failed in 2 of 6 runs on real processes before the fix, because the last entry is not always unapplied.
+`replication.TestCommitThatFollowsTheLastReportOfAFormerLeaderIsFetched` replaces the expected failure.
+
+**Still open.** If the newest survivor has lost a proof's record, but keeps a later attestation of that round, the repeated ones follow it, so the proof has that signer.
+`backfill.TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged` is an expected failure. Two fixes were rejected on paper, because the entry may be uncommitted:
+
+- Putting the repeated attestations first would change a proof that the newest survivor has whole. A gap does not show which rounds it held.
+- Writing them into the gap would make it too small for a settlement that it did hold, and that round would read as empty. Accepting them only if the segment then matches its
+  running hash would be safe, but helps only if nothing else is lost. That was not built.
 
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 

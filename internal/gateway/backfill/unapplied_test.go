@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -51,4 +53,36 @@ func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T)
 	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
 	require.NoError(t, err)
 	require.Equal(t, 2, newest.countAttestations())
+}
+
+// The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
+func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
+	g := newTestGroup(t, 0)
+	attestRound := func(keyper network.KeyperIndex) {
+		attestation := bidlog.RoundAttestation{Round: 1, Attestation: network.Attestation{Keyper: keyper}}
+		require.NoError(t, g.Leader.AddAttestations(t.Context(), []bidlog.RoundAttestation{attestation}))
+	}
+	g.addMembers(1)
+	offset := g.Leader.History.GetExtent(archiveID).Size
+	attestRound(0)
+	recordSize := g.Leader.History.GetExtent(archiveID).Size - offset
+	attestRound(1)
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	newest.service.config.Mesh = remoteMesh{newest}
+	expected, err := newest.ReadAttestations(1, 1)
+	require.NoError(t, err)
+	newest.eraseRange(archiveID, int(offset), int(recordSize))
+
+	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	attestRound(0) // As the recovery does.
+	newest.CatchUp()
+	actual, err := newest.ReadAttestations(1, 1)
+	require.NoError(t, err)
+	require.ElementsMatch(t, expected[0], actual[0])
+	knownbug.ExpectFailure(t, "a later attestation that a salvage keeps takes the position of a repeated one", func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
 }

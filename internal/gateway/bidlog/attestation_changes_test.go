@@ -1,10 +1,12 @@
 package bidlog
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -53,4 +55,20 @@ func TestLateAttestationThatFollowsTheReadChangesNoProof(t *testing.T) {
 
 	changes.add(5, 1) // A new leader can propose it again.
 	require.False(t, log.MayHaveChangedProof(newReadProof(5, 1)))
+}
+
+func TestOnlyAttestationsOfTheGivenRoundsAreSelected(t *testing.T) {
+	encodeCommand := func(kind byte, rounds ...network.Round) (command []byte) {
+		command = []byte{kind}
+		for _, round := range rounds {
+			command, _ = binary.Append(command, binary.BigEndian, RoundAttestation{round, network.Attestation{Keyper: 3}})
+		}
+		return command
+	}
+	commands := [][]byte{
+		nil, encodeCommand(commandAttest, 4, 6, 5, 7), encodeCommand(commandAdvance, 5), encodeCommand(commandAttest, 8),
+		append(encodeCommand(commandAttest, 5), 0), encodeCommand(commandAttest, 5),
+	}
+	expected := [][]byte{encodeCommand(commandAttest, 6, 5), encodeCommand(commandAttest, 5)}
+	require.Equal(t, expected, SelectAttestations(commands, roundset.New(5, 6)))
 }

@@ -32,6 +32,21 @@ func (l *Log) AddAttestations(ctx context.Context, attestations []RoundAttestati
 	return proposeItems(ctx, l, commandAttest, attestations...)
 }
 
+// SelectAttestations returns one command for each of commands that has attestations of rounds, with only those.
+func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]byte) {
+	for _, command := range commands {
+		if len(command) == 0 || command[0] != commandAttest {
+			continue
+		}
+		items := slices.DeleteFunc(decodeItems[RoundAttestation](command[1:]), func(item RoundAttestation) bool { return !rounds.Contains(item.Round) })
+		if len(items) > 0 {
+			encoded, _ := binary.Append([]byte{commandAttest}, binary.BigEndian, items) // The type has a fixed size.
+			selected = append(selected, encoded)
+		}
+	}
+	return selected
+}
+
 // AdvanceCursors raises the stored cursors of keypers.
 func (l *Log) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error {
 	return proposeItems(ctx, l, commandAdvance, cursors...)

@@ -69,6 +69,38 @@ func TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds(t *testing.T) {
 	later := r.Genesis.GetDueRound(time.Now()) + 3
 	r.fetchAttestations(newest, later, later)
 
+	r.requireProofsAfterArchiveLoss(first, last, expected)
+}
+
+// The newest survivor has joined from a snapshot, so its log does not show that the former leader's last entries are committed.
+func TestRecoveryKeepsTheLastProofsOfAFormerLeader(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 4, Threshold: 3, GatewayCount: 5, EpochDuration: time.Hour}), "", 1)
+	r.GetNodes(network.RoleKeyper)[3].Stop()
+	r.waitForReport()
+	wait.Until(t, func() error {
+		r.gateways = append(r.gateways[1:len(r.gateways):len(r.gateways)], r.gateways[0])
+		return r.checkMetric(r.gateways[0], "tuvalo_replication_is_leader", 1)
+	})
+	older, newest := r.gateways[0], r.gateways[1]
+	progress, err := r.client.GetProgress(r.ctx)
+	require.NoError(t, err)
+	first := max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
+	last := first + 3
+	expected := r.fetchAttestations(older, first, last)
+	older.Kill()
+	later := r.Genesis.GetDueRound(time.Now()) + 3
+	r.fetchAttestations(newest, later, later)
+	r.restartNodes([]*devnet.Node{newest}, r.wipeDisk)
+	wait.Until(t, func() error { return r.checkReady([]*devnet.Node{newest}) })
+	r.fetchAttestations(newest, later, later)
+	r.requireProofsAfterArchiveLoss(first, last, expected)
+}
+
+// requireProofsAfterArchiveLoss recovers from the second gateway, without its archive, and the stopped first one.
+// A proof that is collected again has the stopped last keyper in place of the first.
+func (r *run) requireProofsAfterArchiveLoss(first, last network.Round, expected map[network.Round][]network.Attestation) {
+	t, keypers, older, newest := r.T, r.GetNodes(network.RoleKeyper), r.gateways[0], r.gateways[1]
 	keypers[0].Stop()
 	newest.Stop()
 	r.restartNodes(r.gateways[2:], r.wipeDisk)

@@ -1,0 +1,35 @@
+# A round stayed unanchored after two of its signers were wiped
+
+**Found by** a model that ran random faults under load. Six rounds had four or more countersignatures at the registry, and ended unanchored and unmarked.
+That run's record was not kept, so it is not known that the causes below were the ones at work in it.
+
+## How it showed
+
+On real processes, with a period of 500 ms: the registry cannot dial the gateways, the leader is cut off from two registry nodes, and those two are then wiped.
+One round that all five had countersigned stayed unanchored. With a period of 1 s, such a round got its anchor only from the search of every minute.
+
+## Cause
+
+A gateway that misses countersignatures depends on the leader's search, and after a wipe on the other nodes' [copies](unsaved-countersignatures.md#the-third-fix), which last for 64 rounds.
+
+- A registry node sent copies only to a caller of wire level 4. It took the level from its own connection to the caller, which is 0 until it has dialled.
+  A gateway searches as soon as its connection in the other direction is up, so the search after a partition could lack the copies.
+- A search that found nothing was repeated only on a new connection, in a new term or after a minute. The copies could be displaced by then.
+
+The first guess was that such a search was never repeated.
+
+## Fix
+
+The request says whether the caller takes copies. The leader searches for an unanchored round again when it is 2, 4, 8, 16, 32 and 48 rounds old.
+The case above then kept every anchor.
+
+Repeating each undecided search every second was rejected: while two registry nodes are down, that is every round of the last 4,096.
+
+## Cost and limits
+
+One field in a request between nodes. While rounds are unanchored, each is searched for seven times instead of once, in the same calls.
+An anchor that no gateway has assembled is still lost if a signer is wiped, and the leader reaches no holder of its copy for 64 rounds.
+
+## Tests
+
+`gateway.TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway` and `TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies`. Both failed before the fix.
