@@ -1,7 +1,8 @@
 # A round stayed unanchored after two of its signers were wiped
 
 **Found by** a model that ran random faults under load. Six rounds had four or more countersignatures at the registry, and ended unanchored and unmarked.
-That run's record was not kept, so it is not known that the causes below were the ones at work in it.
+That run's record was not kept, and those six may have been a false alarm. A second model found that its checker also counted a successor at a registry node's old address,
+whose signature is not valid for earlier epochs: that rule flagged 32 rounds of a new run, and verifying each signer flagged none. The search for a cause found the bug below.
 
 ## How it showed
 
