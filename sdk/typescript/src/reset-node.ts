@@ -1,6 +1,8 @@
 // Resets the connection of a bid that ends without a response. After an ordinary close, the kernel
 // would go on retransmitting the bid, also once its key is public.
 
+/* oxlint-disable no-underscore-dangle -- The names are Node's. */
+
 /** Node's internal handle of a socket. That of a TLS socket wraps another one. */
 interface Handle {
   _parent?: Handle;
