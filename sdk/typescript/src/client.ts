@@ -177,7 +177,7 @@ export class Client {
   }
 
   async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
-    if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round)) && isUnsent(bid)) {
+    if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round, this.#submitter.getAbortLeadMs())) && isUnsent(bid)) {
       throw createExposureError(bid);
     }
     checkSecrecy(bid);

@@ -11,6 +11,7 @@ let waitCell: Int32Array | undefined;
 export class Scope {
   /** The latest failure of a node, which a timeout reports. */
   #lastError: Error | undefined;
+  #failureSource: Scope | undefined;
   readonly #controller = new AbortController();
   readonly #parent: AbortSignal | undefined;
   readonly #followParent = () => this.end(this.#parent?.reason);
@@ -27,7 +28,13 @@ export class Scope {
   }
 
   recordFailure(nodeName: string, cause: unknown): void {
+    this.#failureSource = undefined;
     this.#lastError = new Error(`${nodeName}: ${getMessage(cause)}`, { cause });
+  }
+
+  /** Makes a timeout report the latest failure of `source`, which works for this call. */
+  reportFailuresOf(source: Scope): void {
+    this.#failureSource = source;
   }
 
   /** Replaces the timeout. One above MAX_TIMER_MS never fires. */
@@ -35,8 +42,9 @@ export class Scope {
     clearTimeout(this.#timer);
     if (timeoutMs <= MAX_TIMER_MS && !this.signal.aborted) {
       this.#timer = setTimeout(() => {
-        const detail = this.#lastError === undefined ? "" : ` (last error: ${this.#lastError.message})`;
-        this.end(new TimeoutError(`no valid answer within ${Math.round(timeoutMs)} ms${detail}`, { cause: this.#lastError?.cause }));
+        const lastError = (this.#failureSource && this.#failureSource.#lastError) ?? this.#lastError;
+        const detail = lastError === undefined ? "" : ` (last error: ${lastError.message})`;
+        this.end(new TimeoutError(`no valid answer within ${Math.round(timeoutMs)} ms${detail}`, { cause: lastError?.cause }));
       }, timeoutMs);
     }
     return this;

@@ -71,11 +71,18 @@ interface TriggerObservation {
   isOffsetApproximate?: boolean;
 }
 
+interface SharedQuery {
+  /** Ends with the last caller. */
+  scope: Scope;
+  callerCount: number;
+  result: Promise<unknown>;
+}
+
 export class TriggerTracker {
   #latest: TriggerObservation | undefined;
   /** The highest round whose key this client has verified. No unsigned report overrules it. */
   #releasedRound = 0;
-  #query: Promise<unknown> | undefined;
+  #query: SharedQuery | undefined;
   /** The local clock minus the monotonic one, at the latest report. It changes if the local clock steps. */
   #clockOriginMs = 0;
 
@@ -140,15 +147,15 @@ export class TriggerTracker {
     return round <= this.genesis.getDueRound(nowMs + leadMs + (isLeadTrusted ? clockOffsetMs : Math.max(clockOffsetMs, 0)));
   }
 
-  /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. */
-  decideDue(round: number): boolean | undefined {
+  /** Returns undefined unless the key has been seen, or the latest report and the local clock agree. Within `leadMs` of the trigger time they do not. */
+  decideDue(round: number, leadMs = 0): boolean | undefined {
     if (round <= this.#releasedRound) return true;
     if (!this.#latest) return undefined;
     const untilDueMs = this.genesis.getTriggerTimeMs(round) - Date.now();
     const { round: dueRound, receivedAtMs, clockOffsetMs } = this.#latest;
     if (round <= dueRound) return untilDueMs <= 0 ? true : undefined;
     const isFast = performance.now() - receivedAtMs <= FAST_CLOCK_LIFETIME_MS && -clockOffsetMs >= MAX_TRIGGER_DELAY_MS + this.genesis.periodMs;
-    return untilDueMs > (isFast ? clockOffsetMs : Math.max(clockOffsetMs, 0)) ? false : undefined;
+    return untilDueMs - leadMs > (isFast ? clockOffsetMs : Math.max(clockOffsetMs, 0)) ? false : undefined;
   }
 
   #isCurrent(): boolean {
@@ -158,38 +165,50 @@ export class TriggerTracker {
 
   /** Returns how far the local clock is ahead of the triggers. */
   async fetchClockLeadMs(scope: Scope): Promise<number> {
-    if (!this.#isCurrent()) this.recordStatus(await this.waitConclusiveStatus(scope));
+    if (!this.#isCurrent()) await this.#refreshObservation(scope);
     return Math.max(-(this.#latest?.clockOffsetMs ?? 0), 0);
   }
 
-  /** Is the decision before a bid is sent. It needs a current report, without which the local clock may be slow by any time. */
-  async confirmDue(scope: Scope, round: number): Promise<boolean> {
-    if (this.#query && !this.#isCurrent()) await scope.sleep(FIRST_QUERY_TIMEOUT_MS, this.#query);
-    if (this.#isCurrent()) return this.decideDue(round) ?? this.queryDue(scope, round);
-    await (this.#query = this.waitConclusiveStatus(scope).then((answer) => this.recordStatus(answer)));
+  /** Records a node's report. Concurrent calls share one query, because thousands would delay each other and their bids. */
+  async #refreshObservation(scope: Scope): Promise<void> {
+    const query = (this.#query ??= this.#startQuery());
+    query.callerCount++;
+    scope.reportFailuresOf(query.scope);
+    try {
+      await scope.sleep(Infinity, query.result);
+      await query.result;
+    } finally {
+      if (--query.callerCount === 0) query.scope.end();
+    }
+  }
+
+  #startQuery(): SharedQuery {
+    const scope = new Scope();
+    scope.signal.addEventListener("abort", () => (this.#query = undefined));
+    return { scope, callerCount: 0, result: scope.run(async () => this.recordStatus(await this.waitConclusiveStatus(scope))) };
+  }
+
+  /**
+   * Is the decision before a bid is sent. It needs a current report, without which the local clock may be slow by any time.
+   * The sender refuses a bid `leadMs` early, so a clock that may be fast is checked that early too.
+   */
+  async confirmDue(scope: Scope, round: number, leadMs = 0): Promise<boolean> {
+    if (this.#isCurrent()) return this.decideDue(round, leadMs) ?? this.queryDue(scope, round);
+    await this.#refreshObservation(scope);
     return this.isDueNow(round);
   }
 
   /** Asks a node, or shares another call's query. If the nodes refuse to say, the local clock decides. */
   async queryDue(scope: Scope, round: number): Promise<boolean> {
-    const before = this.#latest;
-    if (this.#query) await scope.sleep(FIRST_QUERY_TIMEOUT_MS, this.#query);
-    if (this.#latest?.receivedAtMs && this.#latest !== before) return this.isDueNow(round);
     const isLocallyDue = this.genesis.getTriggerTimeMs(round) <= Date.now();
-    const query = async (queryScope: Scope) => {
-      this.recordStatus(await this.waitConclusiveStatus(queryScope));
+    try {
+      await (isLocallyDue ? this.#refreshObservation(scope) : new Scope(scope.signal).setTimeout(FIRST_QUERY_TIMEOUT_MS).run((query) => this.#refreshObservation(query)));
       return this.isDueNow(round);
-    };
-    const result = isLocallyDue ? query(scope) : new Scope(scope.signal).setTimeout(FIRST_QUERY_TIMEOUT_MS).run(query);
-    this.#query = result;
-    const clearQuery = () => {
-      if (this.#query === result) this.#query = undefined;
-    };
-    return result.finally(clearQuery).catch(() => {
+    } catch {
       scope.signal.throwIfAborted();
       // Otherwise every later bid would wait for the timeout too.
       if (!isLocallyDue) this.#latest ??= { round: 0, receivedAtMs: 0, clockOffsetMs: 0 };
       return isLocallyDue || this.isDueNow(round);
-    });
+    }
   }
 }

@@ -1,7 +1,7 @@
 // The default `fetch` in Node, whose own ignores HTTPS_PROXY and NO_PROXY.
 import { sendWithReset } from "./reset-node.js";
 
-declare const process: { env: Record<string, string | undefined> };
+declare const process: { env: Record<string, string | undefined>; versions: { undici?: string } };
 
 let proxiedFetch: Promise<typeof fetch> | undefined;
 
@@ -11,9 +11,19 @@ async function createProxiedFetch(): Promise<typeof fetch> {
   return (input, init) => (undici.fetch as unknown as typeof fetch)(input, { ...init, dispatcher } as RequestInit);
 }
 
+/**
+ * From undici 8 on, Node's own `fetch` negotiates HTTP/2. All requests to a node would then share a connection that
+ * the SDK can neither leave nor reset. The `fetch` of undici 7 uses the same global dispatcher, but with HTTP/1.1.
+ */
+const fetchOverHttp1: typeof fetch = async (input, init) => {
+  if (Number.parseInt(process.versions.undici ?? "0") < 8) return fetch(input, init);
+  return ((await import("undici")).fetch as unknown as typeof fetch)(input, init);
+};
+
 /** As in the Go SDK, plain HTTP never uses a proxy, because it is allowed only on loopback. */
 const fetchThroughProxy: typeof fetch = async (input, init) => {
-  if (!(process.env.HTTPS_PROXY || process.env.https_proxy) || !String(input).startsWith("https:")) return fetch(input, init);
+  if (!String(input).startsWith("https:")) return fetch(input, init);
+  if (!(process.env.HTTPS_PROXY || process.env.https_proxy)) return fetchOverHttp1(input, init);
   return (await (proxiedFetch ??= createProxiedFetch()))(input, init);
 };
 

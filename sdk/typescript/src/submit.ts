@@ -165,8 +165,13 @@ export class Submitter {
     return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half)))).includes(true);
   }
 
+  /** Returns how long before its trigger time a bid is no longer sent. */
+  getAbortLeadMs(): number {
+    return this.nodes.hasUploadGate() ? 0 : ABORT_LEAD_MS;
+  }
+
   #mayExpose(bid: SealedBid): boolean {
-    return isExposed(bid, this.nodes.hasUploadGate() ? 0 : ABORT_LEAD_MS);
+    return isExposed(bid, this.getAbortLeadMs());
   }
 
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {

@@ -313,6 +313,17 @@ test("one understated trigger age is not remembered as a fast clock", async (con
   assert.throws(() => checkSecrecy(sealed), NOT_SENT);
 });
 
+test("a fast clock refuses no bid just before the local trigger time", async (context) => {
+  const [parsed, clock] = [new Genesis(genesis), { elapsedMs: 0 }];
+  const getStatus = () => ({ status: { networkId: parsed.networkId, triggeredRound: BigInt(5 + Math.floor(clock.elapsedMs / 1000)), triggerAgeMs: BigInt(clock.elapsedMs % 1000) } });
+  const { client } = createTradingClient(context, 5, {}, { getStatus: [getStatus] });
+  Date.now.mock.mockImplementation(() => parsed.getTriggerTimeMs(8) + clock.elapsedMs);
+  context.mock.method(performance, "now", () => 1 + clock.elapsedMs);
+  const sealed = await client.seal(lateTrader, 11, "1");
+  clock.elapsedMs = 2940;
+  await assert.rejects(client.submit(sealed), { reason: "not_enrolled" });
+});
+
 test("a slow clock is corrected from the time of the request", async (context) => {
   const [parsed, clock] = [new Genesis(genesis), { elapsedMs: 0 }];
   const getDelayedStatus = () => {
