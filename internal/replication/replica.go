@@ -141,6 +141,9 @@ func (g *Group) newReplica() (*replica, error) {
 	_, r.last = r.raftLog.GetBounds()
 	r.witnessed = g.witnessed.get()
 	g.witnessed.raiseToApplied(applied)
+	if g.witnessed.fenceReached != nil {
+		g.termStarts.loadApplied(r.raftLog, applied)
+	}
 	r.recovery = recovery.NewMachine(g.store.isTrusted)
 	r.hasQuarantine = g.store.hasQuarantine
 	r.election, r.pending.answer = election.NewMachine(r.id, r.startedAt), g.answerRequest

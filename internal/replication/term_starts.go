@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"slices"
+	"sort"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // TermStart is the first committed entry of a term. No entry of an earlier term is committed at its index or after it,
@@ -15,23 +18,67 @@ type TermStart struct {
 	raftlog.Position
 }
 
+// maxAppliedTermStartCount covers the elections between two reports that reach the witness.
+const maxAppliedTermStartCount = 12
+
 type termStarts struct {
-	applied   atomic.Pointer[TermStart]
+	applied   atomic.Pointer[[]TermStart]
 	witnessed atomic.Pointer[[]TermStart]
 }
 
 // recordApplied takes entries that follow one of previousTerm, and the generation after them.
-// A generation starts with a term, so the last start among entries is one of that generation.
 func (s *termStarts) recordApplied(generation Generation, previousTerm uint64, entries []*raftpb.Entry) {
-	var last *TermStart
+	if entries[len(entries)-1].GetTerm() == previousTerm {
+		return
+	}
+	starts := slices.Clone(s.listApplied())
 	for _, entry := range entries {
-		if entry.GetTerm() > previousTerm {
-			last, previousTerm = &TermStart{generation, raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}}, entry.GetTerm()
+		if entry.GetTerm() <= previousTerm {
+			continue
 		}
+		if previousTerm = entry.GetTerm(); isGenerationStart(entry) {
+			starts = nil
+		}
+		starts = append(starts, TermStart{generation, raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}})
 	}
-	if last != nil {
-		s.applied.Store(last)
+	s.applied.Store(new(starts[max(0, len(starts)-maxAppliedTermStartCount):]))
+}
+
+// loadApplied finds the starts that an earlier replica has applied, because it may have stopped before the witness had them.
+func (s *termStarts) loadApplied(log *raftlog.Log, applied *peerpb.ReplicationAppliedState) {
+	var starts []TermStart
+	defer func() { s.applied.Store(&starts) }()
+	base, _ := log.GetBounds()
+	if term, err := log.Term(applied.GetIndex()); err != nil || term != applied.GetTerm() {
+		return
 	}
+	for lastIndex := applied.GetIndex(); lastIndex > base.Index && len(starts) < maxAppliedTermStartCount; {
+		// Term fails only for an index outside the log's bounds.
+		term, _ := log.Term(lastIndex)
+		if term <= base.Term {
+			return // The start is compacted.
+		}
+		firstIndex := base.Index + 1 + uint64(sort.Search(int(lastIndex-base.Index), func(offset int) bool {
+			actual, _ := log.Term(base.Index + 1 + uint64(offset))
+			return actual >= term
+		}))
+		starts = slices.Insert(starts, 0, TermStart{getGeneration(applied.GetMembership()), raftlog.Position{Term: term, Index: firstIndex}})
+		// The earlier starts may be of another generation. An unreadable entry must not stop a replica that has applied it.
+		if entries, err := log.Entries(firstIndex, firstIndex+1, maxApplyBytes); err != nil || isGenerationStart(entries[0]) {
+			return
+		}
+		lastIndex = firstIndex - 1
+	}
+}
+
+// isGenerationStart takes the first entry of a term. That of an elected leader is empty, and that of a rebuild changes the membership.
+func isGenerationStart(first *raftpb.Entry) bool { return first.GetType() == raftpb.EntryConfChange }
+
+func (s *termStarts) listApplied() []TermStart {
+	if starts := s.applied.Load(); starts != nil {
+		return *starts
+	}
+	return nil
 }
 
 // findLastUnreplacedIndex returns the index after which a log of generation that ends at last has only replaced entries.
@@ -46,8 +93,8 @@ func (s *termStarts) findLastUnreplacedIndex(generation Generation, last raftlog
 	return last.Index
 }
 
-// GetTermStart returns the last start that this process has applied, or nil.
-func (g *Group) GetTermStart() *TermStart { return g.termStarts.applied.Load() }
+// ListTermStarts returns the last starts that this replica has applied, oldest first. The caller must not modify them.
+func (g *Group) ListTermStarts() []TermStart { return g.termStarts.listApplied() }
 
 // SetWitnessedTermStarts makes Rebuild drop the entries that starts show to be replaced.
 func (g *Group) SetWitnessedTermStarts(starts []TermStart) { g.termStarts.witnessed.Store(&starts) }

@@ -156,8 +156,8 @@ func (c *Client) learnFromReplica(ctx context.Context) (generation replication.G
 	// Only the leader reports progress unasked, which costs each registry node a write.
 	own := newRecord(replication.Checkpoint{Generation: applied.Generation, FenceTerm: applied.FenceTerm})
 	if isLeader && err == nil {
-		own = newRecord(applied)
-		own.ClosedRound = uint64(closedRound)
+		own = c.newOwnRecord(applied, uint64(closedRound))
+		own.NonVoterIndexes = listNonVoterIndexes(applied, c.follower.ListPeers(network.RoleGateway))
 	}
 	c.learnRecord(own)
 	return applied.Generation, applied.FenceTerm

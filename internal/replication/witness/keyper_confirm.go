@@ -44,7 +44,8 @@ func (c *Client) copyToKeypers(ctx context.Context, keypers []network.Identity) 
 	defer cancel()
 	copied := mergeRecords(c.getRecord(), nil)
 	// The keypers have the earlier term starts from the registry's copies.
-	copied.Synced, copied.TermStarts = nil, copied.GetTermStarts()[max(0, len(copied.GetTermStarts())-1):]
+	copied.TermStarts = copied.GetTermStarts()[max(0, len(copied.GetTermStarts())-1):]
+	copied.Synced, copied.NonVoterIndexes = nil, nil
 	committees, remainingCounts := listCommittees(c.follower), map[*network.Roster]int{}
 	for _, committee := range committees {
 		remainingCounts[committee] = committee.Threshold

@@ -41,8 +41,8 @@ const (
 	maxStartCount = 64
 	// maxNumber plus the Unix time in milliseconds bounds a number. The bound grows, so that every number has a successor.
 	maxNumber = 1 << 61
-	// maxRecordSize holds 64 voters and full lists. It keeps one market from filling the messages that all share.
-	maxRecordSize = 11 << 10
+	// maxRecordSize holds 64 gateways and full lists. It keeps one market from filling the messages that all share.
+	maxRecordSize = 12 << 10
 )
 
 // record is immutable, and nil for a group of which nothing is known.
@@ -111,9 +111,16 @@ func mergeRecords(own, other *record) *record {
 	merged.FutureCredentials = mergeFutureCredentials(merged.GetClosedRound(), own.GetFutureCredentials(), other.GetFutureCredentials())
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
-		merged.Synced = mergeSynced(newer.GetSynced(), older.GetSynced())
+		// Only a leader knows the voters, but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.
+		later, earlier := newer, older
+		if len(newer.GetSynced()) == 0 || findHighestPosition(newer.GetSynced()).Compare(findHighestPosition(older.GetSynced())) < 0 {
+			later, earlier = older, newer
+		}
+		merged.Synced, merged.NonVoterIndexes = mergeSynced(later.GetSynced(), earlier.GetSynced()), mergeNonVoterIndexes(later, earlier)
+	} else {
+		merged.NonVoterIndexes = mergeNonVoterIndexes(newer, nil)
 	}
-	merged.TermStarts = mergeTermStarts(own, other, getCheckpoint(merged))
+	merged.TermStarts = mergeTermStarts(own, other, merged)
 	starts := slices.Concat(own.GetStarts(), other.GetStarts())
 	slices.SortFunc(starts, func(a, b *peerpb.GenerationStart) int {
 		return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetFirstRound(), b.GetFirstRound()))
@@ -127,12 +134,8 @@ func mergeRecords(own, other *record) *record {
 	return merged
 }
 
-// mergeSynced returns the voters of the later leader's report, each with its highest position. Only a leader knows the voters,
-// but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.
+// mergeSynced returns the voters of the later leader's report, each with its highest position.
 func mergeSynced(newer, older map[string]*peerpb.LogPosition) map[string]*peerpb.LogPosition {
-	if len(newer) == 0 || findHighestPosition(newer).Compare(findHighestPosition(older)) < 0 {
-		newer, older = older, newer
-	}
 	merged := maps.Clone(newer)
 	// A new leader knows nothing of a voter that is down.
 	for voter, position := range newer {

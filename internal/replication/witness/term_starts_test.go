@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -61,10 +63,48 @@ func TestRecordKeepsTheStartOfADeposedLeadersSuccessor(t *testing.T) {
 	}
 }
 
+// The non-voting gateway stops in term 1, and the removed one as a voter in term 50. Three voters are absent too.
 func TestRecordKeepsTheStartThatANonVotingGatewayNeeds(t *testing.T) {
-	starts := getTermStarts(mergeElections())
-	require.NotEmpty(t, starts)
-	knownbug.ExpectFailure(t, "the record lacks that gateway's progress, so later terms displace the start", func(t require.TestingT) {
-		require.Contains(t, starts, getTermStarts(newTermRecord(2))[0])
-	})
+	leader, nonVoting, removed := network.Identity{1}, network.Identity{2}, network.Identity{3}
+	voterLastTerms := []uint64{100, 120, 140}
+	var merged *record
+	mergeReport := func(term uint64, peers ...network.Identity) {
+		getPosition := func(lastTerm uint64) raftlog.Position {
+			if term < lastTerm {
+				return raftlog.Position{Term: term, Index: 10 * term}
+			}
+			return raftlog.Position{}
+		}
+		checkpoint := replication.Checkpoint{
+			Generation: replication.Generation{Number: 1, GroupID: 1}, Committed: getPosition(math.MaxUint64),
+			Synced: map[string]raftlog.Position{leader.String(): getPosition(math.MaxUint64)},
+		}
+		for _, lastTerm := range voterLastTerms {
+			checkpoint.Synced[network.Identity{byte(lastTerm)}.String()] = getPosition(lastTerm)
+		}
+		if term < 80 {
+			checkpoint.Synced[removed.String()] = getPosition(50)
+		}
+		report := newRecord(checkpoint)
+		report.TermStarts, report.NonVoterIndexes = newTermRecord(term).GetTermStarts(), listNonVoterIndexes(checkpoint, peers)
+		merged = mergeRecords(merged, report)
+	}
+	for term := uint64(2); term <= 200; term++ {
+		mergeReport(term, leader, nonVoting, removed)
+	}
+	claimed := mergeRecords(merged, newClaimedRecord(2, 1))
+	for name, actual := range map[string]*record{
+		"reported":                merged,
+		"relearned":               selectSupportedValues([]*record{merged, merged}, 2),
+		"claimed":                 claimed,
+		"claimed at a stale node": mergeRecords(newTermRecord(20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31), claimed),
+	} {
+		require.NoError(t, checkRecord(actual), name)
+		for _, lastTerm := range append(voterLastTerms, 1, 50) {
+			require.Contains(t, getTermStarts(actual), getTermStarts(newTermRecord(lastTerm + 1))[0], name)
+		}
+	}
+	// A retired gateway is no peer.
+	mergeReport(201, leader, nonVoting)
+	require.Equal(t, map[uint64]uint64{getNonVoterKey(nonVoting): 0}, merged.GetNonVoterIndexes())
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -87,4 +88,159 @@ func TestRecoveryFromADeposedLeaderStoresNoRefusedBid(t *testing.T) {
 	})
 	require.NotNil(t, requireVerdict(deposed, acknowledged).GetReceipt())
 	require.Equal(t, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, requireVerdict(deposed, refused).GetRefusal().GetReason())
+}
+
+// replacedBid is a bid that only a deposed leader has logged, after it has acknowledged another for the same round.
+type replacedBid struct {
+	*devnettest.InProcessCluster
+	t                     *testing.T
+	ctx                   context.Context
+	connection            *client.Client
+	exchange              *client.Exchange
+	deposed               *devnettest.InProcessNode
+	otherVoters           []*devnettest.InProcessNode
+	acknowledged, refused *bid.Sealed
+}
+
+// logReplacedBid cuts the leader's links to the other two voters. With isRegistryCutOff, those cannot reach the registry either.
+func logReplacedBid(t *testing.T, nonVotingCount int, isRegistryCutOff bool) *replacedBid {
+	ctx := devnettest.NewContext(t)
+	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, NonVotingGatewayCount: nonVotingCount, EpochDuration: time.Hour})
+	cluster.StartNodes()
+	r := &replacedBid{InProcessCluster: cluster, t: t, ctx: ctx}
+	r.connection, r.exchange = devnettest.Connect(t, cluster.Cluster)
+	require.NoError(t, r.exchange.EnrollTraders(ctx, client.Trader{Identity: getIdentity(cluster.TraderKey)}))
+	gateways := cluster.GetNodes(network.RoleGateway)
+	voters := gateways[:len(gateways)-nonVotingCount]
+	wait.Until(t, wait.NewCheck("a receipt from every gateway", func() bool {
+		round := cluster.Genesis.GetDueRound(time.Now().Add(4 * time.Second))
+		for _, sealed := range []**bid.Sealed{&r.acknowledged, &r.refused} {
+			var err error
+			*sealed, err = r.connection.Seal(ctx, cluster.TraderKey, round, []byte(payload))
+			require.NoError(t, err)
+		}
+		for _, gateway := range gateways {
+			if verdict, _ := submitAtGateway(ctx, gateway, r.acknowledged); verdict.GetReceipt() == nil {
+				return false
+			}
+		}
+		r.deposed = r.waitForLeader(voters)
+		return true
+	}))
+	r.otherVoters = slices.DeleteFunc(slices.Clone(voters), func(gateway *devnettest.InProcessNode) bool { return gateway == r.deposed })
+	unreachable := append([]*devnettest.InProcessNode{r.deposed}, gateways[len(voters):]...)
+	if isRegistryCutOff {
+		unreachable = append(unreachable, cluster.GetNodes(network.RoleRegistry)...)
+	}
+	cluster.Links.Block(func(from, to string) bool {
+		return hasPeerAddress(unreachable, from) && hasPeerAddress(r.otherVoters, to)
+	})
+	verdict, _ := submitAtGateway(ctx, r.deposed, r.refused)
+	require.Nil(t, verdict.GetReceipt())
+	return r
+}
+
+func hasPeerAddress(nodes []*devnettest.InProcessNode, address string) bool {
+	return slices.ContainsFunc(nodes, func(node *devnettest.InProcessNode) bool { return node.PeerAddress == address })
+}
+
+func (r *replacedBid) waitForLeader(gateways []*devnettest.InProcessNode) (leader *devnettest.InProcessNode) {
+	wait.Until(r.t, wait.NewCheck("a leader", func() bool {
+		return slices.ContainsFunc(gateways, func(gateway *devnettest.InProcessNode) bool {
+			leader = gateway
+			isLeader, _ := devnettest.FetchMetric(r.ctx, gateway.Node, "tuvalo_replication_is_leader")
+			return isLeader == 1
+		})
+	}))
+	return leader
+}
+
+func (r *replacedBid) fetchVerdict(gateway *devnettest.InProcessNode, sealed *bid.Sealed) (verdict *tuvalov1.Verdict) {
+	wait.Until(r.t, func() (err error) {
+		verdict, err = submitAtGateway(r.ctx, gateway, sealed)
+		return err
+	})
+	return verdict
+}
+
+func (r *replacedBid) requireRefusal(gateway *devnettest.InProcessNode) {
+	require.Equal(r.t, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE, r.fetchVerdict(gateway, r.refused).GetRefusal().GetReason())
+}
+
+// closeRound stops the gateways that hold the bid, and has the other voters refuse it.
+func (r *replacedBid) closeRound(holders ...*devnettest.InProcessNode) {
+	devnettest.StopNodes(holders...)
+	r.Links.Block(func(_, _ string) bool { return false })
+	_, err := r.exchange.OpenRound(r.ctx, r.refused.Round)
+	require.NoError(r.t, err)
+	r.requireRefusal(r.otherVoters[0])
+}
+
+// holdElections has more terms confirmed than the registry keeps for every survivor.
+func (r *replacedBid) holdElections(voters []*devnettest.InProcessNode) {
+	const electionCount = 13
+	for range electionCount {
+		leader := r.waitForLeader(voters)
+		leader.Stop()
+		leader.Start()
+		require.NotNil(r.t, r.fetchVerdict(leader, r.acknowledged).GetReceipt())
+	}
+}
+
+func (r *replacedBid) checkRecovery(survivor *devnettest.InProcessNode, wiped []*devnettest.InProcessNode) {
+	devnettest.StopNodes(wiped...)
+	for _, gateway := range wiped {
+		require.NoError(r.t, os.RemoveAll(gateway.Config.DataDirectory))
+		gateway.Start()
+	}
+	survivor.Start()
+	wait.UntilEvery(r.t, 100*time.Millisecond, func() error {
+		return devnettest.RunCommandInProcess(r.ctx, "", io.Discard, "admin", "recover", "--admin", survivor.AdminURL)
+	})
+	require.NotNil(r.t, r.fetchVerdict(wiped[0], r.acknowledged).GetReceipt())
+	r.requireRefusal(wiped[0])
+}
+
+func TestRecoveryFromANonVotingGatewayAfterManyElectionsStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 1, false)
+	gateways := r.GetNodes(network.RoleGateway)
+	voters, survivor := gateways[:3], gateways[3]
+	r.closeRound(r.deposed, survivor)
+	r.deposed.Start()
+	r.holdElections(voters)
+	r.checkRecovery(survivor, voters)
+}
+
+func TestRecoveryFromARemovedGatewayAfterManyElectionsStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 0, false)
+	r.closeRound(r.deposed)
+	successor := r.AddNode(network.RoleGateway)
+	successor.Start()
+	roster, err := descriptor.DeriveRoster(r.connection.GetChain(), []string{r.deposed.Name}, []descriptor.Descriptor{successor.Descriptor}, 0)
+	require.NoError(t, err)
+	_, err = r.connection.ApproveRoster(r.ctx, r.ExchangeKey, roster)
+	require.NoError(t, err)
+	wait.Until(t, wait.NewCheck("the removal of the deposed leader's vote", func() bool {
+		isVoting, _ := devnettest.FetchMetric(r.ctx, successor.Node, "tuvalo_replication_voting")
+		voterCount, _ := devnettest.FetchMetric(r.ctx, successor.Node, "tuvalo_replication_voters")
+		return isVoting == 1 && voterCount == 3
+	}))
+	voters := append(slices.Clone(r.otherVoters), successor)
+	r.holdElections(voters)
+	r.checkRecovery(r.deposed, voters)
+}
+
+// The registry hears nothing of the term that replaces the bid, and the gateways restart before the next one.
+func TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 0, true)
+	r.waitForLeader(r.otherVoters)
+	devnettest.StopNodes(r.otherVoters...)
+	for _, gateway := range r.otherVoters {
+		gateway.Start()
+	}
+	r.closeRound(r.deposed)
+	r.checkRecovery(r.deposed, r.otherVoters)
 }

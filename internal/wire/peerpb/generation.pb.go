@@ -50,8 +50,10 @@ type GenerationRecord struct {
 	FullRounds []uint64 `protobuf:"varint,13,rep,packed,name=full_rounds,json=fullRounds,proto3" json:"full_rounds,omitempty"`
 	// The latest first.
 	FutureCredentials []*FutureCredential `protobuf:"bytes,14,rep,name=future_credentials,json=futureCredentials,proto3" json:"future_credentials,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last index that each non-voting or removed gateway is known to have synced. The keys are the first 8 bytes of identities.
+	NonVoterIndexes map[uint64]uint64 `protobuf:"bytes,15,rep,name=non_voter_indexes,json=nonVoterIndexes,proto3" json:"non_voter_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -178,6 +180,13 @@ func (x *GenerationRecord) GetFullRounds() []uint64 {
 func (x *GenerationRecord) GetFutureCredentials() []*FutureCredential {
 	if x != nil {
 		return x.FutureCredentials
+	}
+	return nil
+}
+
+func (x *GenerationRecord) GetNonVoterIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.NonVoterIndexes
 	}
 	return nil
 }
@@ -861,7 +870,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xbd\x05\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe4\x06\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -880,10 +889,14 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"termStarts\x12\x1f\n" +
 	"\vfull_rounds\x18\r \x03(\x04R\n" +
 	"fullRounds\x12O\n" +
-	"\x12future_credentials\x18\x0e \x03(\v2 .tuvalo.peer.v1.FutureCredentialR\x11futureCredentials\x1aV\n" +
+	"\x12future_credentials\x18\x0e \x03(\v2 .tuvalo.peer.v1.FutureCredentialR\x11futureCredentials\x12a\n" +
+	"\x11non_voter_indexes\x18\x0f \x03(\v25.tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntryR\x0fnonVoterIndexes\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\"A\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\x1aB\n" +
+	"\x14NonVoterIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
 	"\x10FutureCredential\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
@@ -958,7 +971,7 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*FutureCredential)(nil),   // 1: tuvalo.peer.v1.FutureCredential
@@ -972,31 +985,33 @@ var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationTable)(nil),    // 9: tuvalo.peer.v1.GenerationTable
 	(*GenerationCopies)(nil),   // 10: tuvalo.peer.v1.GenerationCopies
 	nil,                        // 11: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	nil,                        // 14: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	nil,                        // 12: tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
+	nil,                        // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	nil,                        // 15: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
 	4,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
 	11, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	2,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
 	1,  // 3: tuvalo.peer.v1.GenerationRecord.future_credentials:type_name -> tuvalo.peer.v1.FutureCredential
-	0,  // 4: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0,  // 5: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	7,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	7,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	12, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	9,  // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	13, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	14, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	3,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	6,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	12, // 4: tuvalo.peer.v1.GenerationRecord.non_voter_indexes:type_name -> tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
+	0,  // 5: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 6: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	7,  // 7: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	7,  // 8: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	13, // 9: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	9,  // 10: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	14, // 11: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	15, // 12: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	3,  // 13: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 14: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	6,  // 15: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -1010,7 +1025,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
