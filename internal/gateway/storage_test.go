@@ -82,7 +82,7 @@ func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 		"bytes": {64 << 10, faultfs.Unlimited}, "inodes": {faultfs.Unlimited, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// The cases are not parallel, because two networks fill two cores.
 			n := startNetwork(t, 2*time.Second)
 			disks := map[*devnettest.InProcessNode]*faultfs.QuotaFS{}
 			for _, member := range n.gateways {
@@ -102,37 +102,58 @@ func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 					member.Start()
 				}
 			}
+			waitForExpiry := func() {
+				for _, member := range n.gateways {
+					wait.Until(t, wait.NewCheck("the removal of all segments of "+member.Name, func() bool {
+						return len(requireValue(os.ReadDir(filepath.Join(member.Config.DataDirectory, "history/bids")))(t)) == 0
+					}))
+					// This returns what the log and the archive have taken from the reserve.
+					disks[member].SetFree(faultfs.Unlimited, faultfs.Unlimited)
+				}
+				for _, member := range n.gateways {
+					n.waitForProblem(member, "disk", false)
+				}
+			}
 			restartGateways()
 			requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t)
 
 			// One batch needs more files and bytes than are left. Each round is large enough to be written at once.
-			const roundCount, bidsPerRound = 3, 17
-			request, lastRound := &tuvalov1.SubmitBidsRequest{}, requireValue(n.client.FindRoundAfter(n.ctx, 60))(t)
-			for index := range network.Round(roundCount * bidsPerRound) {
-				sealed, err := n.client.Seal(n.ctx, n.TraderKey, lastRound-index%roundCount, make([]byte, bid.MaxPayloadSize))
-				request.Bids = append(request.Bids, requireValue(sealed, err)(t).Bytes())
+			const roundCount, bidsPerRound, maxAttemptCount = 3, 17, 4
+			var lastRound network.Round
+			for attemptCount := 1; ; attemptCount++ {
+				request := &tuvalov1.SubmitBidsRequest{}
+				lastRound = requireValue(n.client.FindRoundAfter(n.ctx, 60))(t)
+				for index := range network.Round(roundCount * bidsPerRound) {
+					sealed, err := n.client.Seal(n.ctx, n.TraderKey, lastRound-index%roundCount, make([]byte, bid.MaxPayloadSize))
+					request.Bids = append(request.Bids, requireValue(sealed, err)(t).Bytes())
+				}
+				for _, disk := range disks {
+					disk.SetFree(free.byteCount, free.inodeCount)
+				}
+				verdicts := requireValue(callUntilAvailable(n, newBidClient(n.gateways[0]).SubmitBids, request))(t).GetVerdicts()
+				index := slices.IndexFunc(verdicts, func(verdict *tuvalov1.Verdict) bool { return verdict.GetReceipt() == nil })
+				if index < 0 {
+					break
+				}
+				// A gateway whose commits are slow sheds the rest of a batch, and the disks may be full by then. So the set-up starts again.
+				require.Less(t, attemptCount, maxAttemptCount, "bid %d: %v", index, verdicts[index])
+				require.Contains(t, []tuvalov1.RefusalReason{
+					tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE,
+				}, verdicts[index].GetRefusal().GetReason(), verdicts[index])
+				t.Logf("attempt %d, bid %d: %v", attemptCount, index, verdicts[index])
+				for _, disk := range disks {
+					disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)
+				}
+				requireValue(n.client.GetRelease(n.ctx, lastRound))(t)
+				waitForExpiry()
 			}
-			for _, disk := range disks {
-				disk.SetFree(free.byteCount, free.inodeCount)
-			}
-			verdicts := requireValue(callUntilAvailable(n, newBidClient(n.gateways[0]).SubmitBids, request))(t).GetVerdicts()
-			require.NotNil(t, verdicts[len(verdicts)-1].GetReceipt(), verdicts)
 			for _, member := range n.gateways {
 				n.waitForProblem(member, "the disk is full", true)
 			}
 
 			restartGateways()
 			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, lastRound))(t).Bids, bidsPerRound)
-			for _, member := range n.gateways {
-				wait.Until(t, wait.NewCheck("the removal of all segments of "+member.Name, func() bool {
-					return len(requireValue(os.ReadDir(filepath.Join(member.Config.DataDirectory, "history/bids")))(t)) == 0
-				}))
-				// This returns what the log and the archive have taken from the reserve.
-				disks[member].SetFree(faultfs.Unlimited, faultfs.Unlimited)
-			}
-			for _, member := range n.gateways {
-				n.waitForProblem(member, "disk", false)
-			}
+			waitForExpiry()
 			require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, n.storeBid(nil).Round))(t).Bids, 1)
 		})
 	}

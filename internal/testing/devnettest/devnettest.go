@@ -101,10 +101,13 @@ func ConnectMarket(t testing.TB, cluster *devnet.Cluster, market string) (*clien
 	return connection, exchange
 }
 
+// maxShedCount keeps SubmitBid from hiding a gateway that stays overloaded.
+const maxShedCount = 5
+
 // SubmitBid stores payload in a near round. On a slow machine a round can close
-// first; the bid is then sealed again to a round twice as far away.
+// first; the bid is then sealed again to a round twice as far away. A gateway may also shed it, so that is repeated a few times.
 func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, payload []byte) (*proof.Receipt, error) {
-	for offset := uint64(3); ; {
+	for offset, shedCount := uint64(3), 0; ; {
 		round, err := connection.FindRoundAfter(ctx, offset)
 		if err != nil {
 			return nil, err
@@ -119,6 +122,8 @@ func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.Pr
 			offset *= 2
 		case errors.Is(err, client.ErrUnscheduled):
 			offset = 3
+		case errors.Is(err, client.ErrOverloaded) && shedCount < maxShedCount:
+			shedCount++
 		default:
 			return receipt, err
 		}

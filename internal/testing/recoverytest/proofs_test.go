@@ -111,6 +111,8 @@ func (r *run) requireProofsAfterArchiveLoss(first, last network.Round, expected 
 		require.NoError(t, os.Remove(segment))
 	}
 	r.restartNodes([]*devnet.Node{older, newest, keypers[3]}, keepDisk)
+	// The flag would give up the older survivor before it has connected. Only the first keyper is down.
+	wait.Until(t, func() error { return r.checkMetric(newest, "tuvalo_mesh_connected_peers", len(r.GetNodes())-2) })
 	service := tuvalov1connect.NewRecoveryServiceClient(devnettest.NewAdminClient(), newest.AdminURL)
 	wait.UntilEvery(t, 200*time.Millisecond, func() error {
 		_, err := service.RecoverGroup(r.ctx, connect.NewRequest(&tuvalov1.RecoverGroupRequest{DiscardLostRounds: true, IgnoreUnreachable: true}))
