@@ -5,10 +5,12 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
@@ -111,4 +113,66 @@ func TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies(t *testing.T) {
 		require.Less(t, n.Genesis.GetDueRound(time.Now()), round+anchor.SavedRoundCount, "the registry's copies would be displaced")
 		return n.hasAnchor(gateway, round)
 	}))
+}
+
+// The anchor was served because a registry majority had synced it, which a restarted gateway no longer knows.
+func TestRestartedGatewayDoesNotDenyASavedAnchorBeforeItsCommit(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3})
+	cluster.StartNodes()
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+	requireValue(n.client.GetLatestRelease(n.ctx))(t)
+	follower := n.gateways[0]
+	if devnettest.RequireMetric(t, follower.Node, "tuvalo_replication_is_leader") == 1 {
+		follower = n.gateways[1]
+	}
+	// Only follower gets the next anchors, and it cannot commit them.
+	refuseCall := func(context.Context, network.Identity, []byte) ([]byte, error) { return nil, errors.New("refused") }
+	n.GetNodes(network.RoleRegistry)[0].Server.Runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, refuseCall)
+	for _, other := range n.gateways {
+		if other != follower {
+			other.Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
+			other.Server.Runtime.Mesh.HandleCall(transport.KindPropose, refuseCall)
+		}
+	}
+	var round network.Round
+	openAnchor := func() (*tuvalov1.Anchor, error) {
+		request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)})
+		request.Header().Set("Authorization", "Bearer "+token)
+		stream := requireValue(tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, follower.URL).OpenRound(n.ctx, request))(t)
+		defer stream.Close()
+		if !stream.Receive() {
+			return nil, stream.Err()
+		}
+		return stream.Msg().GetSummary().GetAnchor(), nil
+	}
+	service := tuvalov1connect.NewBidServiceClient(http.DefaultClient, follower.URL)
+	fetchAnchor := func() (*tuvalov1.Anchor, error) {
+		response, err := service.GetInclusion(n.ctx, connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: make([]byte, 32)}))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg.GetAnchor(), nil
+	}
+	wait.Until(t, wait.NewCheck("an anchor", func() bool {
+		round = n.Genesis.GetDueRound(time.Now().Add(anchor.Window)) + 1
+		served, _ := openAnchor()
+		return served != nil
+	}))
+
+	follower.Stop()
+	follower.Start()
+	for _, readAnchor := range []func() (*tuvalov1.Anchor, error){openAnchor, fetchAnchor} {
+		wait.Until(t, func() error {
+			served, err := readAnchor()
+			if err == nil {
+				require.NotNil(t, served) // An election has let it commit the anchor.
+			} else if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "saved anchor") {
+				return err
+			}
+			return nil
+		})
+	}
 }

@@ -168,7 +168,10 @@ func (s *Service) findCollected(round network.Round) *proof.Anchor {
 // FindAnchor returns the anchor of this gateway's bid set, or nil if its round is unanchored. It waits for no
 // countersignature: each was sent before the trigger time, so it normally arrives before the round key.
 func (s *Service) FindAnchor(set proof.BidSet) (*proof.Anchor, error) {
-	if collected := s.waitUntilDurable(set.Round, time.Now()); collected != nil && collected.BidSet == set {
+	if collected, err := s.waitUntilDurable(set.Round, time.Now()); collected != nil && collected.BidSet == set {
+		if err != nil {
+			return nil, err
+		}
 		return collected, nil
 	}
 	if latest, receivedAt := s.follower.GetTrigger(); set.Round == latest.GetRound() && time.Since(receivedAt) < liveDuration {
@@ -189,9 +192,12 @@ func (s *Service) ListAnchors(ctx context.Context, first network.Round, count in
 		if anchors[offset] != nil {
 			continue
 		}
-		if collected := s.waitUntilDurable(first+network.Round(offset), startedAt); collected != nil {
+		if collected, waitErr := s.waitUntilDurable(first+network.Round(offset), startedAt); collected != nil {
 			var set proof.BidSet
 			if set, err = s.trees.WaitBidSet(ctx, collected.Round); set == collected.BidSet {
+				if waitErr != nil {
+					return nil, waitErr
+				}
 				anchors[offset] = collected
 			}
 		}

@@ -2,6 +2,8 @@ package anchoring
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -65,9 +67,12 @@ func (s *Service) handleAnchorSynced(from network.Identity, payload []byte) {
 }
 
 // waitUntilDurable is findCollected for an anchor that a client will see. It returns nil
-// if that is not durable within durabilityTimeout of its completion or of startedAt.
-func (s *Service) waitUntilDurable(round network.Round, startedAt time.Time) *proof.Anchor {
+// if that is not durable within durabilityTimeout of its completion or of startedAt. If an earlier process
+// may have served it, it is instead returned with an error, so that the caller neither serves nor denies it.
+func (s *Service) waitUntilDurable(round network.Round, startedAt time.Time) (*proof.Anchor, error) {
 	collected := s.waitCollected(round)
+	// This precedes the reads of the log, so that no commit falls between them.
+	mayBeServed := collected != nil && s.hasUnstoredLoaded(collected.BidSet)
 	for collected != nil {
 		saved, isReplicated, elapsed := s.saved.GetChannel(), false, time.Since(startedAt)
 		s.mutex.Lock()
@@ -76,13 +81,22 @@ func (s *Service) waitUntilDurable(round network.Round, startedAt time.Time) *pr
 		}
 		s.mutex.Unlock()
 		if isReplicated || s.readLiveAnchor(round) != nil {
-			return collected
+			return collected, nil
 		} else if elapsed >= durabilityTimeout {
 			break
 		}
 		wakeup.Wait(context.Background(), saved, commitPollInterval)
 	}
-	return nil
+	if mayBeServed {
+		return collected, fmt.Errorf("the saved anchor of round %d is not committed yet", round)
+	}
+	return nil, nil
+}
+
+func (s *Service) hasUnstoredLoaded(set proof.BidSet) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.unstoredLoaded, func(item completedAnchor) bool { return item.BidSet == set })
 }
 
 // readLiveAnchor returns the anchor in the log, or nil if it has none or is unreadable.
