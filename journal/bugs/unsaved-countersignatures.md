@@ -40,6 +40,16 @@ has the same gap, and takes one more transmission.
 If every node crashes before the commit, and a registry majority and every gateway that had assembled the anchor lose their files, the round is unanchored without a mark.
 Its bids do not change, and the client's copy of the anchor stays valid. `TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` is an expected failure.
 
+**Why no fix restores it.** Take a run in which the round's anchor was served, and one in which the nodes crashed just before the last needed signature. If the surviving registry minority had synced
+no copy of that signature, and the surviving gateways had not received it, their disks are the same in both runs. Only serving later helps, and then only until those further copies are lost too:
+
+| Option, none of them built | Verdict |
+|---|---|
+| Serve an anchor only once every registry node has it | One node that is down would hide every anchor from the SDKs, although four signers make one |
+| Serve it only after the gateways' commit | The SDKs also assemble it from the registry, which must not depend on the gateways: they could hide an anchor |
+| Mark each undecided round near the end of the log after a restart | A restarted registry node rules out no round, so every crash of the whole network would mark intact auctions |
+| Mark them only if a registry majority has started without its files | Only a partial fix. It misses files that were restored from a backup, and a gateway that restarts again before the registry returns no longer knows the rounds. The mark could also follow the round's opening, and would hit rounds that never had an anchor |
+
 By reading: while a registry node runs the previous version, only the second fix applies. And a lying signer can displace the copies of its own signature.
 
 ## Cost
