@@ -6,12 +6,16 @@ import (
 	"sync"
 	"time"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 )
 
 // confirmationInterval leaves most of credential.MaxStaleness for the round trips, so that a read normally does not wait.
 const confirmationInterval = credential.MaxStaleness / 4
+
+// maxReadyStaleness is the time within which a round is due to open, and outlasts an election.
+const maxReadyStaleness = 3 * time.Second
 
 // confirmation records when this gateway last showed that its copy of some state was current.
 // A gateway that is cut off or paused notices nothing by itself, so only an answer counts as evidence.
@@ -69,6 +73,17 @@ func (c *confirmation) waitRecent(ctx context.Context) error {
 	}
 }
 
+// addProblem makes a gateway not ready without a recent confirmation. A replica's own view of its lag rests on the
+// leader's last report, which is old after a pause or a partition. Any other problem names the cause better.
+func (c *confirmation) addProblem(status *tuvalov1.NodeStatus) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(status.Problems) == 0 && time.Since(c.confirmedAt) > maxReadyStaleness {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"this gateway has not confirmed with %s in the last %s that it is up to date; check the links and disks", c.source, maxReadyStaleness))
+	}
+}
+
 // startConfirmations starts the confirmations of the roster and generation, and of the log with its revocations.
 func (g *gateway) startConfirmations() {
 	// A registry node's answer counts only if it knows no later roster, and it sends none to an obsolete generation.
@@ -79,4 +94,6 @@ func (g *gateway) startConfirmations() {
 	g.logConfirmation = &confirmation{source: "the bid log's leader", confirm: g.log.WaitCurrent}
 	g.runtime.Go("registry confirmations", g.registryConfirmation.run)
 	g.runtime.Go("log confirmations", g.logConfirmation.run)
+	g.runtime.OnStatus(g.registryConfirmation.addProblem)
+	g.runtime.OnStatus(g.logConfirmation.addProblem)
 }
