@@ -110,6 +110,9 @@ func summarizeStatus(chain *network.Chain, servingVersion uint64, reports []clie
 		}
 	}
 	output.Markets = summarizeMarkets(chain, reports)
+	if serving, err := chain.GetRoster(servingVersion); err == nil {
+		limitSpareSigners(output.Markets, serving, reports)
+	}
 	for _, market := range output.Markets {
 		if market.ID == chain.MarketID {
 			output.IncompleteRounds = market.IncompleteRounds

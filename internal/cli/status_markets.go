@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // The health of a market, from the worst to the best.
@@ -73,11 +74,13 @@ func (m *marketStatusOutput) addFinding(health, cause string) {
 }
 
 func (m *marketStatusOutput) addOpening(voters []*tuvalov1.NodeStatus, majority int, genesis *network.Genesis) {
-	m.SpareGatewayCount = -majority
+	var votingCount, readyCount int
 	var leader *tuvalov1.NodeStatus
 	for _, status := range voters {
 		if state := status.GetRaftState(); state == "leader" || state == "follower" {
-			m.SpareGatewayCount++
+			if votingCount++; isReady(status) {
+				readyCount++
+			}
 		}
 		// A deposed leader may not know of its successor yet.
 		if status.GetRaftState() == "leader" && status.GetRaftTerm() >= leader.GetRaftTerm() {
@@ -87,9 +90,11 @@ func (m *marketStatusOutput) addOpening(voters []*tuvalov1.NodeStatus, majority 
 			m.IncompleteRounds = readRoundRanges(ranges)
 		}
 	}
+	// If none is ready, the cause is shared, such as a lack of triggers.
+	m.SpareGatewayCount = cmp.Or(readyCount, votingCount) - majority
 	switch {
-	case m.SpareGatewayCount < 0:
-		m.addFinding(healthNotOpening, fmt.Sprintf("%d gateways can vote, and %d are needed", majority+m.SpareGatewayCount, majority))
+	case votingCount < majority:
+		m.addFinding(healthNotOpening, fmt.Sprintf("%d gateways can vote, and %d are needed", votingCount, majority))
 	case leader == nil:
 		m.addFinding(healthNotOpening, "the gateways have no leader")
 	case node.IsBacklogLate(genesis, leader.GetUnclosedRoundCount()):
@@ -139,6 +144,21 @@ func (m *marketStatusOutput) addAnchors(voters []*tuvalov1.NodeStatus) {
 	failures := slices.DeleteFunc(slices.Clone(causes), func(cause string) bool { return cause == "" })
 	if 2*len(failures) > len(causes) {
 		m.addFinding(healthUnanchored, failures[0])
+	}
+}
+
+// limitSpareSigners counts only the ready registry nodes of roster, unless none is ready. A gateway counts all that are connected.
+func limitSpareSigners(markets []marketStatusOutput, roster *network.Roster, reports []client.NodeReport) {
+	readyCount := 0
+	for _, report := range reports {
+		if _, isSigner := roster.FindMember(network.RoleRegistry, report.Member.Identity); isSigner && report.Err == nil && isReady(report.Status) {
+			readyCount++
+		}
+	}
+	for _, market := range markets {
+		if readyCount > 0 && market.SpareSignerCount != nil {
+			*market.SpareSignerCount = min(*market.SpareSignerCount, readyCount-proof.GetAnchorThreshold(roster))
+		}
 	}
 }
 

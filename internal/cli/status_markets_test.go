@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -44,5 +45,41 @@ func TestMarketHealthNamesItsCause(t *testing.T) {
 		require.Equal(t, test.health, market.Health)
 		require.Equal(t, test.causes, market.Causes)
 		require.Equal(t, []int{58, 1, 90}, []int{int(market.AnchoredCount), *market.SpareSignerCount, *market.NeededMarginMillis})
+	}
+}
+
+func TestSpareGatewaysAndSignersAreThoseThatAreReady(t *testing.T) {
+	chain := networktest.New(t, networktest.Options{Registries: 5}).Chain
+	for name, test := range map[string]struct {
+		notReadyCount, stoppedCount               int
+		expectedGatewayCount, expectedSignerCount int
+	}{
+		"all ready":                   {0, 0, 1, 1},
+		"one not ready":               {1, 0, 0, 0},
+		"one not ready, one down":     {1, 1, -1, -1},
+		"a cause that they all share": {5, 0, 1, 1},
+	} {
+		var reports []client.NodeReport
+		addReports := func(role network.Role, members []network.Member) {
+			for index, member := range members {
+				report := client.NodeReport{Role: role, Member: member, Status: &tuvalov1.NodeStatus{RaftState: "follower"}}
+				if role == network.RoleGateway {
+					report.Status.Anchors = &tuvalov1.AnchorStatus{SignerCount: uint32(5 - test.stoppedCount), Threshold: 4}
+				}
+				if index < test.notReadyCount {
+					report.Status.Problems = []string{"the disk is full"}
+				} else if index < test.notReadyCount+test.stoppedCount {
+					report.Status, report.Err = nil, errors.New("unreachable")
+				}
+				reports = append(reports, report)
+			}
+		}
+		addReports(network.RoleGateway, chain.GetGateways())
+		addReports(network.RoleRegistry, chain.GetLatestRoster().Registries)
+		// A ready node that is not among the signers changes nothing.
+		reports = append(reports, client.NodeReport{Role: network.RoleRegistry, Status: &tuvalov1.NodeStatus{}})
+		market := summarizeStatus(chain, 0, reports).Markets[0]
+		assert.Equal(t, test.expectedGatewayCount, market.SpareGatewayCount, name)
+		assert.Equal(t, test.expectedSignerCount, *market.SpareSignerCount, name)
 	}
 }
