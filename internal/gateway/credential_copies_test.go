@@ -12,6 +12,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -58,5 +59,13 @@ func TestKeypersRememberACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(n.enrollWithToken(token)), "credential %d", index)
 	}
 	token, _ := n.issueCredential("later", credential.ScopeManageTraders)
-	require.ErrorContains(t, n.enrollWithToken(token), "with a new root key")
+	err := n.enrollWithToken(token)
+	knownbug.ExpectFailure(t, "after 32 credentials of a fast clock, a recovery also ends a valid new one", func(t require.TestingT) {
+		require.NoError(t, err)
+	})
+
+	// The remedy that the guide gives.
+	n.ExchangeKey = n.rotateRootKey()
+	token, _ = n.issueCredential("after-rotation", credential.ScopeManageTraders)
+	require.NoError(t, n.enrollWithToken(token))
 }
