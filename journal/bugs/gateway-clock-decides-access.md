@@ -25,9 +25,19 @@ no node sees them before 14:00. Every node then has the same state in both runs,
 Each way out adds a step to the second run. If the operator names the generation, a grant without one either works after a recovery, which fixes nothing by default, or does not, which
 breaks every released issuer just when a market needs new credentials. Asking the network, or activating each credential, takes the root key online. A revocation of such a credential does survive.
 
+**Two prototypes failed.**
+
+| Attempt | Result |
+|---|---|
+| Each new grant names its generation, and is valid only in that one. Offline, the issuer can only name the first | The unused credential ended. But so did every credential that was issued offline after the recovery, which `TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential` showed |
+| A recovery with a full record ends nothing by its time if a registry majority has all reservations, and so presumably all IDs | A valid new credential worked after a loss of the gateways alone. But after an earlier restart of the gateways with a restore of the registry, a used credential outlasted the recovery: the leader's report makes the reservations complete, and lacks those IDs |
+
+The refusal of valid credentials can probably be fixed, by numbering the IDs in the bid log as the traders' revocations are, so that a recovery sees a gap. That changes the log's format, and was not tried.
+
 **Cost.** One write at the registry and one call to the keypers for each such credential and gateway. After a recovery its refusal says that it is revoked.
 
 **Tests.** `gateway.TestWrongClockOfAGatewayDecidesNoAccess` and `gateway.TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential` failed before the fix.
 So did `gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock`, whose last assertion, for the unused credential, is expected to fail.
+The assertion of `TestKeypersRememberACredentialOfAnIssuerWithAFastClock` that a valid new credential works is expected to fail too.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. It proposed that the operator name the generation, which the argument now covers.
