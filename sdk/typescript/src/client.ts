@@ -265,7 +265,7 @@ export class Client {
     const headers = options?.acceptIncomplete ? ACCEPT_INCOMPLETE_HEADERS : undefined;
     const fetchInclusion = async (scope: Scope) => {
       const entry = await this.#schedule.waitEntry(scope, round);
-      return this.#nodes.call(scope, { roles: ["gateways"], dueAtMs }, async (gateway, signal) => {
+      return this.#nodes.inclusionPolls.run(scope, round, (poll, extraHedgeDelayMs) => this.#nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
         const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal, headers });
         const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
@@ -273,7 +273,7 @@ export class Client {
         const anchors = await reconcileAnchor(this.#nodes, signal, entry, inclusion.root, answer.anchor);
         const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
         return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, ...anchors, schedule };
-      });
+      }));
     };
     return this.#run(options, fetchInclusion, dueAtMs).catch((error: unknown) => {
       throw hasCode(error, Code.FailedPrecondition) ? new RefusalError("expired", error.rawMessage) : error;

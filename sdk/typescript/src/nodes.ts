@@ -10,6 +10,7 @@ import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
 import { BidService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
+import { PollScheduler } from "./polls.js";
 import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
@@ -112,6 +113,8 @@ function findDecision(received: Refusal[], nodeCount: number, requiredCount = Ma
 }
 
 export class NodePool {
+  readonly inclusionPolls = new PollScheduler(() => this.chain.genesis.getDueRound(Date.now()));
+  readonly releasePolls = new PollScheduler(() => this.chain.genesis.getDueRound(Date.now()));
   readonly #endpoints = new Map<string, Endpoint>();
   readonly #fetch: typeof fetch;
   /** A browser opens only 6 HTTP/1.1 connections to a node, so the long polls of an outage take turns with their repetitions. */

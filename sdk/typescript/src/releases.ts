@@ -19,10 +19,10 @@ export async function fetchRelease(
   const verifyRelease = prepareVerifier(nodes.chain, entry, round);
   // The verified assignment shows that the round exists, so no subset of the nodes may deny it.
   const plan = { roles: RELEASE_ROLES, committee: entry.keypers, dueAtMs, refusalCount: Infinity };
-  return nodes.call(scope, plan, async (endpoint, signal) => {
+  return nodes.releasePolls.run(scope, round, (poll, extraHedgeDelayMs) => nodes.call(poll, { ...plan, extraHedgeDelayMs }, async (endpoint, signal) => {
     const { release } = await endpoint.rounds.getRound({ selector: { case: "round", value: BigInt(round) } }, { signal });
     return verifyRelease(release);
-  });
+  }));
 }
 
 /** A node that is cut off gives an old release. So an answer that disagrees with the local clock is compared with those of other nodes. */

@@ -125,3 +125,19 @@ test("a burst of parsed bids shares the queries about its round", async () => {
     return new Response(toBinary(GetBidHashesResponseSchema, message), { headers: { "content-type": "application/proto" } });
   });
 });
+
+test("a burst of inclusion checks has a bounded number of calls under way", async () => {
+  const [activeHashes, maxima] = [new Map(), []];
+  const send = async (url, init) => {
+    if (!url.endsWith("/GetInclusion")) return fetch(url, init);
+    const [hash, request] = [String(init.body), {}];
+    maxima.push(activeHashes.set(hash, request).size);
+    return fetch(url, init).finally(() => activeHashes.get(hash) === request && activeHashes.delete(hash));
+  };
+  const client = new Client(devnet.networkFile, { fetch: send });
+  const { round } = await client.getRelease("latest", options);
+  const subjects = Array.from({ length: 200 }, (_, index) => ({ round, bidHash: String(index).padStart(64, "0") }));
+  const inclusions = await Promise.all(subjects.map((subject) => client.checkInclusion(subject, options)));
+  assert.deepEqual(inclusions.map(({ bidHash }) => bidHash), subjects.map(({ bidHash }) => bidHash));
+  assert.ok(Math.max(...maxima) <= 40, `${Math.max(...maxima)} calls were under way`);
+});
