@@ -28,8 +28,12 @@ const fetchThroughProxy: typeof fetch = async (input, init) => {
 };
 
 /** Only `gateUpload` makes a body a stream. */
-export const defaultFetch: typeof fetch = (input, init) =>
-  (init?.body instanceof ReadableStream ? sendWithReset(init, (marked) => fetchThroughProxy(input, marked)) : fetchThroughProxy(input, init));
+export const defaultFetch: typeof fetch = async (input, init) => {
+  if (!(init?.body instanceof ReadableStream)) return fetchThroughProxy(input, init);
+  const response = await sendWithReset(init, (marked) => fetchThroughProxy(input, marked));
+  // After a garbage collection, Node ignores the abort of such a request. The pipe cancels the response instead.
+  return new Response(response.body?.pipeThrough(new TransformStream(), { signal: init.signal ?? undefined }), response);
+};
 
 export const CAN_GATE_UPLOADS: boolean = true;
 

@@ -66,3 +66,19 @@ test("an abort closes the connection of an unfinished response after a garbage c
   scope.end();
   await once(response, "close", { signal: AbortSignal.timeout(5000) });
 });
+
+test("an abort closes the connection of an unfinished response to a submission after a garbage collection", async (context) => {
+  const server = createServer((request, response) => request.resume().on("end", () => response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const [nativeFetch, scope] = [fetch, new Scope()];
+  // A mock would retain the response.
+  globalThis.fetch = (url, init) => nativeFetch(url, init).finally(() => setImmediate(() => server.emit("answered")));
+  context.after(() => (globalThis.fetch = nativeFetch));
+  new NodePool({}).createUploadClient({ url: `http://127.0.0.1:${server.address().port}` }, () => {}).submitBids({ bids: [new Uint8Array(1)] }, { signal: scope.signal }).catch(() => {});
+  const [[, response]] = await Promise.all([once(server, "request"), once(server, "answered")]);
+  setFlagsFromString("--expose-gc");
+  runInNewContext("gc")();
+  scope.end();
+  await once(response, "close", { signal: AbortSignal.timeout(5000) });
+});
