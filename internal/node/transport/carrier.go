@@ -135,6 +135,8 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	case Raft:
 		frames = raftLaneStream{stream, source}
 	}
-	source.serve(newFramedConnection(frames, socket, lane), lane)
+	conn := newFramedConnection(frames, socket, lane)
+	conn.level = level
+	source.serve(conn, lane)
 	return nil
 }

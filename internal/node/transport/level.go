@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -47,7 +48,16 @@ func (m *Mesh) parseProtocol(name string) (lane Lane, level int) {
 	return 0, 0
 }
 
-// GetWireLevel returns the wire level of a connected peer, and 0 for any other.
+type callerLevelKey struct{}
+
+// GetCallerWireLevel returns the wire level of the peer whose call is being handled with ctx, and 0 for any other context.
+func GetCallerWireLevel(ctx context.Context) int {
+	level, _ := ctx.Value(callerLevelKey{}).(int)
+	return level
+}
+
+// GetWireLevel returns the wire level of a connected peer, and 0 for any other. A peer's calls can
+// arrive before this node has connected to it, so their handlers need GetCallerWireLevel.
 func (m *Mesh) GetWireLevel(peer network.Identity) int {
 	if current := m.getSession(peer); current != nil {
 		return current.level
