@@ -216,7 +216,8 @@ func (r *Runtime) open() error {
 		}
 		return nil
 	})
-	r.LogDamage("a copy of the data directory's binding is damaged and was rewritten", r.Data.GetDamage()...)
+	r.LogDamage("a copy of the data directory's binding is damaged and is rewritten", r.Data.GetDamage()...)
+	r.Go("binding repair", r.Data.RepairBinding)
 	r.registerDiskMetrics()
 	r.Go("data directory", func(ctx context.Context) error {
 		select {

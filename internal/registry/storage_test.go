@@ -83,6 +83,49 @@ func TestNodeStartsOnAFullDiskAndRejoinsOnceSpaceIsFreed(t *testing.T) {
 	c.waitForEpochAfter(epoch + 1)
 }
 
+func TestNodeWithADamagedBindingStartsOnAFullDiskAndRewritesItLater(t *testing.T) {
+	t.Parallel()
+	for name, damagedNames := range map[string][]string{
+		"one copy": {"tuvalo.binding.copy"}, "both copies": {"tuvalo.binding", "tuvalo.binding.copy"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFixture(t, 1, 4, hourRounds)
+			n := c.registries[0]
+			disk := c.useFaultyDisks()[n]
+			c.startAll()
+			c.waitForSecondEpoch()
+			stopNodes(n)
+			damagedContents := map[string][]byte{}
+			for _, name := range damagedNames {
+				require.NoError(t, faultfs.FlipBit(n.Environment.FS, n.runtime.Data.Join(name), 20))
+				data, err := n.runtime.Data.ReadRawFile(name)
+				require.NoError(t, err)
+				damagedContents[name] = data
+			}
+			disk.SetDiskFull(true)
+			// The second start follows a stop during the wait for space.
+			for range 2 {
+				stopNodes(n)
+				startNodes(n)
+				require.Len(t, n.runtime.Data.GetDamage(), len(damagedNames))
+				c.checkTriggersAndProbes(c.gateways[0])
+			}
+
+			disk.SetDiskFull(false)
+			for name, damaged := range damagedContents {
+				c.WaitUntil(name+" is rewritten", func() bool {
+					data, err := n.runtime.Data.ReadRawFile(name)
+					return err == nil && !slices.Equal(data, damaged)
+				})
+			}
+			stopNodes(n)
+			startNodes(n)
+			require.Empty(t, n.runtime.Data.GetDamage())
+		})
+	}
+}
+
 // blockSyncs makes every fsync on disk wait until unblock is called, which the test's end does at the latest.
 func blockSyncs(t *testing.T, disk *faultfs.CrashFS) (unblock func()) {
 	blocked := make(chan struct{})

@@ -1,11 +1,13 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -87,12 +89,33 @@ func (d *Directory) checkBinding() (damagedNames []string, err error) {
 	return damagedNames, nil
 }
 
-// GetDamage returns the damaged copies of the binding that Open rewrote.
+// GetDamage returns the damaged copies of the binding that Open found. It or RepairBinding rewrites them.
 func (d *Directory) GetDamage() []Damage { return d.bindingDamage }
 
 // RequireFormat makes every version that does not read format refuse the directory, with ErrNewerFormat.
 func (d *Directory) RequireFormat(format uint32) error {
-	return d.writeBinding(format, bindingNames[:])
+	d.bindingMutex.Lock()
+	defer d.bindingMutex.Unlock()
+	// A later repair would lower the format.
+	d.unrepairedBindingNames = nil
+	return d.RecordFailure(d.writeBinding(format, bindingNames[:]))
+}
+
+// RepairBinding returns once the copies for which Open found no space are rewritten, or when ctx ends.
+func (d *Directory) RepairBinding(ctx context.Context) error {
+	for {
+		d.bindingMutex.Lock()
+		err := d.writeBinding(FormatVersion, d.unrepairedBindingNames)
+		if err == nil {
+			d.unrepairedBindingNames = nil
+		}
+		d.bindingMutex.Unlock()
+		if !isOutOfSpace(err) {
+			return d.RecordFailure(err)
+		} else if !wakeup.Sleep(ctx, spaceRetryInterval) {
+			return nil
+		}
+	}
 }
 
 func (d *Directory) writeBinding(format uint32, names []string) error {
@@ -101,7 +124,7 @@ func (d *Directory) writeBinding(format uint32, names []string) error {
 	}
 	for _, name := range names {
 		if err := d.replaceFile(name, encodeVersionedEnvelope(format, 0, name, d.encode())); err != nil {
-			return d.RecordFailure(fmt.Errorf("write %s: %w", name, err))
+			return fmt.Errorf("write %s: %w", name, err)
 		}
 	}
 	return d.SyncDirectory(".")

@@ -62,6 +62,10 @@ type Directory struct {
 	// firstReadErrorAt is when ReadFileAtStart first failed, or nil.
 	firstReadErrorAt atomic.Pointer[time.Time]
 
+	// bindingMutex serializes the writes of the binding after Open, and guards the copies that await RepairBinding.
+	bindingMutex           sync.Mutex
+	unrepairedBindingNames []string
+
 	failOnce sync.Once
 	failure  error
 	failed   chan struct{}
@@ -125,7 +129,13 @@ func (d *Directory) initialize() error {
 	if err := d.MakeDirectory("."); err != nil {
 		return err
 	}
-	return d.writeBinding(FormatVersion, damagedNames)
+	err = d.writeBinding(FormatVersion, damagedNames)
+	// A full disk stops only a new directory, whose binding has to precede its data.
+	if isNew := len(damagedNames) == len(bindingNames) && len(d.bindingDamage) == 0; isOutOfSpace(err) && !isNew {
+		d.unrepairedBindingNames = damagedNames
+		return nil
+	}
+	return d.RecordFailure(err)
 }
 
 // IsFileSystemEntry reports whether name is one that file systems show in an otherwise empty directory.

@@ -105,6 +105,10 @@ func (d *Directory) replaceFile(name string, data []byte) error {
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
+		if isOutOfSpace(err) {
+			// The caller may try again. If this fails too, the next start removes the file.
+			_ = d.FS.Remove(temporaryPath)
+		}
 		return err
 	}
 	return d.FS.Rename(temporaryPath, d.Join(name))
