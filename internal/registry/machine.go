@@ -19,25 +19,15 @@ import (
 // committed commands, so whatever the state holds may be signed and published.
 type machine struct {
 	genesis *network.Chain
-	// assignments is read without the mutex, which an Apply can hold for long.
-	assignments atomic.Pointer[assignmentStatus]
+	// assignmentCount is read without the mutex, which an Apply can hold for long.
+	assignmentCount atomic.Uint64
 	// Each task has its own signal for a change of the state.
-	wakePublisher, wakeSigner, wakePlanner, wakeAnnouncer chan struct{}
+	wakePublisher, wakeSigner, wakePlanner chan struct{}
 	// onCommit runs before the group counts the committed entries as applied.
 	onCommit func()
 
 	mutex sync.RWMutex
 	state *schedule.State
-}
-
-// assignmentStatus holds the results of GetAssignmentCount and GetUnsignedEpoch for one state.
-type assignmentStatus struct {
-	count         uint64
-	unsignedEpoch network.Epoch
-}
-
-func (m *machine) storeAssignmentStatus() {
-	m.assignments.Store(&assignmentStatus{m.state.GetAssignmentCount(), m.state.GetUnsignedEpoch()})
 }
 
 type emptyReader struct{}
@@ -46,13 +36,10 @@ func (emptyReader) Get(string) ([]byte, error) { return nil, nil }
 
 func newMachine(genesis *network.Chain, onCommit func()) (*machine, error) {
 	state, err := schedule.Load(genesis, emptyReader{})
-	m := &machine{
+	return &machine{
 		genesis: genesis, state: state, onCommit: onCommit,
 		wakePublisher: make(chan struct{}, 1), wakeSigner: make(chan struct{}, 1), wakePlanner: make(chan struct{}, 1),
-		wakeAnnouncer: make(chan struct{}, 1),
-	}
-	m.assignments.Store(&assignmentStatus{})
-	return m, err
+	}, err
 }
 
 func readState[T any](m *machine, read func(*schedule.State) T) T {
@@ -88,7 +75,7 @@ func (m *machine) Load(stored pebble.Reader) error {
 	}
 	m.mutex.Lock()
 	m.state = state
-	m.storeAssignmentStatus()
+	m.assignmentCount.Store(state.GetAssignmentCount())
 	m.mutex.Unlock()
 	m.wakeTasks()
 	return nil
@@ -103,7 +90,7 @@ func (m *machine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]byte, 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	refusal, err := m.state.Apply(pebbleWriter{batch}, &command)
-	m.storeAssignmentStatus()
+	m.assignmentCount.Store(m.state.GetAssignmentCount())
 	if refusal != nil && !errors.Is(refusal, schedule.ErrRedundant) {
 		return []byte(refusal.Error()), nil
 	}
@@ -119,5 +106,4 @@ func (m *machine) wakeTasks() {
 	wakeup.Signal(m.wakePublisher)
 	wakeup.Signal(m.wakeSigner)
 	wakeup.Signal(m.wakePlanner)
-	wakeup.Signal(m.wakeAnnouncer)
 }

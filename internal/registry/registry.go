@@ -37,12 +37,11 @@ const GroupName = "registry"
 const proposeTimeout = 5 * time.Second
 
 type server struct {
-	runtime   *node.Runtime
-	follower  *registrysync.Follower
-	machine   *machine
-	group     *replication.Group
-	clock     *clock
-	announcer epochAnnouncer
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	machine  *machine
+	group    *replication.Group
+	clock    *clock
 	// confirmed is closed once the node holds what was published before its start, or when it stops.
 	confirmed chan struct{}
 	// boardHead is the last head that was announced, or nil.
@@ -110,7 +109,7 @@ func Setup(runtime *node.Runtime) error {
 	if err != nil {
 		return err
 	}
-	s.clock = newClock(runtime, source, s.getAssignmentCount, generations.IsFenced)
+	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
 	registerAnchorService(s.clock, generations)
 
 	source.SetSource(s)
@@ -118,13 +117,11 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleCall(transport.KindBoardFetch, s.serveBoardFetch)
 	runtime.Mesh.HandleCall(transport.KindBoardPost, s.serveBoardPost)
 	runtime.Mesh.HandleCall(transport.KindConnectedKeypers, s.serveConnectedKeypers)
-	runtime.Mesh.HandleCall(transport.KindAssignedEpoch, s.announcer.serveKeypers)
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
 	runtime.Go("schedule confirmation", s.runConfirmation)
 	runtime.Go("schedule publisher", s.runPublisher)
-	runtime.Go("epoch announcer", s.runEpochAnnouncer)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
 	runtime.Go("board copies", s.runBoardCopies)

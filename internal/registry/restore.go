@@ -29,14 +29,9 @@ func (s *server) surveyCopies(ctx context.Context) (silentNames []string, err er
 }
 
 func (s *server) runConfirmation(ctx context.Context) error {
-	newQuery := func(isInLog func(*schedule.State, network.Epoch) bool) func(network.Epoch) bool {
-		return func(epoch network.Epoch) bool {
-			// A recovery has had every node's answer, or the operator's permission to go on without.
-			return readState(s.machine, func(state *schedule.State) bool { return isInLog(state, epoch) || state.IsRestoring() })
-		}
-	}
-	s.follower.ConfirmSchedule(ctx, registrysync.EpochLog{
-		MayHaveShares: newQuery((*schedule.State).MayHaveShares), MayHaveAssignment: newQuery((*schedule.State).MayHaveAssignment),
+	s.follower.ConfirmSchedule(ctx, func(epoch network.Epoch) bool {
+		// A recovery has had every node's answer, or the operator's permission to go on without.
+		return readState(s.machine, func(state *schedule.State) bool { return state.MayHaveShares(epoch) || state.IsRestoring() })
 	})
 	close(s.confirmed)
 	s.machine.wakeTasks()

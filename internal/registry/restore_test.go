@@ -2,7 +2,6 @@ package registry_test
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -360,15 +359,10 @@ func TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways
 
 // interceptShareWrites returns a function that blocks or unblocks the keypers' writes of secret shares.
 func (c *fixture) interceptShareWrites() (holdWrites func(isHeld bool)) {
-	return c.interceptWrites("secret-shares/")
-}
-
-// interceptWrites is interceptShareWrites for the files whose paths contain pathPart.
-func (c *fixture) interceptWrites(pathPart string) (holdWrites func(isHeld bool)) {
 	var isHeld atomic.Bool
 	for _, n := range c.keypers {
 		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, pathPart) {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "secret-shares/") {
 				for isHeld.Load() && wakeup.Sleep(c.t.Context(), time.Millisecond) {
 				}
 			}
@@ -398,7 +392,7 @@ func TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway(t *testing.T
 	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > before.Assignment.Epoch })
 }
 
-// The restored log looks like that of a power loss. Its DKG would be aborted, because the keypers do not endorse it again in time.
+// The restored log looks like that of a power loss. Its DKG is aborted, because the keypers do not endorse it again in time.
 func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 1, 4, hourRounds)
@@ -416,67 +410,18 @@ func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignm
 			}
 		}
 	})
-	registry := c.registries[0]
-	isWaiting := func() bool {
-		return registry.hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch))
-	}
-	c.WaitUntil("an aborted DKG, or a wait for the gateway", func() bool {
-		return isWaiting() || network.Epoch(registry.runtime.GetStatus().GetDkg().GetEpoch()) > published.Assignment.Epoch
+	c.WaitUntil("the DKG is aborted", func() bool {
+		return network.Epoch(c.registries[0].runtime.GetStatus().GetDkg().GetEpoch()) > published.Assignment.Epoch
 	})
 	c.restartKeypers(false)
-	c.waitForLeaderRounds(40)
 	var actual *network.ScheduleEntry
-	isAssigned := func() bool {
+	c.WaitUntil("an assignment of the same round", func() bool {
 		actual, _ = c.keypers[0].follower.GetEntry(published.Assignment.FirstRound)
 		return actual != nil
-	}
-	c.WaitUntil("an assignment of the same round, or a wait for the gateway", func() bool { return isAssigned() || isWaiting() })
-	startNodes(c.gateways[0])
-	c.WaitUntil("an assignment of the same round", isAssigned)
-	require.Equal(t, published.Assignment, actual.Assignment)
-	c.waitForShares(published, c.keypers...)
-	c.checkTriggersAndProbes(c.gateways[0])
-}
-
-// The keypers' disks hang between the end of a DKG and the record of its assignment.
-func TestAssignmentOfANewEpochWaitsForTheKeypersButForNoGateway(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 3, 4, hourRounds)
-	gateway, holdWrites := c.gateways[0], c.interceptWrites("assigned-epoch")
-	c.startAll()
-	before := c.waitForSecondEpoch()
-	holdWrites(true)
-	c.requestDKG()
-	c.WaitUntil("the end of the DKG", func() bool {
-		status := c.registries[0].runtime.GetStatus().GetDkg()
-		return network.Epoch(status.GetEpoch()) > before.Assignment.Epoch && status.GetPhase() == "idle" && status.GetEndorsementCount() >= 3
 	})
-	checkScheduleEnd := func() {
-		c.waitForLeaderRounds(20)
-		// A gateway refuses a bid as unscheduled only after this call.
-		wait.Until(t, func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			return gateway.follower.SyncSchedule(ctx)
-		})
-		require.Equal(t, before.Assignment, gateway.getLastEntry().Assignment)
-	}
-	checkScheduleEnd()
-	stopNodes(c.registries...)
-	startNodes(c.registries...)
-	checkScheduleEnd()
-
-	// The restarted registry finds the keypers' records, and the assignment in its log.
-	stopNodes(append(c.registries, gateway)...)
-	holdWrites(false)
-	for _, n := range c.keypers {
-		c.WaitUntil(n.Name+" has recorded the epoch", func() bool {
-			data, _ := n.runtime.Data.ReadFile("founding/assigned-epoch")
-			return len(data) == 8 && network.Epoch(binary.BigEndian.Uint64(data)) > before.Assignment.Epoch
-		})
-	}
-	startNodes(c.registries...)
-	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > before.Assignment.Epoch })
+	knownbug.ExpectFailure(t, "the registry assigns the same rounds to another epoch", func(t require.TestingT) {
+		require.Equal(t, published.Assignment.Epoch, actual.Assignment.Epoch)
+	})
 }
 
 // Two nodes are cut off, two are restored and the last holder of a roster is down. The first two have never restarted.

@@ -81,13 +81,7 @@ func (s *server) runSigner(ctx context.Context) error {
 		if s.needsRestore() {
 			continue
 		}
-		vote := readState(s.machine, func(state *schedule.State) *peerpb.RegistryCommand {
-			if !s.maySign(state.GetUnsignedEpoch()) {
-				return nil
-			}
-			return state.SignPending(s.runtime.Keys.Identity)
-		})
-		if vote != nil {
+		if vote := readState(s.machine, func(state *schedule.State) *peerpb.RegistryCommand { return state.SignPending(s.runtime.Keys.Identity) }); vote != nil {
 			// A follower applies its vote after Propose has returned; the barrier keeps it from voting twice.
 			if err := s.proposeAndWait(ctx, vote); err != nil {
 				s.runtime.Log.Debug("vote on an assignment", "error", err)

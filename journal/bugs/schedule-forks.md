@@ -45,22 +45,6 @@ The same holds if the log has that DKG only in its dealing or complaint phase, b
 The first version missed this: a registry that was restored to the dealings gave the same epoch and rounds another key.
 No power loss looks like that. A recovery with `--ignore-unreachable` ends the wait.
 
-## Backups from the last phase of a DKG
-
-That check missed backups from between the start of the endorsements and the assignment. Such a log looked like that of a power loss. If the DKG was then aborted,
-the next epoch got the same rounds, and the bids that a stopped market held for them did not open.
-
-Waiting for the gateways whenever the keypers have saved an unscheduled epoch was built first. A plain restart during the endorsements, with one gateway down, then stopped the schedule:
-`TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway` failed. Waiting only for a majority of each market would do the same while a market is down.
-
-This page then argued that no fix exists, because some last message from the keypers can always be lost. A second reader, a model, disagreed, and was right.
-The argument assumed that the registry extends the old epoch if that message is lost. It can wait instead, because nothing is released without those keypers anyway.
-
-The registry now commits the assignment unsigned, as it always did. Before the first signature, a threshold of keypers syncs the epoch's number, and their answers to a survey name it.
-A log that has merely restarted holds that assignment, and signs it. One that lacks it is certainly old, and waits for the gateways. The log's format is unchanged.
-
-A registry node leaves an assignment that it withholds out of its probe answers. Otherwise no gateway could refuse a bid as unscheduled meanwhile.
-
 ## The same extension under another roster
 
 If the roster changed during an outage of the keypers, a restored registry signed the same extensions under the older roster version. The returning gateways saw a conflict and stopped.
@@ -81,13 +65,37 @@ All of these need the whole registry to be restored, and to start while every ho
 - A registry node was added or removed during an outage of the keypers. The restored registry's extensions have other signers, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
   Accepting those signers would let retired registry nodes sign again. `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` is an expected failure.
 - A long extension, if the keypers fail just as it is signed. The effect is the same, and the last assertion of its test is an expected failure.
+- A new epoch's assignment, if the keypers fail at the end of its DKG and the backups were taken between the start of its endorsements and that assignment. Such a log looks like that of a power loss.
+  It has the epoch's key, but if the DKG is then aborted, the next epoch gets the same rounds, and the bids for them do not open. By reading, an extension that has become due has that effect too.
+  `TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` is an expected failure.
+
+### Attempts at the last
+
+Two rules exclude a fix: a late or failed DKG extends the newest epoch, and releases need no gateway.
+
+Whatever the protocol, some last message from a keyper lets the registry assign the new epoch. Back the registry up just before it arrives, and crash the keypers just after it is sent.
+If it arrives, the gateways get the new epoch. If it is lost, the first rule gives them an extension for the same rounds. Now restore the registry, and start it with the keypers alone.
+Their disks are the same in both cases, and the same as after a power loss at that moment. By the second rule the registry must assign those rounds, and either choice is wrong in one case.
+
+So syncing the assignment at a threshold of keypers first, as the second reader proposed, only makes their acknowledgement that last message. It would only shorten the window.
+Waiting for the gateways whenever the keypers have saved an unscheduled epoch was built. A plain restart during the endorsements, with one gateway down, then stopped the schedule:
+`TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway` failed. Waiting only for a majority of each market would do the same while a market is down.
+
+Commit d3943fb2 gave up the first rule instead. The registry committed a new epoch's assignment unsigned, and signed it once a threshold of the last scheduled committee had synced
+the epoch's number. A log without the assignment was then certainly old. The expected failure passed, and so did the other tests and 300 seeds of the simulation.
+We guessed that the wait was free, because nothing is released without those keypers. A model that tested the change on separate processes stopped the schedule in three ways, and it was reverted:
+
+- With a round trip above 1 s to a needed keyper, every attempt timed out. A longer timeout would fix this one.
+- With a keyper being replaced, the new committee's DKG can end while the old one lacks its threshold. The schedule then did not grow for that whole outage.
+- A needed keyper that gets its triggers only from other keypers releases keys, but the registry cannot reach it. All rounds stopped.
+
+Each needs only ordinary faults, while the bug needs a restore of the whole registry to a window of one DKG phase, with a market down.
 
 ## Cost
 
 After a majority of the registry has restarted at once, the schedule and the rosters wait for a threshold of keypers. With a node down, a start waits 1 s for it.
 While any node is silent after a start, the schedule catches up by one assignment per tenth of an epoch.
-A new epoch is scheduled one round trip and one write at the keypers later. If they fail between their endorsements and that write, the schedule does not grow until they return.
-Nodes of the previous version send no hashes, confirm no peer and neither record an epoch's number nor wait for that.
+Nodes of the previous version send no hashes and confirm no peer.
 
 ## Tests
 
@@ -98,5 +106,3 @@ and `TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways
 `TestPlannerSignsLostExtensionsAgainBeforeANewEpoch` tests the planner's rule alone. `TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers` and
 `TestRestartedRegistryAcceptsNewAddressesWithoutKeypers` guard what must keep working.
 `TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry` failed before the comparison changed, and `TestOlderRosterSignsALaterEntryOnlyWithTheSameRegistryNodes` guards its limit.
-`TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` failed before the keypers recorded the epoch, and
-`TestAssignmentOfANewEpochWaitsForTheKeypersButForNoGateway` covers that wait and a plain restart during it.

@@ -6,7 +6,7 @@
 //   - Everything that it returns has been verified against the genesis file, so
 //     any peer may be its source.
 //   - Nothing that it returns ever moves backwards within one process.
-//   - Its files in Subdirectory are only a cache. No caller waits for a write, and a missing or
+//   - Its files are only a cache. No caller waits for a write, and a missing or
 //     damaged file is fetched again.
 package registrysync
 
@@ -50,7 +50,6 @@ type Follower struct {
 	probes   *probes
 	heads    *heads
 	voters   *voterTracker
-	assigned assignedEpoch
 	// checkRemainingWork fails while a removed node has to keep running although its last epoch is erased.
 	checkRemainingWork func() error
 	// demands queues rounds whose entries a caller missed.
@@ -106,11 +105,6 @@ func New(config Config) (*Follower, error) {
 	f.view.Store(loaded)
 	if f.voters, err = newVoterTracker(f); err != nil {
 		return nil, err
-	}
-	if config.Role == network.RoleKeyper {
-		if err := f.assigned.serve(config); err != nil {
-			return nil, err
-		}
 	}
 	f.setPeers(loaded.oldestRosterVersion)
 	f.triggers, f.probes, f.heads = newTriggers(f), newProbes(f), newHeads(f)

@@ -32,9 +32,7 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 		return nil, err
 	}
 	// The flag and the head are read before the view, which therefore has everything that they stand for.
-	update := &peerpb.ScheduleUpdate{
-		IsConfirmed: f.heads.isConfirmed.Load(), SavedEpoch: f.heads.savedEpoch.Load(), AssignedEpoch: f.assigned.synced.Load(),
-	}
+	update := &peerpb.ScheduleUpdate{IsConfirmed: f.heads.isConfirmed.Load(), SavedEpoch: f.heads.savedEpoch.Load()}
 	update.Head = f.addHashes(f.GetHead())
 	current, head := f.view.Load(), request.GetHead()
 	if f.contradictsHead(head, true) {

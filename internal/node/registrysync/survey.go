@@ -99,13 +99,10 @@ func (f *Follower) isVouchedFor(answers survey) bool {
 // SetSavedEpoch sets the highest epoch of which this keyper has saved a secret share.
 func (f *Follower) SetSavedEpoch(epoch network.Epoch) { f.heads.savedEpoch.Store(uint64(epoch)) }
 
-// EpochLog reports whether the registry's log accounts for the secret shares of an epoch, and for its first assignment.
-type EpochLog struct{ MayHaveShares, MayHaveAssignment func(network.Epoch) bool }
-
 // checkLostEpoch fails while a silent gateway may hold the first assignment of an epoch, which cannot be signed again.
-// That needs an unscheduled epoch that more keypers have saved or recorded as assigned than may lie, and a log that has not
-// got that far. Only an old copy of the log is like that, so no mere restart waits for a gateway.
-func (f *Follower) checkLostEpoch(answers survey, log EpochLog) error {
+// That needs an epoch that more keypers have saved than may lie, and that neither the schedule nor the log has.
+// The log has every such epoch unless it is an old copy, so no mere restart waits for a gateway.
+func (f *Follower) checkLostEpoch(answers survey, isInLog func(network.Epoch) bool) error {
 	current := f.view.Load()
 	roster, silentNames := current.chain.GetLatestRoster(), []string{}
 	for _, member := range f.listPeerMembers(roster, network.RoleGateway) {
@@ -118,17 +115,9 @@ func (f *Follower) checkLostEpoch(answers survey, log EpochLog) error {
 		scheduled = current.recent[len(current.recent)-1].Assignment.Epoch
 	}
 	for _, committee := range []*network.Roster{f.GetNewestCommittee(), roster} {
-		findLostEpoch := func(getEpoch func(*peerpb.ScheduleUpdate) uint64, isInLog func(network.Epoch) bool) network.Epoch {
-			epochs := convert.Map(committee.Keypers, func(member network.Member) uint64 { return getEpoch(answers[member.Identity]) })
-			slices.Sort(epochs)
-			if epoch := network.Epoch(epochs[committee.Threshold-1]); epoch > scheduled && !isInLog(epoch) {
-				return epoch
-			}
-			return 0
-		}
-		epoch := max(findLostEpoch((*peerpb.ScheduleUpdate).GetSavedEpoch, log.MayHaveShares),
-			findLostEpoch((*peerpb.ScheduleUpdate).GetAssignedEpoch, log.MayHaveAssignment))
-		if len(silentNames) > 0 && epoch > 0 {
+		epochs := convert.Map(committee.Keypers, func(member network.Member) uint64 { return answers[member.Identity].GetSavedEpoch() })
+		slices.Sort(epochs)
+		if epoch := network.Epoch(epochs[committee.Threshold-1]); len(silentNames) > 0 && epoch > scheduled && !isInLog(epoch) {
 			return fmt.Errorf("keypers hold shares of epoch %d, which the registry has lost; no answer from %s, which may hold "+
 				"its assignment; see docs/design/registry.md#conflicting-copies", epoch, strings.Join(silentNames, ", "))
 		}
@@ -139,7 +128,8 @@ func (f *Follower) checkLostEpoch(answers survey, log EpochLog) error {
 // ConfirmSchedule returns once this registry node holds what the registry has published before the node's start,
 // or when ctx ends. It needs a threshold of the keypers, or enough registry nodes that are confirmed themselves.
 // So a registry that keeps running extends the schedule in an outage of the keypers, and one that has restarted waits.
-func (f *Follower) ConfirmSchedule(ctx context.Context, log EpochLog) {
+// isInLog reports whether the registry's log accounts for the DKG of an epoch.
+func (f *Follower) ConfirmSchedule(ctx context.Context, isInLog func(network.Epoch) bool) {
 	for answers, startedAt := (survey{}), time.Now(); ; {
 		isAfterDelay := time.Since(startedAt) >= connectDelay
 		passContext, cancel := context.WithTimeout(ctx, SurveyTimeout)
@@ -148,7 +138,7 @@ func (f *Follower) ConfirmSchedule(ctx context.Context, log EpochLog) {
 		// Extensions from an outage of the keypers may exist only at silent gateways, but the planner signs them again.
 		silentNames, err := f.checkAnswers(answers)
 		if err == nil {
-			err = f.checkLostEpoch(answers, log)
+			err = f.checkLostEpoch(answers, isInLog)
 		}
 		if f.isVouchedFor(answers) || err == nil && (len(silentNames) == 0 || isAfterDelay) {
 			f.heads.isConfirmed.Store(true)

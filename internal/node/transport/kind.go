@@ -132,10 +132,6 @@ const (
 	KindBoardCopyFetch
 )
 
-// KindAssignedEpoch makes a keyper sync the number of an epoch that is about to be scheduled.
-// A registry node answers with the keypers that it knows to have done so.
-const KindAssignedEpoch Kind = 61
-
 // The keypers' records of the groups' founding.
 const (
 	KindRegistryFounding Kind = 58 + iota
@@ -198,7 +194,6 @@ var kindSpecs = [256]kindSpec{
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 2},
 
 	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
-	KindAssignedEpoch:    {"assigned epoch", Live, registries, 8, 4},
 	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
 	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
 

@@ -40,13 +40,6 @@ func (s *State) MayHaveShares(epoch network.Epoch) bool {
 	return epoch < s.GetNextEpoch() && (!hasBoard || board.GetPhase() >= dkg.PhaseEndorsing)
 }
 
-// MayHaveAssignment reports whether this log has committed the first assignment of epoch, or has ended that epoch.
-func (s *State) MayHaveAssignment(epoch network.Epoch) bool {
-	board := s.getUnscheduled()
-	isUnscheduled := board != nil && board.GetSession().GetEpoch() == epoch
-	return epoch < s.GetNextEpoch() && (!isUnscheduled || s.header.GetPending().GetEpoch() == uint64(epoch))
-}
-
 // ListRestoredEpochs returns the number and the roster version of each epoch that is not erased and has no board.
 func (s *State) ListRestoredEpochs() (restored []*peerpb.RegistryEpoch) {
 	for _, open := range s.header.GetEpochs() {

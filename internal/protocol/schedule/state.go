@@ -109,15 +109,6 @@ func (s *State) GetAssignmentCount() uint64 {
 	return s.GetEntryCount()
 }
 
-// GetUnsignedEpoch returns the epoch of the pending assignment if that is the epoch's first and has no signature, or 0.
-func (s *State) GetUnsignedEpoch() network.Epoch {
-	pending := s.header.GetPending()
-	if scheduled, _ := s.GetScheduleEnd(); network.Epoch(pending.GetEpoch()) <= scheduled || len(pending.GetSignatures()) > 0 {
-		return 0
-	}
-	return network.Epoch(pending.GetEpoch())
-}
-
 // GetErasure returns a copy of the latest erasure, or nil.
 func (s *State) GetErasure() *peerpb.ScheduleErasure { return proto.CloneOf(s.header.GetErasure()) }
 

@@ -245,9 +245,7 @@ type ScheduleUpdate struct {
 	// The sender is a registry node that has confirmed since its start that it lacks nothing published.
 	IsConfirmed bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The highest epoch of which the sender, a keyper, has saved a secret share. It may not be scheduled.
-	SavedEpoch uint64 `protobuf:"varint,7,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
-	// The highest epoch whose first assignment the sender, a keyper, knows to be in the registry's log. It may not be signed.
-	AssignedEpoch uint64 `protobuf:"varint,8,opt,name=assigned_epoch,json=assignedEpoch,proto3" json:"assigned_epoch,omitempty"`
+	SavedEpoch    uint64 `protobuf:"varint,7,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,13 +325,6 @@ func (x *ScheduleUpdate) GetIsConfirmed() bool {
 func (x *ScheduleUpdate) GetSavedEpoch() uint64 {
 	if x != nil {
 		return x.SavedEpoch
-	}
-	return 0
-}
-
-func (x *ScheduleUpdate) GetAssignedEpoch() uint64 {
-	if x != nil {
-		return x.AssignedEpoch
 	}
 	return 0
 }
@@ -546,7 +537,7 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
 	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
 	"\n" +
-	"\bselector\"\x88\x03\n" +
+	"\bselector\"\xe1\x02\n" +
 	"\x0eScheduleUpdate\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\aentries\x129\n" +
@@ -555,8 +546,7 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x0eis_conflicting\x18\x05 \x01(\bR\risConflicting\x12!\n" +
 	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1f\n" +
 	"\vsaved_epoch\x18\a \x01(\x04R\n" +
-	"savedEpoch\x12%\n" +
-	"\x0eassigned_epoch\x18\b \x01(\x04R\rassignedEpoch\"|\n" +
+	"savedEpoch\"|\n" +
 	"\rScheduleEntry\x12;\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\n" +
