@@ -77,7 +77,7 @@ func LoadCredential(path string) (Credential, error) {
 // It needs ScopeRevokeCredentials, unless id is that of the caller's own credential.
 func (e *Exchange) RevokeCredential(ctx context.Context, id CredentialID) error {
 	plan := callPlan{listNodes: e.client.nodes.listGateways}
-	_, err := callForChange(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (any, error) {
+	_, err := callAuthorized(ctx, e, callForChange, plan, func(ctx context.Context, gateway *endpoint) (any, error) {
 		request, err := newAuthorizedRequest(e, gateway, &tuvalov1.RevokeCredentialRequest{Id: id[:]})
 		if err != nil {
 			return nil, err

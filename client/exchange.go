@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
@@ -85,6 +88,33 @@ func newAuthorizedRequest[T any](e *Exchange, gateway *endpoint, message *T) (*c
 	return request, err
 }
 
+// mayBeRefusedBySuccessors reports whether a call that has started with chain, and has failed with err, must be repeated.
+// A token names its gateway, so a successor at the same URL refuses it until the client has the newer roster.
+func (e *Exchange) mayBeRefusedBySuccessors(ctx context.Context, chain *network.Chain, err error) bool {
+	if connect.CodeOf(err) != connect.CodeUnauthenticated || !isRefusal(err) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, limitToHalfOfDeadline(ctx, connectTimeout))
+	defer cancel()
+	_, _ = e.client.updateChain(ctx, false) // Without an answer, the refusal stands.
+	return !slices.Equal(chain.GetGateways(), e.client.GetChain().GetGateways())
+}
+
+// callAuthorized is call for attempts that use newAuthorizedRequest.
+func callAuthorized[T any](ctx context.Context, e *Exchange, call callFunc[T], plan callPlan, attempt func(context.Context, *endpoint) (T, error)) (T, error) {
+	for mayHaveActed := false; ; {
+		chain := e.client.GetChain()
+		result, err := call(ctx, e.client, plan, attempt)
+		if err != nil && mayHaveActed {
+			err = markUnknownOutcome(err)
+		}
+		if !e.mayBeRefusedBySuccessors(ctx, chain, err) {
+			return result, err
+		}
+		mayHaveActed = errors.Is(err, ErrUnknownOutcome)
+	}
+}
+
 // callFunc is callNodes or callForChange.
 type callFunc[T any] func(context.Context, *Client, callPlan, func(context.Context, *endpoint) (T, error)) (T, error)
 
@@ -93,7 +123,7 @@ func callExchange[Request, Response any](ctx context.Context, e *Exchange, call 
 	send func(tuvalov1connect.ExchangeServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 ) (*Response, error) {
 	plan := callPlan{listNodes: e.client.nodes.listGateways, extraDelay: time.Second} // These calls are large and not urgent.
-	return call(ctx, e.client, plan, func(ctx context.Context, gateway *endpoint) (*Response, error) {
+	return callAuthorized(ctx, e, call, plan, func(ctx context.Context, gateway *endpoint) (*Response, error) {
 		request, err := newAuthorizedRequest(e, gateway, message)
 		if err != nil {
 			return nil, err

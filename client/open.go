@@ -42,6 +42,7 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 	var retry retryCounter
 	var lastError error
 	for isSingle := false; ; {
+		chain := e.client.GetChain()
 		gateways := e.client.bulkNodes.getMembers(network.RoleGateway)
 		if isSingle {
 			gateways = e.client.bulkNodes.listGateways()[:1]
@@ -51,7 +52,9 @@ func (e *Exchange) openRound(ctx context.Context, round network.Round, throttle 
 			return nil
 		}
 		restart, isRestart := errors.AsType[restartError](err)
-		if !isRestart {
+		if !isRestart && e.mayBeRefusedBySuccessors(ctx, chain, err) {
+			restart.cause = err
+		} else if !isRestart {
 			return fmt.Errorf("open round %d: %w", round, markExpired(err))
 		}
 		if errors.Is(restart.cause, ErrInvalidAnswer) {
