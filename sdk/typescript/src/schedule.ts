@@ -29,6 +29,8 @@ export class Schedule {
   readonly #entries: ScheduleEntry[] = [];
   /** Lets one call fetch while the many that need the same entry at a key change wait for its result. */
   #fetching: Promise<unknown> | undefined;
+  /** The latest pending fetch for each round. A call for the same round waits for it without a timeout. */
+  readonly #roundFetches = new Map<number, Promise<unknown>>();
   #nextConfirmationMs = 0;
 
   constructor(private readonly nodes: NodePool) {}
@@ -143,10 +145,13 @@ export class Schedule {
   /** Returns undefined for a round beyond the schedule. */
   async #fetchEntry(scope: Scope, round: number, refusalCount = REFUSAL_COUNT): Promise<ScheduleEntry | undefined> {
     if (this.#fetching && !this.#findEntry(round)) await scope.sleep(SHARED_FETCH_TIMEOUT_MS, this.#fetching);
+    const shared = this.#roundFetches.get(round);
+    if (shared && !this.#findEntry(round)) await scope.sleep(Infinity, shared);
     const cached = this.#findEntry(round);
     if (cached) return cached;
     const fetching = this.nodes.call(scope, { roles: ALL_ROLES, refusalCount }, (endpoint, signal) => this.getEntryFrom(endpoint, signal, round));
     this.#fetching = fetching;
+    this.#roundFetches.set(round, fetching);
     try {
       return await fetching;
     } catch (error) {
@@ -154,6 +159,7 @@ export class Schedule {
       throw hasCode(error, Code.NotFound) ? new RefusalError("unscheduled", error.rawMessage) : error;
     } finally {
       if (this.#fetching === fetching) this.#fetching = undefined;
+      if (this.#roundFetches.get(round) === fetching) this.#roundFetches.delete(round);
     }
   }
 

@@ -78,6 +78,21 @@ test("nothing is sealed to an epoch that does not verify", async () => {
   await assert.rejects(client.seal(await TraderKey.fromSeed(new Uint8Array(32)), 7, "1", { signal: controller.signal, timeoutMs: 60_000 }), /every node was asked/);
 });
 
+test("a burst of calls for one round shares a slow fetch of its epoch", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const [trader, answers] = [await TraderKey.fromSeed(new Uint8Array(32)), []];
+  const client = createClient({ getAssignment: [(request) => new Promise((resolve) => answers.push(() => resolve(getAssignment(request))))] });
+  const callCount = 100;
+  const calls = Array.from({ length: callCount }, () => client.prepare(trader, 7, { timeoutMs: 60_000 }));
+  for (let elapsedMs = 0; elapsedMs < 1200 || answers.length === 0; elapsedMs += 100) {
+    await new Promise(setImmediate);
+    context.mock.timers.tick(100);
+  }
+  assert.ok(answers.length < callCount, `${answers.length} requests`);
+  for (const answer of answers) answer();
+  await Promise.all(calls);
+});
+
 test("one lagging node does not make a round unscheduled", async () => {
   const client = createClient({ getAssignment: [() => Promise.reject(new ConnectError("beyond", Code.OutOfRange)), getAssignment] });
   assert.equal((await client.prepare(await TraderKey.fromSeed(new Uint8Array(32)), 7)).round, 7);
