@@ -159,12 +159,13 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 				return nil, err
 			}
 		}
-		reply := response{outcome: outcomeNotLeader}
+		reply, level := response{outcome: outcomeNotLeader}, g.config.Mesh.GetWireLevel(target.leader)
 		switch {
 		case target.ctx == nil:
 		case target.leader == g.config.Self:
 			reply = g.submitRequest(ctx, queue, &request{command: command})
-		case len(authorization) > 0 && len(command) > 0 && transport.KindProposeAuthorized.IsKnownAt(g.config.Mesh.GetWireLevel(target.leader)):
+		case level == 0: // Not connected. If it connected just now, the leader would get a request for an earlier version.
+		case len(authorization) > 0 && len(command) > 0 && transport.KindProposeAuthorized.IsKnownAt(level):
 			payload := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(authorization))), authorization, command)
 			reply = g.forwardRequest(ctx, target, transport.KindProposeAuthorized, payload)
 		default:

@@ -8,6 +8,10 @@ The same records hold the log position and the closed round, by which a restore 
 
 **Fix.** The keyper uses the wire level of the connection on which the call arrived. It costs nothing.
 
+**The same mistake elsewhere,** found by reading: if a connection came up between reading its level and sending, a follower forwarded a write without its authorization,
+and a gateway offered a bid set without its log position. Neither takes level 0 for an earlier version now. `replication.TestProposalKeepsItsAuthorizationIfTheLeaderConnectsMeanwhile`
+failed before. The offer has no test of its own.
+
 **Wrong guess.** The eviction from a full record was suspected first. Counting the entries in each keyper's answer showed that the gateways' records were absent altogether.
 
 **Test.** `founding.TestKeyperReturnsTheGatewaysRecordsBeforeItHasDialledTheRegistryNode` failed before the fix.

@@ -111,7 +111,7 @@ func (s *Service) sendOffer(set positionedSet) {
 	offer := anchor.EncodeMessage(signed)
 	// The peers include a removed registry node for as long as an epoch names it.
 	for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
-		if s.runtime.Mesh.GetWireLevel(peer) < positionWireLevel {
+		if level := s.runtime.Mesh.GetWireLevel(peer); level > 0 && level < positionWireLevel {
 			s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
 		} else {
 			s.runtime.Mesh.Send(peer, transport.KindPositionedBidSet, set.position.Prepend(offer))
