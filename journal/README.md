@@ -225,14 +225,17 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An anchored, unsorted tree proved a present bid absent](bugs/absence-from-an-unsorted-tree.md)
 - [One failed accept ended a node](bugs/accept-errors.md)
 - [No `tuvalo admin` command reached a node with remote metrics](bugs/admin-commands-behind-tls.md)
+- [A round stayed unanchored after two of its signers were wiped](bugs/anchor-search-without-copies.md)
 - [Any local user could run `admin recover` and `admin declare-lost`](bugs/any-local-user-can-discard-data.md)
 - [A removed keyper's attestations could be lost at its retirement](bugs/attestations-of-removed-keypers.md)
 - [The auction example kept a wrong `-from`](bugs/auction-example-kept-a-wrong-first-round.md)
 - [The bench kept too little evidence to explain a stall](bugs/bench-kept-no-evidence-of-a-stall.md)
 - [`bid check` stopped at the first expired round](bugs/bid-check-stopped-at-an-expired-round.md)
+- [The kernel retransmitted a bid after its key](bugs/bid-retransmitted-after-its-key.md)
 - [A round held one bid twice after a recovery, and never opened](bugs/bid-stored-twice-across-a-recovery.md)
 - [Bids were sent after their key was public](bugs/bids-sent-after-their-key.md)
 - [`bid stream` did not answer a blank line](bugs/blank-lines-without-an-answer.md)
+- [A TypeScript client with an expired trigger report missed its round](bugs/burst-after-an-expired-report.md)
 - [Commands reported a change as failed that had taken effect, and the reverse](bugs/changes-reported-as-failed.md)
 - [The checker had no rules for recoveries](bugs/checker-had-no-recovery-rules.md)
 - [A client could not connect once the founders' URLs were gone](bugs/clients-without-founders.md)
@@ -258,11 +261,14 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Commands could stay throttled behind a slow leader](bugs/gate-stuck-behind-a-slow-leader.md)
 - [A gateway's wall clock decided which credentials work](bugs/gateway-clock-decides-access.md)
 - [A gateway could exit just after its start on a full disk](bugs/gateway-exits-at-a-start-on-a-full-disk.md)
+- [A gateway was ready while far behind or without the registry](bugs/gateways-ready-while-behind.md)
 - [The Go SDK repeated an unanswered bid after its key](bugs/go-bid-repeated-after-its-key.md)
 - [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
+- [In Node 26, the TypeScript SDK kept dropped connections, and froze its process](bugs/http2-in-node.md)
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
 - [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)
+- [A restored registry could miss what the gateways had told the keypers](bugs/keyper-omits-gateway-records.md)
 - [A lagging gateway did not catch up while the load exceeded one connection](bugs/lagging-gateway-under-load.md)
 - [A late enrolment undid a revocation](bugs/late-enrolment.md)
 - [Rounds are late after a deep drop in link speed, and in a backlog with selective liars](bugs/late-rounds-after-drops-and-with-liars.md)
@@ -271,6 +277,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [Two test tools lost less than a power loss would](bugs/lenient-power-loss-in-tests.md)
 - [The live page called a lost bid stored](bugs/live-page-lost-bid.md)
 - [A live round was served without its anchor](bugs/live-round-without-its-anchor.md)
+- [Waiting checks took every connection of a browser](bugs/long-polls-take-every-connection.md)
 - [Inclusion lookups kept a large round from opening](bugs/lookups-evict-a-large-round.md)
 - [One lost block of format 1 cost all earlier rounds](bugs/lost-block-of-format-1.md)
 - [After a recovery of the registry, a wiped keyper sat out the restored epochs](bugs/lost-boards.md)
@@ -285,6 +292,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A Node program did not exit after `watchReleases`](bugs/node-hung-after-a-watch.md)
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
+- [Non-voting gateways raised the number of refusals that ends a call](bugs/non-voting-gateways-in-refusals.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
 - [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
@@ -326,7 +334,10 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
 - [Read errors made gateways overwrite intact history](bugs/salvage-over-read-errors.md)
 - [`slow-links-saturated` had limits that were fitted to a run](bugs/saturated-links-scenario.md)
+- [A restarted gateway could call a round unanchored after serving its anchor](bugs/saved-anchor-denied-after-a-restart.md)
 - [A restored or recovered registry forked the schedule or the rosters](bugs/schedule-forks.md)
+- [A trader exceeded its rate after a stall](bugs/second-burst-after-a-stall.md)
+- [A trader list took any second column for the rate](bugs/second-column-taken-for-the-rate.md)
 - [Liars stretched a ten-minute backlog beyond 3 s](bugs/selective-liars.md)
 - [Stale nodes made a client deny a market or a scheduled round](bugs/stale-nodes-denied-markets-and-rounds.md)
 - [`+N` and `latest` selected a closed or old round](bugs/stale-relative-rounds.md)
@@ -341,6 +352,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery set a survivor's files aside before it had new ones](bugs/survivor-set-aside-early.md)
 - [Tests failed because 32 packages ran at once](bugs/tests-starved-by-parallel-packages.md)
 - [Tests that had been loosened](bugs/tests-that-had-been-loosened.md)
+- [Gateways that were replaced at their addresses refused the exchange's token](bugs/token-refused-by-successors.md)
 - [Read errors at a start made replicas give up intact logs](bugs/transient-read-errors.md)
 - [Verifiers refused true evidence](bugs/true-evidence-refused.md)
 - [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
