@@ -129,6 +129,31 @@ func TestFollowerBackfillsRepairsAndStartsWithoutReadingItsHistory(t *testing.T)
 	}
 }
 
+func TestFollowerRepairsEntriesThatNoRequestReads(t *testing.T) {
+	t.Parallel()
+	const entryCount, flippedIndex, deletedIndex = 60, 1, 20
+	c := newFixture(t, 1, 1, 10)
+	source, target := c.gateways[0], c.keypers[0]
+	target.isPassive = true
+	startNodes(source, target)
+	c.importHistory(source, entryCount)
+	c.waitForEntryFile(target, entryCount-1)
+	// A start reads every file beyond the count in the state file, which is written before a later entry.
+	for _, index := range []uint64{entryCount, entryCount + 1} {
+		require.NoError(t, source.follower.Import(&peerpb.ScheduleUpdate{Entries: []*peerpb.ScheduleEntry{c.signEntry(index, getFirstRound(index))}}))
+		c.waitForEntryFile(target, index)
+	}
+	stopNodes(target)
+	require.NoError(t, faultfs.FlipBit(target.Environment.FS, "/data/"+formatEntryFileName(flippedIndex), 20))
+	require.NoError(t, target.Environment.FS.Remove("/data/"+formatEntryFileName(deletedIndex)))
+	startNodes(target)
+	c.waitForEntryFile(target, flippedIndex)
+	c.waitForEntryFile(target, deletedIndex)
+	stopNodes(source)
+	c.requireEntry(target, flippedIndex)
+	c.requireEntry(target, deletedIndex)
+}
+
 func TestExtensionsOfOneEpochAreFetchedWithOneCopyOfIt(t *testing.T) {
 	t.Parallel()
 	const entryCount, entriesPerEpoch = 12, 6

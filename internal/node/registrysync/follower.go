@@ -116,6 +116,7 @@ func New(config Config) (*Follower, error) {
 	config.Go("schedule fetch", f.runFetch)
 	config.Go("schedule lookup", f.runDemands)
 	config.Go("schedule store", f.runStore)
+	config.Go("schedule scrub", f.runScrub)
 	config.Go("peer list", func(ctx context.Context) error { return f.runPeers(ctx, loaded.oldestRosterVersion) })
 	config.OnStatus(f.fillStatus)
 	f.registerMetrics()
