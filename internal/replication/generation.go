@@ -51,6 +51,7 @@ type Checkpoint struct {
 	Generation Generation
 	Committed  raftlog.Position
 	// Synced maps each voter's identity, in hexadecimal, to a committed entry that it has acknowledged.
+	// Until the first report of a claimed generation, it has the previous voters with a zero position.
 	Synced map[string]raftlog.Position
 	// LearnerIndexes has the index of such an entry for each member without a vote. The witness does not return it.
 	LearnerIndexes map[network.Identity]uint64
@@ -61,6 +62,16 @@ type Checkpoint struct {
 // Compare orders checkpoints by generation and entry.
 func (c Checkpoint) Compare(other Checkpoint) int {
 	return cmp.Or(c.Generation.Compare(other.Generation), c.Committed.Compare(other.Committed))
+}
+
+// listVoters returns the keys of Synced.
+func (c Checkpoint) listVoters() (voters []network.Identity) {
+	for text := range c.Synced {
+		if voter := (network.Identity{}); voter.UnmarshalText([]byte(text)) == nil {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
 }
 
 // provesRollback reports whether voter once had more than a log of generation that ends at last.

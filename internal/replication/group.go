@@ -143,6 +143,9 @@ type Group struct {
 	termStarts        termStarts
 	oldVersionWarning rate.Sometimes
 
+	// listRemovedMembers is nil or the function of SetRemovedMemberSource.
+	listRemovedMembers func() []RemovedMember
+
 	mutex   sync.Mutex
 	replica *replica
 	status  Status
@@ -153,6 +156,8 @@ type Group struct {
 	memberships   knownMemberships
 	// isSeekingData is true while the replica is empty and sees no leader.
 	isSeekingData bool
+	// witnessedVoters is the result of listVotersAheadOfLog.
+	witnessedVoters []network.Identity
 	// excluded holds the removed members that the operator has declared lost.
 	excluded      map[network.Identity]bool
 	memberReports []MemberReport

@@ -116,7 +116,7 @@ func (r *replica) sendStatuses() {
 	}
 	summary := statusSummary{r.term, r.storage.durableTerm, r.leaderID, r.recovery.GetRequestedFenceTerm(), r.membership.GetVersion(), len(r.election.ListLossyPeers()), r.recovery.IsAdmitted(), r.recovery.IsVerified(), r.isLeaderReady(), r.isCaughtUp, r.isFetchingCommands()}
 	if !r.isBroadcastDue && summary == r.lastSummary {
-		for p := range r.peers.All() {
+		for p := range r.peers.AllWithForeign() {
 			if p.IsReplyDue() {
 				r.sendStatus(p.Identity)
 			}
@@ -130,7 +130,7 @@ func (r *replica) sendStatuses() {
 }
 
 // listRecipients returns everyone who may need this replica's status. That includes
-// the non-voting members, because any of them may have the newest log in a survey.
+// the non-voting members and the peers of other generations, because any of them may have the newest log in a survey.
 func (r *replica) listRecipients() map[network.Identity]bool {
 	desired, _ := r.group.getDesiredMembers()
 	recipients := make(map[network.Identity]bool)
@@ -140,7 +140,10 @@ func (r *replica) listRecipients() map[network.Identity]bool {
 	for _, member := range r.getNewestMembership().GetMembers() {
 		recipients[getIdentity(member)] = true
 	}
-	for p := range r.peers.All() {
+	for _, voter := range r.listVotersAheadOfLog() {
+		recipients[voter] = true
+	}
+	for p := range r.peers.AllWithForeign() {
 		if p.GetSilence() < peerTimeout {
 			recipients[p.Identity] = true
 		}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -19,19 +21,30 @@ type knownMemberships [3]*peerpb.ReplicationMembership
 func (r *replica) publishMemberships() {
 	current := knownMemberships{r.membership, r.pendingMembership, r.getNewestMembership()}
 	isSeekingData := r.membership == nil && !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership)
+	witnessedVoters := r.listVotersAheadOfLog()
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
-	r.group.memberships, r.group.isSeekingData = current, isSeekingData
+	r.group.memberships, r.group.isSeekingData, r.group.witnessedVoters = current, isSeekingData, witnessedVoters
 }
 
-// checkSender accepts a desired member and a member of a known membership. An empty replica accepts every
+// listVotersAheadOfLog returns the witness's voters while the replica has no leader and lacks the witness's checkpoint.
+// Its membership may then omit a voter that has the newest log, and that the roster has replaced.
+func (r *replica) listVotersAheadOfLog() []network.Identity {
+	if r.leaderID != raft.None || !r.witnessed.IsAheadOf(getGeneration(r.membership), r.last) {
+		return nil
+	}
+	return r.witnessed.listVoters()
+}
+
+// checkSender accepts a desired member, a member of a known membership and the result of listVotersAheadOfLog. An empty replica accepts every
 // sender until it sees a leader, because the only holder of the group's data may be a node that the roster has replaced.
 func (g *Group) checkSender(from network.Identity) error {
 	g.mutex.Lock()
 	desired, memberships, isSeekingData, isExcluded := g.desired, g.memberships, g.isSeekingData, g.excluded[from]
+	isWitnessedVoter := slices.Contains(g.witnessedVoters, from)
 	g.mutex.Unlock()
 	listsSender := func(membership *peerpb.ReplicationMembership) bool { return hasIdentity(membership, from) }
-	isKnown := memberships == (knownMemberships{}) || isSeekingData || slices.ContainsFunc(memberships[:], listsSender)
+	isKnown := memberships == (knownMemberships{}) || isSeekingData || isWitnessedVoter || slices.ContainsFunc(memberships[:], listsSender)
 	if _, isDesired := findMember(desired, from); isDesired || isKnown && !isExcluded {
 		return nil
 	}
@@ -73,11 +86,8 @@ func (g *Group) ListPossibleVoters() (voters []network.Identity, isComplete bool
 	}
 	isComplete = g.status.CaughtUp && g.status.Leader != network.Identity{}
 	if applied == nil && g.replica != nil {
-		for text := range g.witnessed.get().Synced {
-			if voter := (network.Identity{}); voter.UnmarshalText([]byte(text)) == nil {
-				voters, isComplete = append(voters, voter), true
-			}
-		}
+		witnessed := g.witnessed.get().listVoters()
+		voters, isComplete = append(voters, witnessed...), isComplete || len(witnessed) > 0
 	}
 	return slices.DeleteFunc(voters, func(voter network.Identity) bool { return g.excluded[voter] }), isComplete
 }

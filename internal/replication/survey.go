@@ -31,7 +31,7 @@ type Survey struct {
 	RolledBackCount int
 	// Wiped lists the voters that run without their data, or with an older generation's.
 	Wiped []network.Identity
-	// Unreachable lists the voters and desired members that do not answer.
+	// Unreachable lists the voters, the desired members and, without a leader, the other possible survivors that do not answer.
 	Unreachable []network.Identity
 	// IsPending is true if one of Unreachable is connected, so it is starting or repairing its files, and may have data.
 	IsPending bool
@@ -164,6 +164,13 @@ func (r *replica) surveyReplicas() Survey {
 			survey.IntactCount++
 			if !r.witnessed.IsAheadOf(generation, p.GetLast()) {
 				survey.CurrentCount++
+			}
+		}
+	}
+	if !survey.HasLeader {
+		for _, survivor := range r.listPossibleSurvivors(membership) {
+			if running[survivor] == nil && !slices.Contains(survey.Unreachable, survivor) {
+				survey.Unreachable = append(survey.Unreachable, survivor)
 			}
 		}
 	}

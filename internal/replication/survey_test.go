@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -97,5 +98,63 @@ func TestWipedMembersSurveyARemovedOneThatRuns(t *testing.T) {
 		}
 		c.rebuildFrom(0)
 		require.Greater(c.t, len(c.checkConverged()), 5)
+	})
+}
+
+// replaceSurvivorAndWipeMembers leaves node 0, which the roster has replaced while it was down, with the only data.
+func (c *cluster) replaceSurvivorAndWipeMembers() {
+	c.kill(0, 1, 2)
+	c.setMembers(listMembers(1, 2, 3))
+	c.wipeAndStart(1, 2, 3)
+}
+
+func TestEmptyMembersSurveyAStoppedVoterOfTheWitness(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.witnessLeader()
+		c.replaceSurvivorAndWipeMembers()
+		require.Equal(c.t, []network.Identity{getTestIdentity(0)}, c.surveyReplicas(1).Unreachable)
+	})
+}
+
+// The witness has the claim of a recovery that was interrupted before its rebuild.
+func TestEmptyMembersSurveyARemovedVoterOfAnObsoleteGeneration(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		claimed := Checkpoint{Generation: NewGeneration(0)}
+		c.beforeRun = func(_ int, group *Group) { group.SetWitnessed(claimed) }
+		c.replaceSurvivorAndWipeMembers()
+		c.start(0)
+		c.requireNoLeader()
+		for index := range 4 {
+			survey := c.surveyReplicas(index)
+			require.Empty(c.t, survey.Unreachable, "node %d", index)
+			require.Equal(c.t, getTestIdentity(0), survey.Newest, "node %d", index)
+		}
+	})
+}
+
+// Node 3 has joined after the backups, and the roster has replaced it while it had its vote.
+func TestRestoredMembersSurveyAVoterThatTheirMembershipLacks(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.checkConverged()
+		backups := []*faultfs.CrashFS{c.backUp(0), c.backUp(1), c.backUp(2)}
+		c.setMembers(listMembers(0, 1, 2, 3))
+		c.start(3)
+		c.WaitUntil("the promotion", func() bool { voters, _ := c.getGroup(3).ListVoters(); return len(voters) == 4 })
+		c.witnessLeader()
+		c.kill(0, 1, 2, 3)
+		c.setMembers(listMembers(0, 1, 2))
+		for index, backup := range backups {
+			c.restore(index, backup)
+		}
+		c.start(0, 1, 2)
+		c.requireNoLeader()
+		require.Equal(c.t, []network.Identity{getTestIdentity(3)}, c.surveyReplicas(0).Unreachable)
+		c.start(3)
+		c.requireNoLeader()
+		for index := range 4 {
+			survey := c.surveyReplicas(index)
+			require.Empty(c.t, survey.Unreachable, "node %d", index)
+			require.Equal(c.t, getTestIdentity(3), survey.Newest, "node %d", index)
+		}
 	})
 }

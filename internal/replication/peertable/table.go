@@ -15,6 +15,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -92,6 +93,9 @@ func (t *Table) All() iter.Seq[*Peer] {
 		}
 	}
 }
+
+// AllWithForeign yields the peers of every generation, live or not.
+func (t *Table) AllWithForeign() iter.Seq[*Peer] { return maps.Values(t.peers) }
 
 // FindByIdentity returns nil for an unknown or foreign peer.
 func (t *Table) FindByIdentity(identity network.Identity) *Peer {

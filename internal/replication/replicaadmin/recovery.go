@@ -71,6 +71,7 @@ func RegisterRecovery(
 	runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, rebuilder Rebuilder, client *witness.Client,
 ) {
 	s := &recoveryService{foundingGuard: newFoundingGuard(runtime, follower, group), rebuilder: rebuilder, witness: client}
+	group.SetRemovedMemberSource(s.listRemovedMembers)
 	runtime.Admin.Handle(tuvalov1connect.NewRecoveryServiceHandler(s, node.HandlerOptions, runtime.RequireNodeKey()))
 	runtime.Go("loss monitor", s.monitorLoss)
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
@@ -81,6 +82,17 @@ func RegisterRecovery(
 			status.Problems = append(status.Problems, "the rebuilt group waits for a majority of its voters to catch up")
 		}
 	})
+}
+
+// listRemovedMembers returns the peers with this node's role that the latest roster does not list.
+func (s *recoveryService) listRemovedMembers() (removed []replication.RemovedMember) {
+	chain := s.follower.GetChain()
+	for _, peer := range s.follower.ListPeers(s.runtime.Role) {
+		if _, roster := findLastListing(chain, s.runtime.Role, peer); roster != nil && roster.Version < chain.GetLatestRoster().Version {
+			removed = append(removed, replication.RemovedMember{Identity: peer, LastRosterVersion: roster.Version})
+		}
+	}
+	return removed
 }
 
 func (s *recoveryService) monitorLoss(ctx context.Context) error {

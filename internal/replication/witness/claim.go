@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -33,11 +34,16 @@ type Claim struct {
 	// hasUsableTail is set if the replica has unapplied entries, and they are from the leader of the recorded entry.
 	// Those of a deposed leader can have other changes of the traders under the same revisions.
 	hasUsableTail bool
+	// previousVoters are the keys of the record's Synced before the claim. If no rebuild follows, the next recovery must ask them.
+	previousVoters []string
 }
 
 func (c Claim) newRecord() *record {
 	claimed := newRecord(replication.Checkpoint{Generation: c.Generation})
 	claimed.Starts = []*peerpb.GenerationStart{{Number: c.Generation.Number, FirstRound: uint64(c.firstUncertainRound)}}
+	for _, voter := range c.previousVoters {
+		claimed.Synced[voter] = &peerpb.LogPosition{}
+	}
 	return claimed
 }
 
@@ -61,6 +67,7 @@ func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Cla
 		Generation: replication.NewGeneration(max(known.GetNumber(), survivorNumber)), survivorNumber: survivorNumber,
 		firstUncertainRound: findFirstUncertainRound(known, survivorNumber, firstOpen),
 		hasUsableTail:       last.Index > applied.Committed.Index && applied.Generation == getGeneration(known) && last.Term == known.GetTerm(),
+		previousVoters:      slices.Collect(maps.Keys(known.GetSynced())),
 	}, errors.Join(err, lastErr)
 }
 

@@ -19,7 +19,7 @@ const (
 	recentTermStartCount = 12
 	// unsyncedTermStartCount is shared by the voters that have missed the recent terms. The other gateways share as many.
 	unsyncedTermStartCount = 10
-	// maxTermStartCount bounds a record without voters, such as a claim, and leaves room for the starts of a stale node.
+	// maxTermStartCount bounds a record without synced entries, such as a claim, and leaves room for the starts of a stale node.
 	maxTermStartCount = 2*recentTermStartCount + 2*unsyncedTermStartCount
 )
 
@@ -46,7 +46,7 @@ func mergeTermStarts(own, other, progress *record) []*peerpb.TermStart {
 	starts = slices.CompactFunc(starts, func(a, b *peerpb.TermStart) bool { return compare(a, b) == 0 })
 	earlierCount := max(0, len(starts)-recentTermStartCount)
 	earlier := starts[:earlierCount]
-	if len(progress.GetSynced()) > 0 {
+	if findHighestPosition(progress.GetSynced()).Index > 0 {
 		earlier = selectUnsyncedStarts(earlier, progress)
 	}
 	return slices.Concat(earlier[:min(len(earlier), maxTermStartCount-recentTermStartCount)], starts[earlierCount:])

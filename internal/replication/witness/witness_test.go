@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -53,6 +54,24 @@ func TestLeadersVotersReplaceThoseThatAnAnnouncementHasInherited(t *testing.T) {
 		for _, merged := range []*record{mergeRecords(announced, report), mergeRecords(report, announced)} {
 			require.Equal(t, getCheckpoint(report).Synced, getCheckpoint(merged).Synced)
 		}
+	}
+}
+
+func TestClaimKeepsTheVotersAndTermStartsUntilTheFirstReport(t *testing.T) {
+	previous := &record{GroupId: 1, Term: 2, Index: 30, Synced: map[string]*peerpb.LogPosition{"removed": {Term: 2, Index: 30}}}
+	for term := range uint64(recentTermStartCount + 1) {
+		previous.TermStarts = append(previous.TermStarts, &peerpb.TermStart{GroupId: 1, Term: 3 + term, Index: 31 + term})
+	}
+	claim := Claim{Generation: replication.Generation{Number: 1, GroupID: 2}, previousVoters: []string{"removed"}}
+	claimed := mergeRecords(previous, claim.newRecord())
+	require.Equal(t, map[string]raftlog.Position{"removed": {}}, getCheckpoint(claimed).Synced)
+	require.Len(t, claimed.GetTermStarts(), len(previous.GetTermStarts()))
+
+	announced := mergeRecords(claimed, &record{Number: 1, GroupId: 2, Term: 20, Index: 51})
+	report := &record{Number: 1, GroupId: 2, Term: 20, Index: 50, Synced: map[string]*peerpb.LogPosition{"leader": {Term: 20, Index: 50}}}
+	for _, earlier := range []*record{claimed, announced} {
+		require.Equal(t, getCheckpoint(report).Synced, getCheckpoint(mergeRecords(earlier, report)).Synced)
+		require.Equal(t, getCheckpoint(report).Synced, getCheckpoint(mergeRecords(report, earlier)).Synced)
 	}
 }
 
