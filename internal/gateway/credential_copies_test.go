@@ -64,7 +64,8 @@ func TestKeypersRememberACredentialOfAnIssuerWithAFastClock(t *testing.T) {
 		require.NoError(t, err)
 	})
 
-	// The remedy that the guide gives.
+	// The refusal names the remedy, which works.
+	require.ErrorContains(t, err, "with a new root key")
 	n.ExchangeKey = n.rotateRootKey()
 	token, _ = n.issueCredential("after-rotation", credential.ScopeManageTraders)
 	require.NoError(t, n.enrollWithToken(token))

@@ -137,9 +137,9 @@ func TestGroupWithFullDisksRestartsAndRecoversByExpiry(t *testing.T) {
 				}
 				// A gateway whose commits are slow sheds the rest of a batch, and the disks may be full by then. So the set-up starts again.
 				require.Less(t, attemptCount, maxAttemptCount, "bid %d: %v", index, verdicts[index])
-				require.Contains(t, []tuvalov1.RefusalReason{
-					tuvalov1.RefusalReason_REFUSAL_REASON_RATE_LIMITED, tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE,
-				}, verdicts[index].GetRefusal().GetReason(), verdicts[index])
+				if refusal := verdicts[index].GetRefusal(); refusal.GetReason() != tuvalov1.RefusalReason_REFUSAL_REASON_TOO_LATE {
+					require.Equal(t, tuvalov1.Limit_LIMIT_GATEWAY_LOAD, refusal.GetLimit(), verdicts[index])
+				}
 				t.Logf("attempt %d, bid %d: %v", attemptCount, index, verdicts[index])
 				for _, disk := range disks {
 					disk.SetFree(faultfs.Unlimited, faultfs.Unlimited)

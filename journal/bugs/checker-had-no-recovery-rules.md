@@ -25,3 +25,5 @@ A second reader showed that two exceptions were too wide: a doubting lookup pass
 
 Nothing bounded the marks either, so a recovery that emptied and marked every round passed. `unnecessary_mark` now holds each mark, and each round that `admin recover` reports, against
 [the guide's bounds](../../docs/guides/recovery.md#gateways). The lower one needs a lookup or an opening at a survivor before the loss. The smoke scenario's schedule is too short to reach the upper one.
+
+Another reader found that a mark still excused the loss of a bid whose round a survivor had closed, although such a round is marked only for its anchor. That is now `lost_bid`.

@@ -25,6 +25,7 @@ and as leader also sends them with every periodic report.
 
 **What remains,** by reading. The record is bounded, so it lacks the start if the absent voters, or the other absent gateways, together need more than ten.
 It also lacks one for a survivor that was itself restored from a backup, or after 12 elections of which the registry heard nothing. The round is marked in each case.
+`witness.TestRecordKeepsTheStartsOfMoreThanTenAbsentGateways` is an expected failure that shows the missing start in the first case.
 
 By reading, a recovery from a disk of an earlier generation brings back that generation's bids, in marked rounds.
 

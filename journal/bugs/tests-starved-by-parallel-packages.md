@@ -22,9 +22,11 @@ Beside 80 busy loops on 4 cores, a devnet's schedule was a median of 12 rounds a
 In the gateway tests beside 24 loops, 31 of 34 late assignments, by up to 2.6 s, were free to be long extensions. The other three were 0.2 s late at most. The 9 s did not recur.
 That retry first had no limit, so it would have hidden a stalled schedule for two minutes. `storeBid` now fails once the schedule has stayed behind the due round for 5 s and ten answers.
 
-**The two tests were then corrected,** because a true refusal is no failure. `devnettest.SubmitBid` repeats a shed bid up to five times. The full-disk test runs its two cases in turn, and
+**The two tests were then corrected,** because a true refusal is no failure. `devnettest.SubmitBurstBid` repeats a shed bid up to five times. The full-disk test runs its two cases in turn, and
 repeats its set-up up to three times after a bid was shed or late. It now demands a receipt for all 51 bids, not only the last. With both tests on the same two cores of a loaded machine,
 it failed in its one run before, and passed 2 of 2 after, with one repetition. The other passed 6 of 6 before and 9 of 9 after.
+A second reader narrowed both changes. The retry was in `SubmitBid`, so tests of single bids also accepted an overload; only the two bursts of large bids now retry.
+The repeated set-up accepted any rate limit, including a premature refusal for disk space; it now accepts only the gateway's load.
 
 `recoverytest.TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds` failed in 4 of 25 runs with six copies on four cores. It passed `--ignore-unreachable` before the older survivor had connected,
 which gives up that survivor's data. It now waits for the connection. The first guess was that a refused read hides a survivor's applied records, but the repair has copied those by then.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/raftlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -107,4 +108,27 @@ func TestRecordKeepsTheStartThatANonVotingGatewayNeeds(t *testing.T) {
 	// A retired gateway is no peer.
 	mergeReport(201, leader, nonVoting)
 	require.Equal(t, map[uint64]uint64{getNonVoterKey(nonVoting): 0}, merged.GetNonVoterIndexes())
+}
+
+// Non-voting gateway n stops in term 2n, so a rebuild from it needs the start of term 2n+1.
+func TestRecordKeepsTheStartsOfMoreThanTenAbsentGateways(t *testing.T) {
+	requireStarts := func(t require.TestingT, absentCount uint64) {
+		var merged *record
+		for term := uint64(2); term <= 200; term++ {
+			report := newTermRecord(term)
+			report.Term, report.Index, report.NonVoterIndexes = term, 10*term, map[uint64]uint64{}
+			report.Synced = map[string]*peerpb.LogPosition{network.Identity{}.String(): {Term: term, Index: 10 * term}}
+			for key := uint64(1); key <= absentCount; key++ {
+				report.NonVoterIndexes[key] = 10 * min(term, 2*key)
+			}
+			merged = mergeRecords(merged, report)
+		}
+		for key := uint64(1); key <= absentCount; key++ {
+			require.Contains(t, getTermStarts(merged), getTermStarts(newTermRecord(2*key + 1))[0])
+		}
+	}
+	requireStarts(t, unsyncedTermStartCount)
+	knownbug.ExpectFailure(t, "the bounded record lacks the start that one absent gateway needs", func(t require.TestingT) {
+		requireStarts(t, unsyncedTermStartCount+1)
+	})
 }

@@ -97,8 +97,7 @@ func (c *checker) checkOpening(round network.Round, opening *Opening, sent []*Bi
 		delete(pending, key)
 	}
 	for _, bid := range pending {
-		isExcused := c.markedOpenings[opening] && c.countRecoveries(bid.AnsweredAt) < c.countRecoveries(opening.ReceivedAt)
-		if bid.Outcome == OutcomeAcknowledged && !isExcused {
+		if bid.Outcome == OutcomeAcknowledged && (!c.markedOpenings[opening] || !c.mayHaveLostBid(bid, opening.ReceivedAt)) {
 			c.report("lost_bid", "acknowledged bid %x is not in round %d", bid.ID, round)
 		}
 	}

@@ -64,6 +64,14 @@ func (c *checker) newMarkFilter(recovery Recovery) func(network.Round) bool {
 	}
 }
 
+// mayHaveLostBid reports whether a recovery between the answer to bid and openedAt may have had no copy of it.
+// A survivor that has closed a round holds all its bids, also if the round is marked for its anchor.
+func (c *checker) mayHaveLostBid(bid *Bid, openedAt Instant) bool {
+	return slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool {
+		return bid.AnsweredAt < recovery.StartedAt && recovery.StartedAt <= openedAt && bid.Round > c.findSurvivorClose(recovery)
+	})
+}
+
 // findSurvivorClose returns the last round that a survivor has shown to be closed before the loss, or 0.
 func (c *checker) findSurvivorClose(recovery Recovery) (closed network.Round) {
 	addClose := func(node string, round network.Round, seenAt Instant) {

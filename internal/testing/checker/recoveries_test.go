@@ -138,8 +138,10 @@ func TestEachRecoveryRuleFindsItsMutation(t *testing.T) {
 		"a mark long before a distant bid":      {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, 0, 55, 70) }},
 		"a mark long after a distant bid":       {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, 0, 70, 100) }},
 		"a mark for a bid of the new group":     {[]string{"unnecessary_mark"}, func(h *History) { markRoundsAtBid(h, time.Minute, 70, 70) }},
-		"a mark long before a survivor's close": {[]string{"unnecessary_mark"}, func(h *History) { addClose(h, "survivor", 8) }},
-		"a mark just before a survivor's close": {nil, func(h *History) { addClose(h, "survivor", 7) }},
+		"a mark long before a survivor's close": {[]string{"lost_bid", "unnecessary_mark"}, func(h *History) { addClose(h, "survivor", 8) }},
+		"a mark just before a survivor's close": {[]string{"lost_bid"}, func(h *History) { addClose(h, "survivor", 7) }},
+		"a loss at a survivor's close":          {[]string{"lost_bid"}, func(h *History) { addClose(h, "survivor", 2) }},
+		"a loss after a survivor's close":       {nil, func(h *History) { addClose(h, "survivor", 1) }},
 		"a mark long before a lost close":       {nil, func(h *History) { addClose(h, "lost", 8) }},
 
 		"a changed proof that a survivor held": {[]string{"proof_changed"}, func(h *History) {

@@ -52,7 +52,7 @@ func (a *auction) settleBids(count int) {
 		traders.Go(func() error {
 			payload := make([]byte, 4<<10)
 			rand.Read(payload)
-			receipt, err := devnettest.SubmitBid(a.ctx, a.connection, a.cluster.TraderKey, payload)
+			receipt, err := devnettest.SubmitBurstBid(a.ctx, a.connection, a.cluster.TraderKey, payload)
 			if err == nil {
 				rounds[index] = receipt.Round
 			}

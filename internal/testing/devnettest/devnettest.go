@@ -101,13 +101,23 @@ func ConnectMarket(t testing.TB, cluster *devnet.Cluster, market string) (*clien
 	return connection, exchange
 }
 
-// maxShedCount keeps SubmitBid from hiding a gateway that stays overloaded.
+// maxShedCount keeps SubmitBurstBid from hiding a gateway that stays overloaded.
 const maxShedCount = 5
 
+// SubmitBurstBid is SubmitBid for one of many concurrent large bids, which a busy gateway may shed. It retries up to maxShedCount times.
+func SubmitBurstBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, payload []byte) (*proof.Receipt, error) {
+	for shedCount := 0; ; shedCount++ {
+		receipt, err := SubmitBid(ctx, connection, trader, payload)
+		if !errors.Is(err, client.ErrOverloaded) || shedCount == maxShedCount {
+			return receipt, err
+		}
+	}
+}
+
 // SubmitBid stores payload in a near round. On a slow machine a round can close
-// first; the bid is then sealed again to a round twice as far away. A gateway may also shed it, so that is repeated a few times.
+// first; the bid is then sealed again to a round twice as far away.
 func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.PrivateKey, payload []byte) (*proof.Receipt, error) {
-	for offset, shedCount := uint64(3), 0; ; {
+	for offset := uint64(3); ; {
 		round, err := connection.FindRoundAfter(ctx, offset)
 		if err != nil {
 			return nil, err
@@ -122,8 +132,6 @@ func SubmitBid(ctx context.Context, connection *client.Client, trader ed25519.Pr
 			offset *= 2
 		case errors.Is(err, client.ErrUnscheduled):
 			offset = 3
-		case errors.Is(err, client.ErrOverloaded) && shedCount < maxShedCount:
-			shedCount++
 		default:
 			return receipt, err
 		}

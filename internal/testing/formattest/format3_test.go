@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ import (
 // later generation, the registry's records of that, and the keyper's founding record of the market.
 const (
 	format3ArchiveName = "format3.tar.gz"
+	// format3FixtureName is the only directory whose archives were written in format 3.
+	format3FixtureName = "v4"
 	marketName         = "closing"
 	// marketMargin exceeds the limit of format 2.
 	marketMargin = 1500 * time.Millisecond
@@ -123,12 +126,16 @@ func TestRegistryNodeKeepsTheGenerationAndTheRevocations(t *testing.T) {
 		require.Len(t, generation.GetSynced(), len(marketGatewayNames))
 		require.NotEmpty(t, generation.GetStarts())
 		require.Greater(t, generation.GetClosedRound(), uint64(recorded.Opened.Release.Round))
-		// Format 4 adds spans of revisions, which have no subject.
 		revocations := response.GetRevocations()
-		if len(revocations) == 2 && len(revocations[1].GetSubject()) == 0 && generation.GetRevocationRevision() > 0 {
-			revocations = revocations[:1]
+		if path.Base(t.Name()) == format3FixtureName {
+			require.Len(t, revocations, 1)
+		} else {
+			// Format 4 adds a span of revisions, which has no subject and must include the revocation.
+			require.Len(t, revocations, 2)
+			require.Empty(t, revocations[1].GetSubject())
+			require.Less(t, revocations[1].GetPreviousRevision(), revocations[0].GetRevision())
+			require.GreaterOrEqual(t, revocations[1].GetRevision(), revocations[0].GetRevision())
 		}
-		require.Len(t, revocations, 1)
 		require.Equal(t, recorded.RevokedTrader[:], revocations[0].GetSubject())
 	})
 }

@@ -37,7 +37,7 @@ func (n *fixture) settleLargeBids(payloads payloadsByRound, count int) {
 		traders.Go(func() error {
 			payload := make([]byte, bid.MaxPayloadSize)
 			rand.Read(payload)
-			receipt, err := devnettest.SubmitBid(n.ctx, n.client, n.TraderKey, payload)
+			receipt, err := devnettest.SubmitBurstBid(n.ctx, n.client, n.TraderKey, payload)
 			if err != nil {
 				return err
 			}
