@@ -59,9 +59,10 @@ func TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway(t *testing.T)
 		return proto.Marshal(&peerpb.Countersignatures{FirstKnownRound: 1 << 40})
 	})
 	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	scheduledRound := requireValue(n.client.GetLatestRelease(n.ctx))(t).Round
 	wait.Until(t, wait.NewCheck("an anchor", func() bool {
 		round := requireValue(n.client.GetLatestRelease(n.ctx))(t).Round
-		return n.hasAnchor(gateway, round) || round > 10 && n.hasAnchor(gateway, round-5)
+		return n.hasAnchor(gateway, round) || round >= scheduledRound+5 && n.hasAnchor(gateway, round-5)
 	}))
 }
 
