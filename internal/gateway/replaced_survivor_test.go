@@ -34,6 +34,17 @@ func (n *fixture) restartWithoutData(members ...*devnettest.InProcessNode) {
 	}
 }
 
+// requireRefusedRecovery waits until removed is the only node that member lacks. No status until then may advise a recovery without a flag.
+func (n *fixture) requireRefusedRecovery(member, removed *devnettest.InProcessNode) {
+	n.t.Helper()
+	n.waitForStatus(member, "the advice to start the removed node", func(status *tuvalov1.NodeStatus) bool {
+		problems := strings.Join(status.GetProblems(), " ")
+		require.NotContains(n.t, problems, `run "tuvalo admin recover" at`)
+		return status.GetNeedsRecovery() && strings.Contains(problems, fmt.Sprintf("start %s (removed) or", removed.Name))
+	})
+	require.ErrorContains(n.t, n.runRecovery(member), fmt.Sprintf("%s (removed), which may hold newer data", removed.Name))
+}
+
 // The replaced gateway still votes and has the only copy of a bid. It is down while the empty members start.
 func TestRecoveryWaitsForAReplacedGatewayWithTheOnlyCopy(t *testing.T) {
 	for name, test := range map[string]struct{ isInterrupted, isEpochErased, isLost bool }{
@@ -85,8 +96,7 @@ func TestRecoveryWaitsForAReplacedGatewayWithTheOnlyCopy(t *testing.T) {
 			}
 
 			n.restartWithoutData(members...)
-			n.waitForStatus(members[0], "the need for a recovery", (*tuvalov1.NodeStatus).GetNeedsRecovery)
-			require.ErrorContains(t, n.runRecovery(members[0]), fmt.Sprintf("no answer from %s (removed), which may hold newer data", removed.Name))
+			n.requireRefusedRecovery(members[0], removed)
 			if test.isLost {
 				require.NoError(t, n.runRecovery(members[0], "--ignore-unreachable"))
 				require.NoError(t, n.exchange.EnrollTraders(n.ctx, client.Trader{Identity: network.GetIdentity(n.TraderKey)}))
@@ -126,14 +136,11 @@ func TestRecoveryOfTheRegistryWaitsForAReplacedNodeWithTheOnlyCopy(t *testing.T)
 	}
 	removed.Stop()
 	n.restartWithoutData(registries[1], registries[2], successor)
-	n.waitForStatus(successor, "the need for a recovery", func(status *tuvalov1.NodeStatus) bool {
-		return status.GetNeedsRecovery() && status.GetRosterVersion() == 1
-	})
-	require.ErrorContains(t, n.runRecovery(successor), fmt.Sprintf("no answer from %s (removed), which may hold newer data", removed.Name))
+	n.requireRefusedRecovery(successor, removed)
 
 	removed.Start()
 	n.waitForProblem(successor, fmt.Sprintf(`run "tuvalo admin recover" at %s (removed)`, removed.Name), true)
 	removed.Stop()
-	n.waitForProblem(successor, "--ignore-unreachable", true)
+	n.waitForProblem(successor, fmt.Sprintf("start %s (removed) or", removed.Name), true)
 	require.NoError(t, n.runRecovery(successor, "--ignore-unreachable"))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -156,5 +157,39 @@ func TestRestoredMembersSurveyAVoterThatTheirMembershipLacks(t *testing.T) {
 			require.Empty(c.t, survey.Unreachable, "node %d", index)
 			require.Equal(c.t, getTestIdentity(3), survey.Newest, "node %d", index)
 		}
+	})
+}
+
+// The survivor ignores peers whose version cannot read its format, so it never echoes their statuses.
+func TestRestoredMembersOfAnOldVersionSurveyTheUpgradedSurvivor(t *testing.T) {
+	runStoppedCluster(t, 3, 1, func(c *cluster) {
+		maxFormats := []uint32{3, 3, 3}
+		c.configure = func(index int, config *Config) { config.MaxFormat = maxFormats[index] }
+		c.newMachine = func() StateMachine { return &formatMachine{} }
+		c.start(0, 1, 2)
+		c.checkConverged()
+		first, second := c.backUp(0), c.backUp(1)
+		c.kill(0, 1, 2)
+		maxFormats = []uint32{4, 4, 4}
+		c.start(0, 1, 2)
+		c.waitActivated(4, 0, 1, 2)
+		c.witnessLeader()
+		c.kill(0, 1, 2)
+		c.restore(0, first)
+		c.restore(1, second)
+		maxFormats = []uint32{3, 3, 4}
+		c.start(0, 1, 2)
+		c.requireNoLeader()
+		survey := c.surveyReplicas(0)
+		knownbug.ExpectFailure(c.t, "gateways of an old version call a running, upgraded one unreachable", func(t require.TestingT) {
+			require.Empty(t, survey.Unreachable)
+		})
+
+		c.kill(0, 1)
+		maxFormats = []uint32{4, 4, 4}
+		c.start(0, 1)
+		survey = c.surveyReplicas(0)
+		require.Empty(c.t, survey.Unreachable)
+		require.Equal(c.t, getTestIdentity(2), survey.Newest)
 	})
 }
