@@ -15,7 +15,7 @@ Only a reset discards those bytes. It applies while no gateway is known to have 
 |---|---|---|
 | The round becomes due | Resets the connection, unless the peer has acknowledged the request's bytes. Only Linux with HTTP/2 shows that | Aborts the request, with a reset |
 | The caller leaves first | Goes on watching until the round is due | Resets at once |
-| The process ends | `SO_LINGER` is 0, so the kernel resets | Resets in the `exit` event |
+| The process ends | `SO_LINGER` is 0, so the kernel resets | Resets in the main thread's `exit` event |
 
 The bid then counts as unanswered: an inclusion proof gives its outcome, and without one that is unknown. The Go transport's own repetition of a request now checks the round too.
 
@@ -27,6 +27,7 @@ With `nft` dropping the packets of a devnet's bid for 4 s, each SDK sent 3 to 6 
 
 - No client can recall a packet that has left its machine. A router, a proxy or a paused gateway can hold a timely bid until after its key.
 - A client that is paused at the trigger time resets late. A Node process that is killed by a signal closes without a reset.
+- A worker thread that is terminated, also by the main thread's exit, runs no more JavaScript, and Node closes its sockets without a reset. Node offers no way to arm one in advance. `kernel-buffer.test.js` has this as an expected failure.
 - A browser, or a caller's `fetch`, offers only an abort. `kernel-buffer.test.js` has the second as an expected failure.
 
 ## Cost

@@ -4,7 +4,10 @@ Found by a model that tested the clients over TLS. After a silent drop of its co
 
 From undici 8 on, Node's own `fetch` negotiates HTTP/2. The SDK leaves a dropped connection by a concurrent request, and resets that of an unanswered bid, and both need HTTP/1.1. The loop is Node's own bug.
 
-In such a Node, the default `fetch` is now that of the SDK's undici 7. It uses the global dispatcher through Node's adapter for older versions, which turns HTTP/2 off. So a program's own dispatcher still applies.
+In such a Node, the default `fetch` now passes each request to the global dispatcher with `allowH2: false`. So a program's own dispatcher still applies.
 The cost is one connection for each concurrent request, as in Node 20. A caller's own `fetch` can still meet both problems.
+
+The first fix imported the SDK's undici 7 instead. A model that tested it found that an ES module bundle from esbuild then reached no node over TLS, because such a bundle cannot `require` Node's modules.
+With `HTTPS_PROXY` the SDK has always imported undici, so there such a bundle still needs `--external:undici`. That is an expected failure.
 
 Test: `http-version.test.js`. It imitates Node 26, so that it also runs in Node 20.

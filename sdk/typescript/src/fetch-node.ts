@@ -11,14 +11,27 @@ async function createProxiedFetch(): Promise<typeof fetch> {
   return (input, init) => (undici.fetch as unknown as typeof fetch)(input, { ...init, dispatcher } as RequestInit);
 }
 
+interface Dispatcher {
+  isMockActive?: boolean;
+  dispatch(options: object, handler: unknown): boolean;
+}
+
+/** Node defines it when `fetch` is first called. Importing undici for it would break an ES module bundle. */
+const getGlobalDispatcher = () => Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.2")) as Dispatcher;
+
+const http1Dispatcher: Dispatcher = {
+  get isMockActive() {
+    return getGlobalDispatcher().isMockActive === true;
+  },
+  dispatch: (options, handler) => getGlobalDispatcher().dispatch({ ...options, allowH2: false }, handler),
+};
+
 /**
  * From undici 8 on, Node's own `fetch` negotiates HTTP/2. All requests to a node would then share a connection that
- * the SDK can neither leave nor reset. The `fetch` of undici 7 uses the same global dispatcher, but with HTTP/1.1.
+ * the SDK can neither leave nor reset.
  */
-const fetchOverHttp1: typeof fetch = async (input, init) => {
-  if (Number.parseInt(process.versions.undici ?? "0") < 8) return fetch(input, init);
-  return ((await import("undici")).fetch as unknown as typeof fetch)(input, init);
-};
+const fetchOverHttp1: typeof fetch = (input, init) =>
+  fetch(input, Number.parseInt(process.versions.undici ?? "0") < 8 ? init : ({ ...init, dispatcher: http1Dispatcher } as RequestInit));
 
 /** As in the Go SDK, plain HTTP never uses a proxy, because it is allowed only on loopback. */
 const fetchThroughProxy: typeof fetch = async (input, init) => {

@@ -3,22 +3,50 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createSecureServer } from "node:http2";
 import { test } from "node:test";
-import { Agent, setGlobalDispatcher, fetch as undiciFetch } from "undici";
+import { buildSync } from "esbuild";
+import { Agent, fetch as undiciFetch } from "undici";
 import { defaultFetch } from "../dist/fetch-node.js";
 import { runCommand } from "./support/devnet.js";
 
-test("the default fetch uses HTTP/1.1 and the global dispatcher, although Node's own would use HTTP/2", async (context) => {
+const GLOBAL_DISPATCHER = Symbol.for("undici.globalDispatcher.2");
+
+/** Starts a server that answers with the HTTP version, and imitates Node 26 in older versions. Returns a function that asks it. */
+async function startVersionServer(context) {
   const options = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1 -keyout -".split(" ");
   const { stdout: pem } = await runCommand("openssl", options);
   const handleRequest = (request, response) => response.end(request.httpVersion);
   const server = createSecureServer({ key: pem, cert: pem, allowHTTP1: true, ALPNCallback: ({ protocols }) => protocols.at(-1) }, handleRequest);
   await once(server.listen(0, "127.0.0.1"), "listening");
-  const [dispatcher, globalDispatcher] = [true, false].map((allowH2) => new Agent({ allowH2, connect: { ca: pem } }));
-  context.after(() => Promise.all([dispatcher.destroy(), globalDispatcher.destroy(), server.close()]));
-  setGlobalDispatcher(globalDispatcher);
-  context.mock.method(globalThis, "fetch", (input, init) => undiciFetch(input, { ...init, dispatcher }));
+  const [http2Agent, http1Agent] = [true, false].map((allowH2) => new Agent({ allowH2, connect: { ca: pem } }));
+  context.after(() => Promise.all([http2Agent.destroy(), http1Agent.destroy(), server.close()]));
+  // The Agent of undici 8 selects its pool in this way.
+  const dispatcher = { dispatch: (request, handler) => (request.allowH2 === false ? http1Agent : http2Agent).dispatch(request, handler) };
+  globalThis[GLOBAL_DISPATCHER] = dispatcher;
+  context.mock.method(globalThis, "fetch", (input, init) => undiciFetch(input, { dispatcher, ...init }));
   Object.defineProperty(process.versions, "undici", { value: "8.0.0" });
+  return async (send) => (await send(`https://127.0.0.1:${server.address().port}`)).text();
+}
 
-  const fetchVersion = async (send) => (await send(`https://127.0.0.1:${server.address().port}`)).text();
+async function importBundledFetch() {
+  const { outputFiles } = buildSync({ entryPoints: [`${import.meta.dirname}/../dist/fetch-node.js`], bundle: true, platform: "node", format: "esm", write: false });
+  return (await import(`data:text/javascript;base64,${Buffer.from(outputFiles[0].contents).toString("base64")}`)).defaultFetch;
+}
+
+test("the default fetch uses HTTP/1.1 and the global dispatcher, although Node's own would use HTTP/2", async (context) => {
+  const fetchVersion = await startVersionServer(context);
   assert.deepEqual([await fetchVersion(fetch), await fetchVersion(defaultFetch)], ["2.0", "1.1"]);
+});
+
+test("the default fetch works in an ES module bundle, which cannot load undici", async (context) => {
+  const fetchVersion = await startVersionServer(context);
+  assert.equal(await fetchVersion(await importBundledFetch()), "1.1");
+});
+
+test("known bug: an ES module bundle cannot use HTTPS_PROXY", async (context) => {
+  const [bundledFetch, originalEnvironment] = [await importBundledFetch(), process.env];
+  process.env = { HTTPS_PROXY: "http://127.0.0.1:1" };
+  context.after(() => (process.env = originalEnvironment));
+  const { name, message } = await bundledFetch("https://127.0.0.1:1", { signal: AbortSignal.abort() }).catch((error) => error);
+  assert.throws(() => assert.equal(name, "AbortError"), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.match(message, /Dynamic require/);
 });

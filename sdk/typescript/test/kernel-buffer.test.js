@@ -6,6 +6,7 @@ import { once } from "node:events";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { createSecureContext, TLSSocket } from "node:tls";
+import { Worker } from "node:worker_threads";
 import { Agent, getGlobalDispatcher, setGlobalDispatcher } from "undici";
 import { Scope } from "../dist/deadline.js";
 import { deliveries } from "../dist/due-rounds.js";
@@ -111,4 +112,23 @@ test("the kernel does not send a bid once its process has exited", async (contex
   trader.stdin.write("exit");
   assert.deepEqual(await once(trader, "exit"), [7, null]);
   assert.ok((await peer.readUpload()) < BID_SIZE, "the kernel has sent the bid");
+});
+
+test("known bug: the kernel sends the bid of a worker thread that was terminated", async (context) => {
+  const peer = await startStalledPeer(context, "http");
+  const resolvePath = (path) => JSON.stringify(import.meta.resolve(path));
+  const script = `
+    import { subscribe } from "node:diagnostics_channel";
+    import { parentPort } from "node:worker_threads";
+    import { Scope } from ${resolvePath("../dist/deadline.js")};
+    import { Submitter } from ${resolvePath("../dist/submit.js")};
+    import { createPool } from ${resolvePath("./support/internals.js")};
+    subscribe("undici:request:bodySent", () => setImmediate(() => parentPort.postMessage("written")));
+    await new Submitter(createPool("${peer.url}")).submit(new Scope(), { round: 7, bytes: new Uint8Array(${BID_SIZE}) });`;
+  const worker = new Worker(new URL(`data:text/javascript,${encodeURIComponent(script)}`));
+  context.after(() => worker.terminate());
+  await Promise.all([once(worker, "message"), peer.uploadStarted]);
+  await worker.terminate();
+  const receivedSize = await peer.readUpload();
+  assert.throws(() => assert.ok(receivedSize < BID_SIZE), assert.AssertionError, "the bug is fixed; remove this expectation");
 });
