@@ -245,6 +245,8 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The cursor passed rounds that were still in a pipe](bugs/cursor-into-a-pipe.md)
 - [The cutoff margin was unreadable in a keyper outage](bugs/cutoff-margin-in-an-outage.md)
 - [A group waits for good if all its replicas are damaged at different indexes](bugs/damage-at-different-indexes.md)
+- [A rolled-back gateway with a damaged state blocks its market's recovery](bugs/damaged-rolled-back-gateway.md)
+- [A damaged old schedule entry was never repaired](bugs/damaged-schedule-entry-stays.md)
 - [A gateway kept commands that restored voters had forgotten](bugs/divergence-after-a-restore.md)
 - [`/drand` told a client to wait for a round of another chain](bugs/drand-too-early-for-another-chain.md)
 - [The SDKs kept waiting on silently dropped connections](bugs/dropped-client-connections.md)
@@ -293,6 +295,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An empty node could not join if the only live founder was a named market's gateway](bugs/node-with-a-founder-of-another-market.md)
 - [Two non-voting gateways blocked every recovery](bugs/non-voting-gateways-in-a-recovery.md)
 - [Non-voting gateways raised the number of refusals that ends a call](bugs/non-voting-gateways-in-refusals.md)
+- [Restored gateways of the old version call an upgraded survivor unreachable](bugs/old-version-misses-an-upgraded-survivor.md)
 - [Openers served revoked credentials and replaced root keys](bugs/openers-serve-ended-credentials.md)
 - [In a long outage, one stream exhausted nginx's connections](bugs/outage-exhausts-a-proxy.md)
 - [A lagging registry node dropped a keyper's post](bugs/post-dropped-by-a-lagging-node.md)
@@ -306,6 +309,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery ignored a running, replaced gateway that held every bid](bugs/recovery-ignores-a-replaced-gateway.md)
 - [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
+- [A recovery dropped every bid although a replaced voter held them](bugs/recovery-without-a-replaced-voter.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
 - [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
 - [After a refused second start, `store verify` passed a cut log](bugs/refused-start-disables-verify.md)
