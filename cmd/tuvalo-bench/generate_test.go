@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -23,7 +24,8 @@ load = [{ bids_per_second = 100, spread = "2s" }, { market = "close", bids_per_s
 `
 
 func TestGeneratorsShareOneScenarioAndOneReport(t *testing.T) {
-	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{Markets: []string{"close"}})
+	// At the devnet tests' period of 200 ms, the 13 nodes alone nearly fill two cores.
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{Markets: []string{"close"}, Period: 500 * time.Millisecond})
 	path := filepath.Join(t.TempDir(), "shared.toml")
 	require.NoError(t, os.WriteFile(path, []byte(sharedScenario), 0o600))
 	file, err := scenario.LoadFile(path)

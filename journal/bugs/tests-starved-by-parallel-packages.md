@@ -30,3 +30,7 @@ The repeated set-up accepted any rate limit, including a premature refusal for d
 
 `recoverytest.TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds` failed in 4 of 25 runs with six copies on four cores. It passed `--ignore-unreachable` before the older survivor had connected,
 which gives up that survivor's data. It now waits for the connection. The first guess was that a refused read hides a survivor's applied records, but the repair has copied those by then.
+
+`TestGeneratorsShareOneScenarioAndOneReport` failed in 9 of 27 runs on two cores of a busy machine, with openings up to 5.2 s after their release. A wait per round, such as for an anchor, was suspected.
+But the releases were late too, and the cores were full: its 13 nodes ran five rounds a second, and a failed run used 24 s of CPU in 13 s. The test is about the generators' report and has no fault,
+so its period is now 500 ms, with the same load and assertions. It then passed 6 of 6 there.
