@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,6 +83,8 @@ type batch struct {
 	waitingCount atomic.Int32
 	lastError    atomic.Pointer[error]
 	isAnswered   atomic.Bool
+	// wasInterrupted is set once a reset has ended one of its requests.
+	wasInterrupted atomic.Bool
 }
 
 // add takes a submission unless its submitter has left.
@@ -261,8 +264,13 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			addCopies(1)
 			return true
 		}}
+		if b.wasInterrupted.Load() {
+			gate.isolatedRound = slices.MinFunc(items, func(x, y *submission) int { return cmp.Compare(x.sealed.Round, y.sealed.Round) }).sealed.Round
+		}
 		answers.startCopy()
-		verdicts, err := s.sendRequest(gate.attachTo(ctx), gateway, request)
+		requestContext, releaseTransport := context.WithCancel(ctx)
+		verdicts, err := s.sendRequest(gate.attachTo(requestContext), gateway, request)
+		releaseTransport()
 		gate.finishRequest()
 		if !gate.isAllowed || gate.isWithheld {
 			verdicts = nil
@@ -272,6 +280,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 			}
 		}
 		gate.checkUploads()
+		if gate.wasInterrupted() {
+			b.wasInterrupted.Store(true)
+		}
 		answers.finishCopy(gateway, verdicts)
 		switch {
 		case gate.isWithheld:

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -168,4 +169,70 @@ func TestConnectionOfAnAcknowledgedUploadOutlastsTheKey(t *testing.T) {
 	for _, link := range submissionLinks {
 		require.GreaterOrEqual(t, link.getQueuedSize(), 0)
 	}
+}
+
+// On a slow uplink a reset can recur in every round, and each would restart the upload of a bid for a later round.
+func TestInterruptedUploadSharesNoConnectionWithEarlierRounds(t *testing.T) {
+	t.Parallel()
+	m := startMockNetwork(t, nil, 0)
+	ctx, cancel := context.WithCancel(devnettest.NewContext(t))
+	var submissions sync.WaitGroup
+	defer submissions.Wait()
+	defer cancel()
+	var mutex sync.Mutex
+	bodiesByAddress := map[string][]byte{}
+	m.proxy.Store(new(func(_ http.ResponseWriter, request *http.Request) bool {
+		if path.Base(request.URL.Path) != "SubmitBids" {
+			return false
+		}
+		body, _ := io.ReadAll(request.Body)
+		mutex.Lock()
+		bodiesByAddress[request.RemoteAddr] = append(bodiesByAddress[request.RemoteAddr], body...)
+		mutex.Unlock()
+		<-request.Context().Done()
+		return true
+	}))
+	var links sync.Map
+	sender := check(client.New(m.Genesis, client.Options{Dial: func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		if slices.ContainsFunc(m.Genesis.Roster.Gateways[1:], func(gateway network.Member) bool { return strings.HasSuffix(gateway.URL, address) }) {
+			return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, protocol, address)
+		if err != nil {
+			return nil, err
+		}
+		links.Store(conn.LocalAddr().String(), &stalledLink{sender: conn.(*net.TCPConn)})
+		return struct{ net.Conn }{conn}, nil // Hides the send queue, so that an unanswered bid counts as queued.
+	}}))
+	defer sender.Close()
+	submitBid := func(sealed *bid.Sealed) { submissions.Go(func() { _, _ = sender.Submit(ctx, sealed) }) }
+	// waitForArrival returns the address of a connection other than excludedAddress that has carried sealed.
+	waitForArrival := func(sealed *bid.Sealed, excludedAddress string) (address string) {
+		wait.Until(t, wait.NewCheck("the bid has arrived", func() bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for candidate, bodies := range bodiesByAddress {
+				if candidate != excludedAddress && bytes.Contains(bodies, sealed.Bytes()) {
+					address = candidate
+				}
+			}
+			return address != ""
+		}))
+		return address
+	}
+	sealBid := func(round network.Round) *bid.Sealed { return check(sender.Seal(ctx, m.trader, round, []byte("bid"))) }
+	firstBid, secondBid, lastBid := sealBid(8), sealBid(9), sealBid(10)
+
+	submitBid(lastBid)
+	resetAddress := waitForArrival(lastBid, "")
+	submitBid(firstBid)
+	require.Equal(t, resetAddress, waitForArrival(firstBid, ""))
+	check(sender.GetRelease(ctx, 8))
+	retryAddress := waitForArrival(lastBid, resetAddress)
+	submitBid(secondBid)
+	require.NotEqual(t, retryAddress, waitForArrival(secondBid, ""))
+
+	cancel()
+	link, _ := links.Load(retryAddress)
+	wait.Until(t, wait.NewCheck("the unused connection is closed", func() bool { return link.(*stalledLink).getQueuedSize() < 0 }))
 }

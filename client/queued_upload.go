@@ -49,6 +49,7 @@ func (u *queuedUpload) resetIfExposed() (timeUntilDue time.Duration) {
 		if !isExposed {
 			return timeUntilDue
 		}
+		u.conn.wasReset.Store(true)
 		_ = u.conn.Close() // The connection's requests report the failure.
 	}
 	if !u.isSettled.Swap(true) {

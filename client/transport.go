@@ -40,6 +40,7 @@ type schemeTransport struct {
 	// usesHTTP1 is set by the first such response. discards limits discardUncheckedConnections.
 	usesHTTP1 atomic.Bool
 	discards  rate.Sometimes
+	isolated  roundTransports
 }
 
 func newHTTPClient(options Options) *http.Client {
@@ -73,6 +74,7 @@ func newHTTPClient(options Options) *http.Client {
 	}
 	transport := &schemeTransport{secure: newTransport(), plain: newTransport(), acceptIncomplete: options.AcceptIncomplete, backlog: backlog}
 	transport.discards.Interval = discardInterval
+	transport.isolated.entries = map[roundTransportKey]*roundTransport{}
 	transport.plain.Protocols.SetUnencryptedHTTP2(true)
 	transport.secure.Protocols.SetHTTP2(true)
 	transport.secure.Protocols.SetHTTP1(true)
@@ -86,6 +88,9 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	transport := t.secure
 	if request.URL.Scheme == "http" {
 		transport = t.plain
+	}
+	if gate, hasGate := request.Context().Value(uploadGateKey{}).(*uploadGate); hasGate && gate.isolatedRound != 0 {
+		transport = t.isolated.acquireTransport(request.Context(), transport, gate.isolatedRound)
 	}
 	if t.acceptIncomplete {
 		request = request.Clone(request.Context())

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync"
+
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 var errUploadWithheld = errors.New("the request's body was withheld")
@@ -20,6 +22,8 @@ type uploadGate struct {
 	deciding     sync.Once
 	isAllowed    bool
 	isWithheld   bool
+	// isolatedRound selects one of the roundTransports, unless it is 0.
+	isolatedRound network.Round
 
 	mutex sync.Mutex
 	// conn is the request's latest connection. The transport may repeat a request on another one.
@@ -78,6 +82,14 @@ func (g *uploadGate) checkUploads() {
 	for _, upload := range g.uploads {
 		upload.resetIfExposed()
 	}
+}
+
+// wasInterrupted reports whether the request's connection uses HTTP/2 and was reset because a round became due.
+func (g *uploadGate) wasInterrupted() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	conn, isHTTP2 := unwrapConnection(g.conn)
+	return conn != nil && isHTTP2 && conn.wasReset.Load()
 }
 
 func (g *uploadGate) checkUpload() bool {

@@ -93,6 +93,8 @@ type watchedConn struct {
 	writtenByteCount  atomic.Int64
 	lingerMutex       sync.Mutex
 	queuedUploadCount int
+	// wasReset is set if the connection was closed because the round of a queued bid became due.
+	wasReset atomic.Bool
 }
 
 func (c *watchedConn) Read(buffer []byte) (int, error) {

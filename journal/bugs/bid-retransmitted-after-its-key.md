@@ -23,6 +23,11 @@ Node has no `SO_LINGER`, and `resetAndDestroy` refuses a TLS socket, so the SDK 
 
 With `nft` dropping the packets of a devnet's bid for 4 s, each SDK sent 3 to 6 copies after the key before the fix, and none after it.
 
+## The resets starved other bids
+
+A model that tested this fix found that on a slow uplink, a bid for the next round waited behind large ones and became due in every round. Each reset restarted all uploads on the HTTP/2 connection, and up to 22 of 30 bids for a distant round timed out.
+The Go SDK now repeats an interrupted request on a connection that only requests with the same earliest round share. That costs a handshake for each such round and gateway.
+
 ## What remains
 
 - No client can recall a packet that has left its machine. A router, a proxy or a paused gateway can hold a timely bid until after its key.
