@@ -249,7 +249,16 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		isUpload:   true,
 		allowHedge: func() bool { return !answers.hasAnswer() && s.allowHedge(len(items), time.Since(start)) },
 	}
-	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (answer, error) {
+	pacer := newCopyPacer()
+	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (_ answer, err error) {
+		if b.wasInterrupted.Load() {
+			_, _, timeUntilDue := checkSecrecy()
+			finishCopy := pacer.waitForSlot(ctx, timeUntilDue)
+			defer func() { finishCopy(err) }()
+			if ctx.Err() != nil {
+				return answer{}, ctx.Err()
+			}
+		}
 		if hasExposedBid() {
 			// An answer to a pending copy is cheaper than an inclusion proof for each bid, but must not delay a bid that can still be sent.
 			if !slices.ContainsFunc(items, func(item *submission) bool { return !item.sealed.IsExposed() }) {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -58,4 +59,28 @@ func (r *roundTransports) acquireTransport(ctx context.Context, template *http.T
 		}
 	})
 	return entry.transport
+}
+
+// maxCopyDelay leaves most of a default call's timeout to another gateway if the first is silent.
+const maxCopyDelay = 4 * time.Second
+
+// copyPacer delays the further copies of an interrupted request. They would all restart at once, on an uplink that is probably congested.
+type copyPacer chan struct{}
+
+func newCopyPacer() copyPacer { return make(copyPacer, 1) }
+
+// waitForSlot returns at once for the first copy. Another waits until that has failed, ctx has ended, or
+// a quarter of timeUntilDue or maxCopyDelay has passed. The caller passes the error of its copy to finishCopy.
+func (p copyPacer) waitForSlot(ctx context.Context, timeUntilDue time.Duration) (finishCopy func(error)) {
+	select {
+	case p <- struct{}{}:
+		return func(err error) {
+			if err != nil {
+				<-p
+			}
+		}
+	case <-time.After(min(timeUntilDue/4, maxCopyDelay)):
+	case <-ctx.Done():
+	}
+	return func(error) {}
 }

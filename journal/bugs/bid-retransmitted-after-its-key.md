@@ -27,6 +27,11 @@ With `nft` dropping the packets of a devnet's bid for 4 s, each SDK sent 3 to 6 
 
 A model that tested this fix found that on a slow uplink, a bid for the next round waited behind large ones and became due in every round. Each reset restarted all uploads on the HTTP/2 connection, and up to 22 of 30 bids for a distant round timed out.
 The Go SDK now repeats an interrupted request on a connection that only requests with the same earliest round share. That costs a handshake for each such round and gateway.
+That alone was too little at 512 kbit/s, because all hedges restarted too. They now wait for the first copy, for a quarter of the time until the round and at most 4 s, which delays such a request's failover.
+
+At 1 Mbit/s, all distant bids then got receipts in 3 runs, as did 108 to 132 of 160 near ones (53 to 106 without any reset).
+At 512 kbit/s, 20 of 360 distant bids still timed out (26 of 240 without any reset), which is [an older problem](submissions-on-a-slow-uplink.md#what-remains).
+Tests: `client.TestInterruptedUploadSharesNoConnectionWithEarlierRounds` and `client.TestCopiesOfAnInterruptedRequestWaitForTheFirst`.
 
 ## What remains
 

@@ -17,6 +17,12 @@ Cost: a new client sends 128 KiB in its first round trip and 1 MiB in its second
 Behind a proxy that limits requests to 12 KiB, a refused batch was split, but its halves were sent in turn, so small bids waited behind a large one that could never pass.
 In Go, submitters that had their verdicts did not leave the batch either. It was never cancelled, and after 64 such batches the client sent nothing. The halves are now concurrent, and every submitter leaves.
 
+## What remains
+
+A model that tested the clients sent bursts of 240 kB at 512 kbit/s. In both SDKs, some bids ended as unknown after 10 s, although one copy needs 4 s.
+A request is hedged while its bytes are still queued, which can triple them. Later hedges would slow the failover of every burst, so this was not changed.
+`uplink.test.js` has it as an expected failure. The Go SDK has no such test.
+
 ## Tests
 
 `client.TestClientSendsFewBytesBeforeItsFirstAnswer`, `client.TestUploadWindowFollowsTheSpeedOfTheLink`, `client.TestRequestThatOutlastsTheAttemptTimeoutSucceedsInTheEnd`,

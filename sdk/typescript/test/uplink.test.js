@@ -24,8 +24,10 @@ function createSubmit(transmit) {
   return (size, scope) => scope.run(() => submitter.submit(scope, { bytes: new Uint8Array(size) })).catch((error) => error.reason);
 }
 
-test("bids that need 80 s of the uplink all get their verdicts", async (context) => {
-  const [tickMs, bytesPerTick, uploads] = [50, 6250, new Set()];
+/** Submits `bidCount` bids of 16 kB over a simulated link that all requests share. Resolves to the set of their verdicts. */
+async function submitOverSlowLink(context, { bytesPerSecond, bidCount, timeoutMs }) {
+  const [tickMs, uploads, verdicts] = [50, new Set(), []];
+  const bytesPerTick = (bytesPerSecond * tickMs) / 1000;
   context.mock.timers.enable({ apis: ["setTimeout", "Date"] });
   context.mock.method(performance, "now", () => Date.now());
   const submit = createSubmit(
@@ -36,15 +38,23 @@ test("bids that need 80 s of the uplink all get their verdicts", async (context)
         signal.addEventListener("abort", () => uploads.delete(upload) && reject(signal.reason));
       }),
   );
-  const [bidCount, verdicts] = [625, []];
-  for (let index = 0; index < bidCount; index++) void submit(16_000, new Scope().setTimeout(200_000)).then((verdict) => verdicts.push(verdict));
+  for (let index = 0; index < bidCount; index++) void submit(16_000, new Scope().setTimeout(timeoutMs)).then((verdict) => verdicts.push(verdict));
   while (verdicts.length < bidCount) {
     const share = bytesPerTick / uploads.size;
     for (const upload of uploads) if ((upload.remainingSize -= share) <= 0 && uploads.delete(upload)) upload.resolve();
     context.mock.timers.tick(tickMs);
     await yieldToEventLoop();
   }
-  assert.deepEqual(new Set(verdicts), new Set(["too_late"]));
+  return new Set(verdicts);
+}
+
+test("bids that need 80 s of the uplink all get their verdicts", async (context) => {
+  assert.deepEqual(await submitOverSlowLink(context, { bytesPerSecond: 125_000, bidCount: 625, timeoutMs: 200_000 }), new Set(["too_late"]));
+});
+
+test("known bug: hedges make bids time out that need only half of their timeout at 512 kbit/s", async (context) => {
+  const verdicts = await submitOverSlowLink(context, { bytesPerSecond: 64_000, bidCount: 20, timeoutMs: 10_000 });
+  assert.throws(() => assert.deepEqual(verdicts, new Set(["too_late"])), assert.AssertionError, "the bug is fixed; remove this expectation");
 });
 
 test("a bid that is too large for a proxy blocks no other", async () => {
