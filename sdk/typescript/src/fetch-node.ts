@@ -1,4 +1,5 @@
 // The default `fetch` in Node, whose own ignores HTTPS_PROXY and NO_PROXY.
+import type { buildConnector } from "undici";
 import { sendWithReset } from "./reset-node.js";
 
 declare const process: { env: Record<string, string | undefined>; versions: { undici?: string } };
@@ -7,7 +8,12 @@ let proxiedFetch: Promise<typeof fetch> | undefined;
 
 async function createProxiedFetch(): Promise<typeof fetch> {
   const undici = await import("undici");
-  const dispatcher = new undici.EnvHttpProxyAgent();
+  // undici 7 passes a proxy's IP address as the TLS server name, which Node 26 refuses. Its connector derives a valid one from the host.
+  const clientFactory = (origin: URL, options: object) => {
+    const { connect } = options as { connect: buildConnector.connector };
+    return new undici.Pool(origin, { ...options, connect: (target, callback) => connect({ ...target, servername: undefined }, callback) });
+  };
+  const dispatcher = new undici.EnvHttpProxyAgent({ clientFactory });
   return (input, init) => (undici.fetch as unknown as typeof fetch)(input, { ...init, dispatcher } as RequestInit);
 }
 
