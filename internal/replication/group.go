@@ -158,6 +158,10 @@ type Group struct {
 	isSeekingData bool
 	// witnessedVoters is the result of listVotersAheadOfLog.
 	witnessedVoters []network.Identity
+	// surveyedMembers is the result of listRemovedMembersAheadOfLog.
+	surveyedMembers []network.Identity
+	// maySurveyedMembersRead is true while surveyedMembers is not empty and isMajorityBehindWitness holds.
+	maySurveyedMembersRead bool
 	// excluded holds the removed members that the operator has declared lost.
 	excluded      map[network.Identity]bool
 	memberReports []MemberReport

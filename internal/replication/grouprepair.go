@@ -16,7 +16,7 @@ func (g *Group) registerRepairHandlers() {
 	g.config.Mesh.HandleCall(transport.KindApplyCommitted, g.handleApplyCommitted)
 	for kind, handler := range g.repairer.handlers {
 		g.config.Mesh.HandleCall(kind, func(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
-			if err := g.checkSender(from); err != nil {
+			if err := g.CheckMember(from); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)

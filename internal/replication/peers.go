@@ -21,6 +21,8 @@ type envelope struct {
 	raft           *raftpb.Message
 	status         *peerpb.ReplicationStatus
 	requestedIndex uint64
+	// isSurveyOnly marks the status of a sender that checkSender refuses.
+	isSurveyOnly bool
 }
 
 // statusSchedule decides when every peer gets a status.
@@ -58,9 +60,10 @@ func (g *Group) handleRaftMessage(from network.Identity, payload []byte) {
 
 func (g *Group) handleStatus(from network.Identity, payload []byte) {
 	status := &peerpb.ReplicationStatus{}
-	if g.checkSender(from) == nil && proto.Unmarshal(payload, status) == nil && status.GetRaftId() != 0 && from != g.config.Self &&
+	isSurveyOnly := g.checkSender(from) != nil
+	if (!isSurveyOnly || g.isSurveyedMember(from)) && proto.Unmarshal(payload, status) == nil && status.GetRaftId() != 0 && from != g.config.Self &&
 		isWellFormed(status.GetMembership()) && isWellFormed(status.GetPendingMembership()) {
-		g.enqueueEnvelope(envelope{from: from, status: status})
+		g.enqueueEnvelope(envelope{from: from, status: status, isSurveyOnly: isSurveyOnly})
 	}
 }
 
@@ -86,7 +89,12 @@ func (r *replica) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
-func (r *replica) receiveStatus(from network.Identity, status *peerpb.ReplicationStatus) {
+func (r *replica) receiveStatus(from network.Identity, status *peerpb.ReplicationStatus, isSurveyOnly bool) {
+	if isSurveyOnly {
+		// A foreign peer takes no part in Raft, and its membership is not adopted.
+		r.peers.RecordStatus(from, status, true)
+		return
+	}
 	isForeign := r.isForeign(status.GetMembership())
 	if !isForeign && r.rejectIncompatiblePeer(from, status) {
 		return

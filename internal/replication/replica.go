@@ -269,7 +269,7 @@ func (r *replica) receiveEnvelopes(first envelope) {
 	for message, remaining := first, min(len(r.group.inbox), 64); ; remaining-- {
 		switch {
 		case message.status != nil:
-			r.receiveStatus(message.from, message.status)
+			r.receiveStatus(message.from, message.status, message.isSurveyOnly)
 			hasStatus = true
 		case message.raft != nil:
 			r.receiveRaftMessage(message.from, message.raft)

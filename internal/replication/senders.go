@@ -21,16 +21,22 @@ type knownMemberships [3]*peerpb.ReplicationMembership
 func (r *replica) publishMemberships() {
 	current := knownMemberships{r.membership, r.pendingMembership, r.getNewestMembership()}
 	isSeekingData := r.membership == nil && !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership)
-	witnessedVoters := r.listVotersAheadOfLog()
+	witnessedVoters, surveyedMembers := r.listVotersAheadOfLog(), r.listRemovedMembersAheadOfLog()
+	maySurveyedMembersRead := len(surveyedMembers) > 0 && r.isMajorityBehindWitness()
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
 	r.group.memberships, r.group.isSeekingData, r.group.witnessedVoters = current, isSeekingData, witnessedVoters
+	r.group.surveyedMembers, r.group.maySurveyedMembersRead = surveyedMembers, maySurveyedMembersRead
+}
+
+func (r *replica) isLeaderlessBehindWitness() bool {
+	return r.leaderID == raft.None && r.witnessed.IsAheadOf(getGeneration(r.membership), r.last)
 }
 
 // listVotersAheadOfLog returns the witness's voters while the replica has no leader and lacks the witness's checkpoint.
 // Its membership may then omit a voter that has the newest log, and that the roster has replaced.
 func (r *replica) listVotersAheadOfLog() []network.Identity {
-	if r.leaderID != raft.None || !r.witnessed.IsAheadOf(getGeneration(r.membership), r.last) {
+	if !r.isLeaderlessBehindWitness() {
 		return nil
 	}
 	return r.witnessed.listVoters()
@@ -92,5 +98,14 @@ func (g *Group) ListPossibleVoters() (voters []network.Identity, isComplete bool
 	return slices.DeleteFunc(voters, func(voter network.Identity) bool { return g.excluded[voter] }), isComplete
 }
 
-// CheckMember fails unless from may take part in the group, and so may read its data.
-func (g *Group) CheckMember(from network.Identity) error { return g.checkSender(from) }
+// CheckMember fails unless from may read the group's data: it may take part in the group, or it is
+// a surveyed member after a loss. A rebuild at such a member collects history and log entries from the other survivors.
+func (g *Group) CheckMember(from network.Identity) error {
+	g.mutex.Lock()
+	maySurveyedMembersRead := g.maySurveyedMembersRead
+	g.mutex.Unlock()
+	if maySurveyedMembersRead && g.isSurveyedMember(from) {
+		return nil
+	}
+	return g.checkSender(from)
+}

@@ -168,14 +168,14 @@ func (r *replica) surveyReplicas() Survey {
 		}
 	}
 	if !survey.HasLeader {
-		for _, survivor := range r.listPossibleSurvivors(membership) {
+		for _, survivor := range r.listPossibleSurvivors(membership, newest) {
 			if running[survivor] == nil && !slices.Contains(survey.Unreachable, survivor) {
 				survey.Unreachable = append(survey.Unreachable, survivor)
 			}
 		}
 	}
 	survey.IsPending = slices.ContainsFunc(survey.Unreachable, func(member network.Identity) bool {
-		return r.group.config.Mesh.IsConnected(member) && r.group.checkSender(member) == nil
+		return r.group.config.Mesh.IsConnected(member) && (r.group.checkSender(member) == nil || r.group.isSurveyedMember(member))
 	})
 	return survey
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -191,5 +192,110 @@ func TestRestoredMembersOfAnOldVersionSurveyTheUpgradedSurvivor(t *testing.T) {
 		survey = c.surveyReplicas(0)
 		require.Empty(c.t, survey.Unreachable)
 		require.Equal(c.t, getTestIdentity(2), survey.Newest)
+	})
+}
+
+// restoreMembersAfterRemoval restores nodes 0 to 2, without starting them, from backups that lack the commands of the stopped node 3.
+// The witness's checkpoint is from after the removal of node 3, so it does not list that node.
+func (c *cluster) restoreMembersAfterRemoval(isLearnerInBackups bool) {
+	c.checkConverged()
+	backUpMembers := func() []*faultfs.CrashFS { return []*faultfs.CrashFS{c.backUp(0), c.backUp(1), c.backUp(2)} }
+	backups := backUpMembers()
+	c.setMembers(append(listMembers(0, 1, 2), Member{Identity: getTestIdentity(3), NonVoting: isLearnerInBackups}))
+	c.start(3)
+	c.checkConverged()
+	if isLearnerInBackups {
+		backups = backUpMembers()
+	}
+	c.propose(c.waitHealthy(), 5)
+	c.checkConverged()
+	c.removeMember(3)
+	for index, backup := range backups {
+		c.restore(index, backup)
+	}
+}
+
+// removeMember removes the last node from a group of four and stops every node. Restarted nodes know of the removal and the last checkpoint.
+func (c *cluster) removeMember(index int) {
+	removed := RemovedMember{Identity: getTestIdentity(index), LastRosterVersion: c.rosterVersion}
+	c.kill(index)
+	c.setMembers(listMembers(0, 1, 2))
+	c.WaitUntil("the removal", func() bool { return c.getGroup(0).CheckMember(removed.Identity) != nil })
+	c.witnessLeader()
+	setWitnessed := c.beforeRun
+	c.beforeRun = func(index int, group *Group) {
+		setWitnessed(index, group)
+		group.SetRemovedMemberSource(func() []RemovedMember { return []RemovedMember{removed} })
+	}
+	c.kill(0, 1, 2)
+}
+
+func TestRestoredMembersSurveyARemovedMemberWithoutAVote(t *testing.T) {
+	for name, isLearnerInBackups := range map[string]bool{"joined after the backups": false, "learner in the backups": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(c *cluster) {
+				c.restoreMembersAfterRemoval(isLearnerInBackups)
+				c.start(0, 1, 2)
+				c.requireNoLeader()
+				require.Equal(c.t, []network.Identity{getTestIdentity(3)}, c.surveyReplicas(0).Unreachable)
+				c.start(3)
+				c.requireNoLeader()
+				for index := range 4 {
+					survey := c.surveyReplicas(index)
+					require.Empty(c.t, survey.Unreachable, "node %d", index)
+					require.Equal(c.t, getTestIdentity(3), survey.Newest, "node %d", index)
+				}
+			})
+		})
+	}
+}
+
+func TestSurveyedRemovedMemberReadsOnlyAfterALossAndCannotJoin(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.restoreMembersAfterRemoval(false)
+		removed := getTestIdentity(3)
+		callApplyCommitted := func(index int) error {
+			_, err := c.nodes[3].mesh.Call(c.t.Context(), getTestIdentity(index), transport.KindApplyCommitted, nil)
+			return err
+		}
+		// Node 0 alone cannot distinguish a loss from a partition of a working group.
+		c.start(0, 3)
+		c.requireNoLeader()
+		require.Equal(c.t, removed, c.surveyReplicas(0).Newest)
+		require.Error(c.t, c.getGroup(0).CheckMember(removed))
+		require.Error(c.t, callApplyCommitted(0))
+
+		c.start(1, 2)
+		c.requireNoLeader()
+		for index := range 3 {
+			require.Equal(c.t, removed, c.surveyReplicas(index).Newest, "node %d", index)
+			require.NoError(c.t, c.getGroup(index).CheckMember(removed), "node %d", index)
+			require.NoError(c.t, callApplyCommitted(index), "node %d", index)
+			require.Error(c.t, c.getGroup(index).checkSender(removed), "node %d", index)
+		}
+	})
+}
+
+func TestSurveyOmitsAMemberWhoseRemovalTheSurvivorHasApplied(t *testing.T) {
+	runCluster(t, 4, func(c *cluster) {
+		c.checkConverged()
+		c.removeMember(3)
+		backup := c.backUp(0)
+		c.start(0, 1, 2)
+		setSource := c.beforeRun
+		c.witnessLeader()
+		setWitnessed := c.beforeRun
+		c.beforeRun = func(index int, group *Group) {
+			setSource(index, group)
+			setWitnessed(index, group)
+		}
+		c.kill(0, 1, 2)
+		c.restore(0, backup)
+		c.wipeAndStart(1, 2)
+		c.start(0)
+		c.requireNoLeader()
+		for index := range 3 {
+			require.Empty(c.t, c.surveyReplicas(index).Unreachable, "node %d", index)
+		}
 	})
 }

@@ -109,7 +109,7 @@ func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 }
 
 func (g *Group) handleApplyCommitted(ctx context.Context, from network.Identity, request []byte) ([]byte, error) {
-	if err := g.checkSender(from); err != nil {
+	if err := g.CheckMember(from); err != nil {
 		return nil, err
 	}
 	var commitIndex uint64

@@ -28,3 +28,29 @@ A claim's record has the previous voters, with zero positions. No format changes
 **Tests.** `gateway.TestRecoveryWaitsForAReplacedGatewayWithTheOnlyCopy`, `gateway.TestRecoveryOfTheRegistryWaitsForAReplacedNodeWithTheOnlyCopy`,
 `replication.TestEmptyMembersSurveyAStoppedVoterOfTheWitness`, `replication.TestEmptyMembersSurveyARemovedVoterOfAnObsoleteGeneration`,
 `replication.TestRestoredMembersSurveyAVoterThatTheirMembershipLacks`, `witness.TestClaimKeepsTheVotersAndTermStartsUntilTheFirstReport`.
+
+## A removed gateway without a vote
+
+**Found by** a model that tested the fix above.
+
+**How it showed.** A gateway joined after the survivors' backups, or had never voted. It was then removed, and held the only copy of some bids.
+A recovery without a flag, or an automatic one, marked their rounds incomplete and opened none of them, whether that gateway ran or not.
+
+**Cause.** The record no longer listed it as a voter. So a survey with any data did not expect it, and a replica with data refused its statuses.
+
+**Fix.**
+
+- If the newest reachable log is behind the record, the survey also expects each removed node that the roster still listed at the last change of the newest reachable membership.
+- A replica that has no leader and is behind the record takes such a node's statuses, as a foreign peer's. They count in a survey, but not in Raft.
+- While a majority of the roster's voters runs behind the record without a leader, that node may also read history and log entries, and name the committed ones. A rebuild needs both.
+  The replicas follow it only once the registry's record lists it as a voter.
+
+**Rejected.** Accepting it as any other sender. A restarted follower of a working group is also without a leader and behind the record,
+and would have adopted a membership or a term from a [removed gateway's key](removed-gateway-stops-its-market.md).
+
+**Cost.** If such a node is gone for good or never ran, a recovery from data that predates its removal needs `--ignore-unreachable`, and is not automatic, until the node is retired.
+
+**Not changed.** The registry's group has no record. A registry node with data refuses a running removed node that joined after that data, and reports it as down.
+
+**Tests.** `replication.TestRestoredMembersSurveyARemovedMemberWithoutAVote`, `replication.TestSurveyedRemovedMemberReadsOnlyAfterALossAndCannotJoin`,
+`replication.TestSurveyOmitsAMemberWhoseRemovalTheSurvivorHasApplied`.
