@@ -22,10 +22,11 @@ DEADLINE_PACKAGES := ./deploy/operationstest ./client ./cmd/tuvalo-bench
 DEADLINE_JOB_COUNT ?= $(shell echo $$(( ($$(nproc 2>/dev/null || echo 1) + 3) / 4 )))
 # Many of the other packages start several devnets at once, whose gateways shed bids when they get too little CPU.
 PACKAGE_JOB_COUNT ?= $(shell echo $$(( $(DEADLINE_JOB_COUNT) / 2 + 2 )))
+PARALLEL_TEST_COUNT ?= $(shell echo $$(( $(DEADLINE_JOB_COUNT) + 1 )))
 
 test-go:
 	go test -p $(DEADLINE_JOB_COUNT) $(DEADLINE_PACKAGES)
-	go test -p $(PACKAGE_JOB_COUNT) $$(go list -e ./... | grep -vxF "$$(go list $(DEADLINE_PACKAGES))")
+	go test -p $(PACKAGE_JOB_COUNT) -parallel $(PARALLEL_TEST_COUNT) $$(go list -e ./... | grep -vxF "$$(go list $(DEADLINE_PACKAGES))")
 	go -C benchmarks/peers test ./...
 
 .PHONY: lint

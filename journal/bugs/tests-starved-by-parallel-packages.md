@@ -34,3 +34,18 @@ which gives up that survivor's data. It now waits for the connection. The first 
 `TestGeneratorsShareOneScenarioAndOneReport` failed in 9 of 27 runs on two cores of a busy machine, with openings up to 5.2 s after their release. A wait per round, such as for an anchor, was suspected.
 But the releases were late too, and the cores were full: its 13 nodes ran five rounds a second, and a failed run used 24 s of CPU in 13 s. The test is about the generators' report and has no fault,
 so its period is now 500 ms, with the same load and assertions. It then passed 6 of 6 there.
+
+## Parallel tests of one package
+
+**How it showed.** On a machine that was also building, and whose host withheld CPU time, 17 tests of `internal/gateway` failed in one run, most at their timeout.
+
+**Cause.** The package had grown to 54 parallel tests, and Go runs one per core. So one process held up to 32 devnets, which use CPU for as long as they exist.
+
+| Tests at once | Slowest test, s | Package, s | CPU, s |
+|---|---|---|---|
+| 32 | 90 | 179 | 1,235 |
+| 9 | 24 | 135 | 402 |
+
+Each row is one run on 32 cores, of which other programs used about 40%.
+
+**Fix.** `make test` runs nine tests of a package at once on 32 cores, and two on 2 cores as before. No test changed.
