@@ -15,8 +15,13 @@ import (
 // them, or whose other holders were declared lost. A replica that was absent may have applied
 // those entries. Raft would answer the new leader as if the logs matched.
 
-// maxFenceBoundaryCount covers 64 fences. The list is written with every applied batch, at up to 16 bytes per entry.
-const maxFenceBoundaryCount = 128
+const (
+	// The list has the latest recentFenceCount fences, and olderFenceCount earlier ones that dropFence selects.
+	recentFenceCount = 64
+	olderFenceCount  = 16
+	// The list is written with every applied batch, at up to 16 bytes per entry.
+	maxFenceBoundaryCount = 2 * (recentFenceCount + olderFenceCount)
+)
 
 // listFenceBoundaries returns the boundaries of previous, and those among the entries that follow it. Restored voters resume
 // at a fence of their own, in a term that another history has skipped. The boundaries show that after the log is compacted.
@@ -30,7 +35,21 @@ func listFenceBoundaries(previous *peerpb.ReplicationAppliedState, entries []*ra
 		}
 		previousTerm = entry.GetTerm()
 	}
-	return boundaries[max(0, len(boundaries)-maxFenceBoundaryCount):]
+	for len(boundaries) > maxFenceBoundaryCount {
+		boundaries = dropFence(boundaries)
+	}
+	return boundaries
+}
+
+// dropFence returns a copy of boundaries without the oldest fence that skips no more terms than its successor, or else without the last
+// before the recent ones. While the terms are ahead of the true time, the fence of the fast clock is wider than each later one, so it stays.
+func dropFence(boundaries []*peerpb.ReplicationPosition) []*peerpb.ReplicationPosition {
+	countSkippedTerms := func(index int) uint64 { return boundaries[index+1].GetTerm() - boundaries[index].GetTerm() }
+	index := 0
+	for index < 2*olderFenceCount && countSkippedTerms(index) > countSkippedTerms(index+2) {
+		index += 2
+	}
+	return slices.Concat(boundaries[:index], boundaries[index+2:])
 }
 
 // contradictsApplied reports whether a log with term at index cannot hold the applied entries. Terms never fall within a log.

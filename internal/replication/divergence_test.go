@@ -258,6 +258,25 @@ func TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence(t *t
 			c.waitHealthy()
 			c.addFences(maxFenceBoundaryCount / 2)
 		})
+		require.False(c.t, c.isLossVisible(c.listDesired()...))
+		c.start(0)
+		c.checkConverged()
+	})
+}
+
+// The terms are ahead of every clock before the backups, so the fence that the restored nodes' term falls into is no wider than later ones.
+func TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.raiseTerm(fastClockTerm, c.listDesired()...)
+		c.returnWithCompactedLog(func(c *cluster) {
+			c.proposeForgotten(10)
+			// This is the widest skip of a fence whose clock is behind the terms.
+			const skippedTermCount = 1 << 26
+			for offset := range uint64(maxFenceBoundaryCount/2 + 2) {
+				c.raiseTerm(fastClockTerm+(offset+1)*skippedTermCount, c.listDesired()...)
+				c.waitHealthy()
+			}
+		})
 		isLossVisible := c.isLossVisible(c.listDesired()...)
 		knownbug.ExpectFailure(c.t, "the returning voter is elected, and lacks the commands since the restore", func(t require.TestingT) {
 			require.False(t, isLossVisible)

@@ -26,15 +26,23 @@ type pinnedIndex struct {
 }
 
 // pinStates pins pinIndex, or else their own index, at the replicas of the group of raftID.
-func (r *repairer) pinStates(ctx context.Context, raftID, pinIndex uint64) map[uint64]*pinnedIndex {
+// The states of memberPins list raftID. Those of rejoinPins do not, but are of the generation in which it was chosen.
+func (r *repairer) pinStates(ctx context.Context, raftID, pinIndex uint64) (memberPins, rejoinPins map[uint64]*pinnedIndex) {
 	pinAt := func(ctx context.Context, source network.Identity) (*peerpb.ReplicationAppliedState, error) {
 		applied := &peerpb.ReplicationAppliedState{}
 		return applied, r.callSource(ctx, source, transport.KindPinState, &peerpb.RepairPinRequest{Index: pinIndex}, applied)
 	}
-	pins := map[uint64]*pinnedIndex{}
+	memberPins, rejoinPins = map[uint64]*pinnedIndex{}, map[uint64]*pinnedIndex{}
 	for pinned := range transport.CallAll(ctx, r.group.ListReplicas(), pinAt) {
 		// The Raft ID shows that the state and this replica's log belong to one group.
-		if pinned.Err != nil || findReplica(pinned.Value.GetMembership(), raftID) == nil {
+		pins := memberPins
+		switch membership := pinned.Value.GetMembership(); {
+		case pinned.Err != nil:
+			continue
+		case findReplica(membership, raftID) != nil:
+		case isRejoinID(raftID, membership):
+			pins = rejoinPins
+		default:
 			continue
 		}
 		index, position := pinned.Value.GetIndex(), 0
@@ -46,7 +54,7 @@ func (r *repairer) pinStates(ctx context.Context, raftID, pinIndex uint64) map[u
 		}
 		pins[index].sources = slices.Insert(pins[index].sources, position, pinned.Peer)
 	}
-	return pins
+	return memberPins, rejoinPins
 }
 
 // fetchState stores a whole state of at least minIndex, preferably of pinIndex, under
@@ -54,7 +62,22 @@ func (r *repairer) pinStates(ctx context.Context, raftID, pinIndex uint64) map[u
 func (r *repairer) fetchState(
 	ctx context.Context, raftID, minIndex, pinIndex uint64,
 ) (*peerpb.ReplicationAppliedState, error) {
-	pins, err := r.pinStates(ctx, raftID, pinIndex), errNoStateSource
+	memberPins, rejoinPins := r.pinStates(ctx, raftID, pinIndex)
+	if len(memberPins) > 0 {
+		return r.fetchPinnedState(ctx, memberPins, minIndex)
+	}
+	applied, err := r.fetchPinnedState(ctx, rejoinPins, minIndex)
+	if errors.Is(err, errNotRepaired) && !errors.Is(err, errNoStateSource) {
+		// A replica that is no member may still give up its files if a majority runs.
+		err = errors.Join(errNoStateSource, err)
+	}
+	return applied, err
+}
+
+func (r *repairer) fetchPinnedState(
+	ctx context.Context, pins map[uint64]*pinnedIndex, minIndex uint64,
+) (*peerpb.ReplicationAppliedState, error) {
+	err := errNoStateSource
 	for _, index := range slices.Backward(slices.Sorted(maps.Keys(pins))) {
 		indexErr := fmt.Errorf("%w: no peer has applied index %d", errNotRepaired, minIndex)
 		if index >= minIndex {

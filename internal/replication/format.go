@@ -136,10 +136,14 @@ func (r *replica) recordReports(membership *peerpb.ReplicationMembership) (isCha
 	return isChanged
 }
 
-// proposeReports makes the leader commit an activation or changed settings.
-func (r *replica) proposeReports(desired []Member) {
+// proposeReports makes the leader commit an activation, changed settings or the removal of a node that never joined.
+func (r *replica) proposeReports(desired []Member, rosterVersion uint64) {
 	next := proto.CloneOf(r.membership)
-	if !r.recordReports(next) {
+	isChanged := r.recordReports(next)
+	if r.hasUnrecordedRemoval(desired, rosterVersion) {
+		next.RosterVersion, isChanged = rosterVersion, true
+	}
+	if !isChanged {
 		return
 	}
 	// A change of the roster alone is no reason for an entry, because readers ignore the members that it does not list.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/parity"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
@@ -96,51 +95,4 @@ func TestReplicasOfTheCurrentFormatThatStopAtDifferentIndexesCompleteEachOther(t
 			require.True(t, hasLeader, c.describe())
 		})
 	})
-}
-
-// No state lists the damaged replica's new Raft ID, and the majority without which it keeps its files needs a rebuild.
-func TestRolledBackReplicaWithADamagedStateBlocksNoRebuild(t *testing.T) {
-	for name, isDamaged := range map[string]bool{"intact": false, "damaged": true} {
-		t.Run(name, func(t *testing.T) {
-			runCluster(t, 5, func(c *cluster) {
-				const survivor = 4
-				restored := []int{0, 1, 2}
-				c.proposeThroughCompaction(c.waitHealthy())
-				c.checkConverged()
-				c.flushStates(restored...)
-				var backups []*faultfs.CrashFS
-				for _, index := range restored {
-					backups = append(backups, c.backUp(index))
-				}
-				c.propose(c.waitHealthy(), 3)
-				c.witnessLeader()
-				c.kill(restored...)
-				for _, index := range restored {
-					c.restore(index, backups[index])
-				}
-				c.start(restored...)
-				isRebuildPossible := func() bool {
-					survey := c.surveyReplicas(survivor)
-					return !survey.HasLeader && len(survey.Wiped) == len(restored) && !survey.IsPending
-				}
-				c.WaitUntil("new Raft IDs", isRebuildPossible)
-				c.kill(0)
-				if isDamaged {
-					for _, path := range slices.Concat(c.listFilesWithSuffix(0, ".sst"), c.listFilesWithSuffix(0, ".sst"+parity.Suffix)) {
-						require.NoError(c.t, c.nodes[0].disk.Remove(path))
-					}
-				}
-				<-time.After(2 * peerTimeout)
-				c.start(0)
-				hasEndedWait := pollCondition(2*lossTimeout, isRebuildPossible)
-				if !isDamaged {
-					require.True(c.t, hasEndedWait, c.describe())
-					return
-				}
-				knownbug.ExpectFailure(c.t, "the rebuild waits for a repair that has no source", func(t require.TestingT) {
-					require.True(t, hasEndedWait, c.describe())
-				})
-			})
-		})
-	}
 }

@@ -162,7 +162,7 @@ func (r *replica) reconcileMembership() {
 	case change != nil && r.node.ProposeConfChange(change) == nil:
 	case isLeaderObsolete && r.transferLeadership():
 	default:
-		r.proposeReports(desired)
+		r.proposeReports(desired, rosterVersion)
 	}
 }
 

@@ -3,6 +3,8 @@ package replication
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/peertable"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -23,11 +25,15 @@ func (g *Group) SetRemovedMemberSource(listRemovedMembers func() []RemovedMember
 // listPossibleSurvivors returns the nodes that may have newer data than the reachable replicas, although neither the
 // roster nor membership has to list them. membership is the newest that any reachable replica has, or nil. newest has the newest reachable log.
 func (r *replica) listPossibleSurvivors(membership *peerpb.ReplicationMembership, newest *peertable.Peer) []network.Identity {
+	if r.isUnwitnessed() {
+		// membership may be that of a removed member that has stopped since.
+		return r.listMembersRemovedAfter(findNewestMembership(r.listRunningReplicas()))
+	}
 	voters := r.witnessed.listVoters()
 	if membership != nil && len(voters) > 0 && !r.witnessed.IsAheadOf(getPeerGeneration(newest), newest.GetLast()) {
 		return voters
 	}
-	// Either committed entries are missing, or the voters are unknown: the registry has no witness, and the keypers' copy of a record has no voters.
+	// Either committed entries are missing, or the voters are unknown: the keypers' copy of a record has none.
 	return append(voters, r.listMembersRemovedAfter(membership)...)
 }
 
@@ -43,6 +49,64 @@ func (r *replica) listMembersRemovedAfter(membership *peerpb.ReplicationMembersh
 		}
 	}
 	return members
+}
+
+// findNewestMembership returns the newest membership that one of replicas has applied, or nil.
+func findNewestMembership(replicas map[network.Identity]*peertable.Peer) (newest *peerpb.ReplicationMembership) {
+	for _, p := range replicas {
+		if isNewer(p.Status.GetMembership(), newest) {
+			newest = p.Status.GetMembership()
+		}
+	}
+	return newest
+}
+
+// listRemovedMembersAfterLoss returns the removed members that may have joined after the data of the desired members.
+// It returns nil unless a majority of the desired voters runs without a leader, and no majority of that data's voters runs.
+func (r *replica) listRemovedMembersAfterLoss() []network.Identity {
+	if r.leaderID != raft.None || r.membership == nil {
+		return nil
+	}
+	desired, _ := r.group.getDesiredMembers()
+	running, runningDesired := r.listRunningReplicas(), map[network.Identity]*peertable.Peer{}
+	for _, member := range desired {
+		switch p := running[member.Identity]; {
+		case p == nil || p.Status.GetMembership().GetGroupId() != r.membership.GetGroupId():
+			// It may already follow a removed member that has rebuilt the group, and that needs this replica too.
+		case p.Status.GetLeaderId() != raft.None:
+			return nil
+		default:
+			runningDesired[member.Identity] = p
+		}
+	}
+	membership := findNewestMembership(runningDesired)
+	voters, intactCount := listVoters(membership), 0
+	for _, voter := range voters {
+		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() == voter.GetRaftId() {
+			intactCount++
+		}
+	}
+	if intactCount > len(voters)/2 || !isDesiredMajority(desired, func(identity network.Identity) bool { return running[identity] != nil }) {
+		return nil
+	}
+	return r.listMembersRemovedAfter(membership)
+}
+
+// hasUnrecordedRemoval reports whether the roster of rosterVersion has removed a node that never joined, and has no other removal pending.
+// Until the membership records that version, a survey takes the node for one that may have joined later.
+func (r *replica) hasUnrecordedRemoval(desired []Member, rosterVersion uint64) bool {
+	isLeaving := func(member *peerpb.ReplicationMember) bool {
+		_, isDesired := findMember(desired, getIdentity(member))
+		return !isDesired
+	}
+	recordedVersion := r.membership.GetRosterVersion()
+	if !r.isUnwitnessed() || r.group.listRemovedMembers == nil || rosterVersion <= recordedVersion ||
+		slices.ContainsFunc(r.membership.GetMembers(), isLeaving) {
+		return false
+	}
+	return slices.ContainsFunc(r.group.listRemovedMembers(), func(removed RemovedMember) bool {
+		return recordedVersion <= removed.LastRosterVersion && removed.LastRosterVersion < rosterVersion
+	})
 }
 
 // listRemovedMembersAheadOfLog returns the removed members that may have the newest log, while the replica has no leader and lacks the witness's checkpoint.

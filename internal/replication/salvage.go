@@ -108,7 +108,7 @@ func (r *repairer) prepareRequestedSalvage(ctx context.Context) (finishSalvage f
 }
 
 func (r *repairer) buildSalvagedState(ctx context.Context, request *salvageRequest) error {
-	pins := r.pinStates(ctx, r.store.log.GetMetadata().RaftID, r.choosePinIndex(ctx))
+	pins, _ := r.pinStates(ctx, r.store.log.GetMetadata().RaftID, r.choosePinIndex(ctx))
 	copier := salvageCopier{repairer: r, StateSalvage: request.StateSalvage}
 	for _, pinned := range pins {
 		copier.sources = append(copier.sources, pinned.sources...)

@@ -29,13 +29,22 @@ func (r *replica) publishMemberships() {
 	r.group.surveyedMembers, r.group.maySurveyedMembersRead = surveyedMembers, maySurveyedMembersRead
 }
 
+// isUnwitnessed reports whether the group has no witness, or one that does not know of it.
+func (r *replica) isUnwitnessed() bool {
+	return !r.witnessed.isPending && r.witnessed.Generation.GroupID == 0
+}
+
 func (r *replica) isLeaderlessBehindWitness() bool {
 	return r.leaderID == raft.None && r.witnessed.IsAheadOf(getGeneration(r.membership), r.last)
 }
 
 // listVotersAheadOfLog returns the witness's voters while the replica has no leader and lacks the witness's checkpoint.
 // Its membership may then omit a voter that has the newest log, and that the roster has replaced.
+// Without a checkpoint, it returns the result of listRemovedMembersAfterLoss.
 func (r *replica) listVotersAheadOfLog() []network.Identity {
+	if r.isUnwitnessed() {
+		return r.listRemovedMembersAfterLoss()
+	}
 	if !r.isLeaderlessBehindWitness() {
 		return nil
 	}

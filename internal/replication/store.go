@@ -98,6 +98,23 @@ func getStateName(generation uint64) string { return fmt.Sprintf("%s%d", statePr
 // newRandomID returns a value that is neither raft.None nor a local Raft target.
 func newRandomID() uint64 { return rand.Uint64()>>1 | 1 }
 
+// groupTagMask selects the bits that the result of newRejoinID shares with a group ID. The lowest is 1 in every ID.
+const groupTagMask = 1<<24 - 1
+
+// newRejoinID returns the new Raft ID of a replica that keeps its log. No state lists that ID until a leader
+// adds it, so its low bits show a repair that the log is of the generation of membership, which may be nil.
+func newRejoinID(membership *peerpb.ReplicationMembership) uint64 {
+	if membership == nil {
+		return newRandomID()
+	}
+	return newRandomID()&^groupTagMask | membership.GetGroupId()&groupTagMask | 1
+}
+
+// isRejoinID reports whether raftID can be a result of newRejoinID for the generation of membership.
+func isRejoinID(raftID uint64, membership *peerpb.ReplicationMembership) bool {
+	return membership != nil && (raftID^membership.GetGroupId())&groupTagMask == 0
+}
+
 func (s *store) getPath(names ...string) string {
 	return s.directory.Join(append([]string{rootName}, names...)...)
 }
@@ -364,7 +381,7 @@ func (s *store) prepareRestart(restart *restartError) error {
 	if restart.change == nil {
 		// The log and the state are valid, only old, so the learner keeps them.
 		metadata := s.log.GetMetadata()
-		metadata.RaftID, s.isTrusted = newRandomID(), true
+		metadata.RaftID, s.isTrusted = newRejoinID(s.readApplied().GetMembership()), true
 		return s.log.Append(metadata, nil)
 	}
 	return restart.change()

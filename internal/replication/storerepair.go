@@ -110,7 +110,7 @@ func (s *store) replaceLog(moveFiles func(names ...string) error) (err error) {
 			metadata = run.GetMetadata()
 		}
 	}
-	metadata.RaftID, metadata.StateGeneration = newRandomID(), s.state.generation
+	metadata.RaftID, metadata.StateGeneration = newRejoinID(applied.GetMembership()), s.state.generation
 	if err := moveFiles(currentName, logName); err != nil {
 		return err
 	}

@@ -1,16 +1,23 @@
-# A rolled-back gateway with a damaged state blocks its market's recovery
+# A rolled-back gateway with a damaged state blocked its market's recovery
 
 **Found by** a model that checked records of requests, after a power loss that followed an unsynced restore.
 
-**How it shows.** Three of five gateways return with old disks and take new Raft IDs. One of them then loses tables of its state. The market does not recover by itself, although all five run.
-The others wait for that gateway, and it asks for the other members to be started. No bid is lost.
+**How it showed.** Three of five gateways returned with old disks and took new Raft IDs. One of them then lost tables of its state. The market could not be recovered, although all five ran.
+The others waited for that gateway, and it asked for the other members to be started. No bid was lost.
 
-**Cause.** A repair accepts only a state that lists the replica's Raft ID, and no state lists the new one. The replica gives up its files only if a majority runs without it.
+**Cause.** A repair accepted only a state that lists the replica's Raft ID, and no state listed the new one. The replica gives up its files only if a majority runs without it.
 That needs the recovery, which waits for every running replica.
 
-**Way out.** Stop that gateway, run `admin recover --ignore-unreachable` where `status` says, and start it again.
+**Fix.** The repair needs proof that the log is of the peer's generation, which only the unreadable state recorded. A replica that keeps its log under a new Raft ID now copies
+the low 24 bits of that ID from the group ID. If no state lists its ID, it takes one whose group ID has those bits. It so keeps its log, which may be the newest.
 
-**Not fixed.** Two changes were considered, and neither was built. The replica could take a state that lists its former Raft ID, or give up its files once a running peer has applied as much as its log holds.
-Both need proof that its log is of the peer's generation, which only its unreadable state records. A mistake would discard the only copy of acknowledged bids.
+**Rejected.** Giving up the files once a peer's log is as new, because that does not help the replica with the newest log. A field in the log's metadata, because that changes the format.
 
-**Test.** `replication.TestRolledBackReplicaWithADamagedStateBlocksNoRebuild` is an expected failure, with a control that passes.
+**Cost.** Such an ID has 39 random bits, and passes for another generation's with a probability of 2^-23. An ID that an earlier version chose has no such bits.
+The repaired replica may be as new as its source, and then no longer proves the rollback. `status` then asks for `admin recover`, without a flag.
+
+**Not changed.** A damaged replica for which no peer has a recent enough state may hold the only copy, such as a removed gateway of a wiped market.
+The recovery waits until the operator stops it, as `status` and the guide say.
+
+**Tests.** In `replication`: `TestRolledBackReplicaWithADamagedStateBlocksNoRebuild`, `TestRejoiningReplicaWithADamagedStateKeepsTheNewestLog`,
+`TestRejoiningReplicaTakesNoStateOfAnotherGeneration` and `TestSurveyWaitsForADamagedOnlyCopyUntilItsNodeStops`.

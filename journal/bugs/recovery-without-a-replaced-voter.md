@@ -50,7 +50,29 @@ and would have adopted a membership or a term from a [removed gateway's key](rem
 
 **Cost.** If such a node is gone for good or never ran, a recovery from data that predates its removal needs `--ignore-unreachable`, and is not automatic, until the node is retired.
 
-**Not changed.** The registry's group has no record. A registry node with data refuses a running removed node that joined after that data, and reports it as down.
-
 **Tests.** `replication.TestRestoredMembersSurveyARemovedMemberWithoutAVote`, `replication.TestSurveyedRemovedMemberReadsOnlyAfterALossAndCannotJoin`,
 `replication.TestSurveyOmitsAMemberWhoseRemovalTheSurvivorHasApplied`.
+
+## A removed registry node that joined after the survivor's data
+
+**Found by** the model that made the fix above.
+
+**How it showed.** The survivor called the running removed node unreachable and advised `--ignore-unreachable`, which would have dropped that node's newer log.
+A recovery at the removed node waited for the survivor without end. Conversely, a node that was added and removed but never ran made every recovery need that flag until it was retired.
+
+**Cause.** The registry's group has no record, so the survey expected the removed node but nothing made the replica accept it.
+A membership recorded a roster's version only with a change of its members, so it could not show that a node had never joined.
+
+**Fix.**
+
+- A replica of such a group accepts those nodes once a majority of the roster's voters runs without a leader, and no majority of their newest membership runs under its Raft IDs.
+- The survey compares with the memberships of running replicas only. One that was adopted from the removed node would hide that node once it stops.
+- The leader commits the roster's version after the removal of a node that never joined.
+
+**Rejected.** Taking its statuses only for the survey, as the gateways do. If the removed node completes a majority of its own membership, the survey would refuse a recovery and Raft would elect nobody.
+
+**Cost.** In that state a removed node's key counts as a member's, as it always has for the empty replicas. A working group still refuses it. One more log entry for a node that never joined.
+If no data from after its removal is left, a recovery still needs the flag, because nothing shows that it never ran.
+
+**Tests.** In `replication`: `TestMemberWithOldDataSurveysANodeThatJoinedAndWasRemovedSince`, `TestMemberWithOldDataResumesWithARemovedVoterThatJoinedSince`,
+`TestMemberWithOldDataRefusesARemovedNodeUnlessAMajorityIsLost` and `TestSurveyOmitsARemovedNodeThatNeverJoined`.

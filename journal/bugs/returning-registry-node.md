@@ -35,16 +35,20 @@ It could not tell them from restored nodes that have done nothing yet, whose com
 and snapshots carry that list. The restored nodes' own fence lies in a range of terms that the list shows as skipped, so their applied position contradicts it at any index.
 
 Each listed entry is true by itself, so an older version that drops the list causes no false alarm. Listing every term was rejected, because a burst of elections would displace the fence.
-The list is written with every batch, so it keeps 64 fences, or about 2 KB.
+The list is written with every batch, so it keeps 80 fences, or about 2.5 KB.
 
-**Still open.** The returning node wins if the fork precedes all 64, and the restored nodes' logs end before the oldest. Three changes were considered, and none was built.
+**Beyond the list.** It first kept only the latest 64, and the returning node won if the fork preceded them all. It now also keeps up to 16 older ones, and drops first those that are no wider than their successor.
+While the terms are ahead of the true time, the fast clock's fence is wider than each later one, so it stays. That covers backups from before one jump of a clock.
+
+**Still open.** The returning node wins if it has dropped the fence that skipped the restored nodes' term. That takes a backup from after the clock's jump, a second and larger jump, or a slow clock at the restore.
 
 | Change | Why not |
 |---|---|
-| Also keep the widest fences, among which is the wrong clock's | A backup from after that fence forks among the narrow ones. Each skip is random, so an exact answer needs a record of every fence |
+| Keep the wide fences (built, see above) | A backup from after the wrong clock's fence forks among the narrow ones, and its test still fails. Each skip is random, so an exact answer needs a record of every fence |
 | Store every fence under its own key | Replicas of an older version would have another state hash, so it needs a new data format |
 | Give up the files whenever a majority precedes the list | That loses the only copy of acknowledged commands if the restored nodes have done nothing yet |
 
 **Tests.** In `replication`: `TestVoterThatMissedARestoreJoinsTheRestoredMajority`, `TestRestoredMajorityDoesNotReuseAForgottenTerm`, `TestVoterGivesUpCommandsOfAHigherTermThanTheLeadersEntries`,
-`TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent`, `TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory` and `TestFenceBoundariesAreThoseOfTheLatestFences`.
-`TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence` is an expected failure.
+`TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent`, `TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory`,
+`TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence` and `TestFenceBoundariesAreThoseOfTheLatestFences`.
+`TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence` is an expected failure.
