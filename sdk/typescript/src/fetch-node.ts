@@ -19,17 +19,18 @@ async function createProxiedFetch(): Promise<typeof fetch> {
 
 interface Dispatcher {
   isMockActive?: boolean;
-  dispatch(options: object, handler: unknown): boolean;
+  dispatch(options: object, handler: { onRequestStart?: unknown }): boolean;
 }
 
 /** Node defines it when `fetch` is first called. Importing undici for it would break an ES module bundle. */
-const getGlobalDispatcher = () => Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.2")) as Dispatcher;
+const getGlobalDispatcher = (version: 1 | 2) => Reflect.get(globalThis, Symbol.for(`undici.globalDispatcher.${version}`)) as Dispatcher;
 
 const http1Dispatcher: Dispatcher = {
   get isMockActive() {
-    return getGlobalDispatcher().isMockActive === true;
+    return (getGlobalDispatcher(2) ?? getGlobalDispatcher(1)).isMockActive === true;
   },
-  dispatch: (options, handler) => getGlobalDispatcher().dispatch({ ...options, allowH2: false }, handler),
+  // A program may have installed the `fetch` of undici 7 or older, whose handlers only version 1 accepts.
+  dispatch: (options, handler) => getGlobalDispatcher(handler.onRequestStart ? 2 : 1).dispatch({ ...options, allowH2: false }, handler),
 };
 
 /**

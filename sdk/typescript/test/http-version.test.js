@@ -8,7 +8,7 @@ import { Agent, fetch as undiciFetch } from "undici";
 import { defaultFetch } from "../dist/fetch-node.js";
 import { runCommand } from "./support/devnet.js";
 
-const GLOBAL_DISPATCHER = Symbol.for("undici.globalDispatcher.2");
+const [LEGACY_DISPATCHER, GLOBAL_DISPATCHER] = [1, 2].map((version) => Symbol.for(`undici.globalDispatcher.${version}`));
 
 /** Starts a server that answers with the HTTP version, and imitates Node 26 in older versions. Returns a function that asks it. */
 async function startVersionServer(context) {
@@ -21,7 +21,7 @@ async function startVersionServer(context) {
   context.after(() => Promise.all([http2Agent.destroy(), http1Agent.destroy(), server.close()]));
   // The Agent of undici 8 selects its pool in this way.
   const dispatcher = { dispatch: (request, handler) => (request.allowH2 === false ? http1Agent : http2Agent).dispatch(request, handler) };
-  globalThis[GLOBAL_DISPATCHER] = dispatcher;
+  globalThis[LEGACY_DISPATCHER] = globalThis[GLOBAL_DISPATCHER] = dispatcher;
   context.mock.method(globalThis, "fetch", (input, init) => undiciFetch(input, { dispatcher, ...init }));
   Object.defineProperty(process.versions, "undici", { value: "8.0.0" });
   return async (send) => (await send(`https://127.0.0.1:${server.address().port}`)).text();
@@ -35,6 +35,22 @@ async function importBundledFetch() {
 test("the default fetch uses HTTP/1.1 and the global dispatcher, although Node's own would use HTTP/2", async (context) => {
   const fetchVersion = await startVersionServer(context);
   assert.deepEqual([await fetchVersion(fetch), await fetchVersion(defaultFetch)], ["2.0", "1.1"]);
+});
+
+test("the default fetch works after an older undici has replaced the global fetch", async (context) => {
+  const fetchVersion = await startVersionServer(context);
+  // Node's own dispatcher refuses that version's handler, and is absent until Node has loaded its undici.
+  for (const dispatcher of [{ dispatch: () => assert.fail("invalid onRequestStart method") }, undefined]) {
+    globalThis[GLOBAL_DISPATCHER] = dispatcher;
+    assert.equal(await fetchVersion((url) => defaultFetch(url, { method: "POST", body: "1" })), "1.1");
+  }
+});
+
+test("a handler of undici 8 goes to the dispatcher of that version", async (context) => {
+  const fetchVersion = await startVersionServer(context);
+  globalThis[GLOBAL_DISPATCHER] = { dispatch: ({ allowH2 }) => new Response(allowH2 === false ? "1.1" : "2.0") };
+  fetch.mock.mockImplementation(async (_, { dispatcher }) => dispatcher.dispatch({}, { onRequestStart() {} }));
+  assert.equal(await fetchVersion(defaultFetch), "1.1");
 });
 
 test("the default fetch works in an ES module bundle, which cannot load undici", async (context) => {
