@@ -21,7 +21,7 @@ In Go, submitters that had their verdicts did not leave the batch either. It was
 
 A model that tested the clients sent bursts of 240 kB at 512 kbit/s. In both SDKs, some bids ended as unknown after 10 s, although one copy needs 4 s.
 A request is hedged while its bytes are still queued, which can triple them. Later hedges would slow the failover of every burst, so this was not changed.
-`uplink.test.js` has it as an expected failure. The Go SDK has no such test.
+`uplink.test.js` and `client.TestBidsThatNeedHalfOfTheirTimeoutAt512KbitsGetTheirVerdicts` have it as an expected failure.
 
 ## Tests
 

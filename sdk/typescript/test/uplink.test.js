@@ -21,7 +21,7 @@ function createSubmit(transmit) {
     return (await transmit(body.length, signal)) ?? new Response(toBinary(SubmitBidsResponseSchema, answer), { headers: { "content-type": "application/proto" } });
   };
   const submitter = new Submitter(new NodePool(new Chain(new Genesis(readVectors("genesis"))), fetch));
-  return (size, scope) => scope.run(() => submitter.submit(scope, { bytes: new Uint8Array(size) })).catch((error) => error.reason);
+  return (size, scope) => scope.run(() => submitter.submit(scope, { bytes: new Uint8Array(size) })).catch((error) => error.reason ?? `${error.name} from ${error.cause?.name}`);
 }
 
 /** Submits `bidCount` bids of 16 kB over a simulated link that all requests share. Resolves to the set of their verdicts. */
@@ -55,6 +55,7 @@ test("bids that need 80 s of the uplink all get their verdicts", async (context)
 test("known bug: hedges make bids time out that need only half of their timeout at 512 kbit/s", async (context) => {
   const verdicts = await submitOverSlowLink(context, { bytesPerSecond: 64_000, bidCount: 20, timeoutMs: 10_000 });
   assert.throws(() => assert.deepEqual(verdicts, new Set(["too_late"])), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.deepEqual(verdicts, new Set(["too_late", "UnknownOutcomeError from TimeoutError"]));
 });
 
 test("a bid that is too large for a proxy blocks no other", async () => {
