@@ -100,6 +100,7 @@ func (e *Encapsulation) Seal(id ID, payload []byte) (*Sealed, error) {
 	if err != nil {
 		return nil, err
 	}
+	sealed.history = new(submissionHistory)
 	if sealed.isExposed = e.isExposed; e.isDue != nil {
 		sealed.delivery = &deliveryState{isDue: e.isDue}
 	}

@@ -102,12 +102,18 @@ type Sealed struct {
 	isExposed bool
 	// delivery is nil unless the bid has a due check.
 	delivery *deliveryState
+	// history is nil for a result of Parse, whose earlier submissions are unknown.
+	history *submissionHistory
 }
 
 type deliveryState struct {
 	isDue            func() bool
 	sentCopyCount    atomic.Int64
 	writtenCopyCount atomic.Int64
+}
+
+type submissionHistory struct {
+	pendingCount     atomic.Int64
 	isPossiblyStored atomic.Bool
 }
 
@@ -124,7 +130,7 @@ func (s *Sealed) IsUnsent() bool { return s.delivery != nil && s.delivery.sentCo
 // WithDueCheck returns a copy that counts as unsent, and reports IsExposed while isDue returns true.
 func (s *Sealed) WithDueCheck(isDue func() bool) *Sealed {
 	unsent := *s
-	unsent.delivery = &deliveryState{isDue: isDue}
+	unsent.delivery, unsent.history = &deliveryState{isDue: isDue}, new(submissionHistory)
 	return &unsent
 }
 
@@ -150,14 +156,22 @@ func (s *Sealed) HasWrittenCopies() bool {
 
 // MarkPossiblyStored records that a submission has ended with a receipt or an unknown outcome.
 func (s *Sealed) MarkPossiblyStored() {
-	if s.delivery != nil {
-		s.delivery.isPossiblyStored.Store(true)
+	if s.history != nil {
+		s.history.isPossiblyStored.Store(true)
 	}
 }
 
-// IsPossiblyStored reports whether the bid is a result of Parse, or was marked by MarkPossiblyStored.
+// AddPendingSubmissions adds count, which may be negative, to the number of submissions that have not ended.
+// A submission calls MarkPossiblyStored before it subtracts itself.
+func (s *Sealed) AddPendingSubmissions(count int) {
+	if s.history != nil {
+		s.history.pendingCount.Add(int64(count))
+	}
+}
+
+// IsPossiblyStored reports whether the bid is a result of Parse, has a pending submission, or was marked by MarkPossiblyStored.
 func (s *Sealed) IsPossiblyStored() bool {
-	return !s.HasDueCheck() || (s.delivery != nil && s.delivery.isPossiblyStored.Load())
+	return s.history == nil || s.history.pendingCount.Load() > 0 || s.history.isPossiblyStored.Load()
 }
 
 // Parse checks the layout of a sealed bid, but neither its signature nor its

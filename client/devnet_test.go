@@ -34,6 +34,8 @@ func submitForRefusal(ctx context.Context, connection *client.Client, sealed *bi
 		if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); !unknown || ctx.Err() != nil {
 			return err
 		}
+		// The test never enrols the trader or reaches the round, so the unanswered copy cannot be stored.
+		sealed = connection.MarkUnsent(sealed)
 	}
 }
 

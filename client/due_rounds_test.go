@@ -150,7 +150,7 @@ func TestStaleTriggerFarBehindTheLocalClockDecidesNothing(t *testing.T) {
 			}
 			_, err := m.client.FindRoundAfter(withTimeout(), 2)
 			require.ErrorIs(t, err, context.DeadlineExceeded)
-			_, err = m.client.Submit(withTimeout(), sealed)
+			_, err = m.client.Submit(withTimeout(), check(bid.Parse(sealed.Bytes())))
 			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
 			require.ErrorContains(t, err, client.ErrNotSent.Error())
 			require.Empty(t, m.getRequests())

@@ -78,6 +78,8 @@ type RefusalError struct {
 
 	// isExposure marks the client's own refusal to send a bid whose round is due.
 	isExposure bool
+	// isNeverScheduled marks ErrUnscheduled for a round that is invalid or before the schedule.
+	isNeverScheduled bool
 }
 
 func (e *RefusalError) Error() string { return fmt.Sprintf("%v: %s", e.Reason, e.Message) }
@@ -116,7 +118,7 @@ func (e *RefusalError) isFinal() bool {
 			return true
 		}
 	}
-	return false
+	return e.isNeverScheduled
 }
 
 // UnknownOutcomeError reports a bid that a gateway may have stored. Submit the

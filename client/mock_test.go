@@ -158,7 +158,7 @@ func (m *mockNetwork) sealBids(t *testing.T) {
 		}
 		points, _ := bid.DecodePoints([]*bid.Sealed{sealed})
 		opened.Hash = sealed.ComputeHash()
-		m.bids = append(m.bids, mockBid{sealed, opener.DeriveKeys([]bid.KeyRequest{{Trader: sealed.Trader, Point: points[0]}})[0], opened})
+		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), opener.DeriveKeys([]bid.KeyRequest{{Trader: sealed.Trader, Point: points[0]}})[0], opened})
 	}
 }
 

@@ -52,7 +52,7 @@ func (m *mockNetwork) replaceBids(t *testing.T, target bid.Target, count, groupS
 	m.bids = nil
 	for index, sealed := range bids {
 		opened := client.OpenedBid{Trader: sealed.Trader, ID: sealed.ID, Hash: sealed.ComputeHash(), Payload: payload}
-		m.bids = append(m.bids, mockBid{sealed, keys[index], opened})
+		m.bids = append(m.bids, mockBid{check(bid.Parse(sealed.Bytes())), keys[index], opened})
 	}
 }
 

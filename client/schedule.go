@@ -82,7 +82,7 @@ func (c *Client) askForScheduleEntry(ctx context.Context, round network.Round, r
 		return entry, nil
 	}
 	if err := c.genesis.CheckRound(round); err != nil {
-		return nil, &RefusalError{Reason: ErrUnscheduled, Message: err.Error()}
+		return nil, &RefusalError{Reason: ErrUnscheduled, Message: err.Error(), isNeverScheduled: true}
 	}
 	// The wait is bounded, so that a stuck fetch of another round delays this one only briefly.
 	waitContext, cancel := context.WithTimeout(ctx, time.Second)
@@ -103,7 +103,7 @@ func (c *Client) askForScheduleEntry(ctx context.Context, round network.Round, r
 		c.schedule.AddEntry(entry)
 		return entry, nil
 	case ctx.Err() == nil && errors.As(err, &refusal) && refusal.Code() == connect.CodeNotFound:
-		return nil, &RefusalError{Reason: ErrUnscheduled, Message: refusal.Message()}
+		return nil, &RefusalError{Reason: ErrUnscheduled, Message: refusal.Message(), isNeverScheduled: true}
 	}
 	return nil, fmt.Errorf("get the epoch of round %d: %w", round, err)
 }

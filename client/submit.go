@@ -24,20 +24,17 @@ import (
 //
 // An error is a *RefusalError, ErrNotSent or an *UnknownOutcomeError. Only after
 // the last one may the bid have been stored, by this call or an earlier one.
+// If an earlier call may store it, as for any result of bid.Parse, a refusal whose cause can pass is an unknown outcome.
 func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt, error) {
 	tracked := sealed
 	if !sealed.HasDueCheck() {
 		tracked = c.MarkUnsent(sealed)
 		tracked.AddWrittenCopies(1) // An earlier process may have sent it.
 	}
+	sealed.AddPendingSubmissions(1)
 	receipt, err := c.submitUnlessExposed(ctx, tracked)
 	if refusal, isRefused := errors.AsType[*RefusalError](err); isRefused && refusal.isExposure && tracked.HasWrittenCopies() {
 		receipt, err = c.resubmitIfIncluded(ctx, tracked)
-	}
-	// After these errors, an earlier copy may be stored already, or still be on its way into the log.
-	isLimited := errors.Is(err, ErrRateLimited) || errors.Is(err, ErrRoundShareUsed) || errors.Is(err, ErrMarketRetiring)
-	if sealed.IsPossiblyStored() && (errors.Is(err, ErrNotSent) || isLimited) {
-		err = &UnknownOutcomeError{Cause: resubmissionError{err}}
 	}
 	unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err)
 	if isUnknown {
@@ -46,7 +43,18 @@ func (c *Client) Submit(ctx context.Context, sealed *bid.Sealed) (*proof.Receipt
 	if isUnknown || err == nil {
 		sealed.MarkPossiblyStored()
 	}
+	sealed.AddPendingSubmissions(-1)
+	if sealed.IsPossiblyStored() && ignoresOtherCopies(err) {
+		err = &UnknownOutcomeError{Bid: sealed, Cause: resubmissionError{err}}
+	}
 	return receipt, err
+}
+
+// ignoresOtherCopies reports whether err denies only that its own call has stored the bid. Another
+// call's copy may be stored already, or reach a gateway once the cause of err has passed.
+func ignoresOtherCopies(err error) bool {
+	refusal, isRefused := errors.AsType[*RefusalError](err)
+	return errors.Is(err, ErrNotSent) || (isRefused && !refusal.isFinal())
 }
 
 // resubmissionError matches what its cause does, except the errors that deny that the bid is stored.

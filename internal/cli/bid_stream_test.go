@@ -27,7 +27,7 @@ func TestUnknownOutcomeCanBeResentAndCheckedAndDecidesTheExitStatus(t *testing.T
 	require.Less(t, len(line), maxBidLineSize)
 	resent, err := parseSealedFile(line)
 	require.NoError(t, err)
-	require.Equal(t, sealed, resent)
+	require.Equal(t, sealed.Bytes(), resent.Bytes())
 
 	var subject proof.Finding
 	require.NoError(t, proof.ReadSavedBids(bytes.NewReader(line), func(saved *proof.SavedBid) (err error) {

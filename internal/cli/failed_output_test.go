@@ -94,6 +94,24 @@ func TestStoredBidNeverHasExitStatus1(t *testing.T) {
 	}
 }
 
+func TestOnlyANewBidOfAnUnenrolledTraderHasExitStatus1(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.Start(t, devnet.Options{Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
+	keyCommand := exec.CommandContext(devnettest.NewContext(t), "tuvalo", "key", "generate", cluster.Join("second.key"))
+	require.NoError(t, keyCommand.Run())
+	const sealingFlags = " --round +500 --key second.key --timeout 1m"
+	sealed, err := devnettest.RunCommand(newClusterCommand(t, cluster, "bid seal"+sealingFlags), "1250")
+	require.NoError(t, err)
+	for line, expectedStatus := range map[string]int{"bid submit" + sealingFlags: 1, "bid send - --timeout 1m": 3} {
+		command := newClusterCommand(t, cluster, line)
+		command.Stdin = bytes.NewReader(sealed)
+		message, err := command.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(message), "not enrolled")
+		require.Equal(t, expectedStatus, command.ProcessState.ExitCode(), string(message))
+	}
+}
+
 func TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled(t *testing.T) {
 	t.Parallel()
 	cluster := devnettest.Start(t, devnet.Options{

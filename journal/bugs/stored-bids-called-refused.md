@@ -35,6 +35,18 @@ A model that tested the clients found two more cases, both with exit status 1 fo
 
 Tests: `TestRefusalByALimitDoesNotDenyAnEarlierCopy`, `TestStoredBidNeverHasExitStatus1`, and "a refusal by a limit" in `saved-bids.test.js`.
 
-**Still open.** `not_enrolled` and `unscheduled` stay refusals, because no copy can be stored while they hold. But an earlier call's copy that is delayed until the trader is enrolled,
-or the round is scheduled, is then stored. The first attempt made those two unknown as well. A trader who is not enrolled then never got a refusal from `bid send`, which `TestBadBidsAreRefusedAndAffectNothing` forbids.
-`TestDelayedCopyIsNotStoredAfterItsBidWasRefusedAsNotEnrolled` is an expected failure.
+## A copy that is delayed until the cause has passed
+
+`not_enrolled` and `unscheduled` had stayed refusals, because no copy can be stored while they hold. But an earlier call's copy that was delayed until the trader was enrolled,
+or the round was scheduled, was then stored. A gateway cannot refuse that copy, because it equals a resubmission, which must succeed.
+
+For a possibly stored bid, both SDKs now report every refusal that is not final as an unknown outcome, by the same list that applies to the copies of one call.
+A due round before the schedule stays refused. The search for the same mistake found that a pending call with the same bid did not count as an earlier one. Now it does.
+
+The first attempt failed `TestBadBidsAreRefusedAndAffectNothing`, because Go took a new bid from `bid.Sealer` for a parsed one. Such a bid now records its submissions too.
+After a hedge, that test repeats a copy from `MarkUnsent`, because the bid itself stays unknown. Tests that used such a bid in place of a parsed one now parse it.
+
+The cost is that `bid send` of a trader who is not enrolled exits with 3, with the cause in its message. `bid submit` and `bid stream` still exit with 1.
+
+Tests: `TestBidWhoseDelayedCopyIsStoredAfterEnrolmentWasNotCalledRefused`, `TestRefusalDoesNotDenyTheCopyOfAPendingCall`, `TestRefusalByALimitDoesNotDenyAnEarlierCopy`,
+`TestOnlyANewBidOfAnUnenrolledTraderHasExitStatus1` and `saved-bids.test.js`.

@@ -15,10 +15,10 @@ import { MembershipChecker } from "./membership.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
 import { extendChainFromFile } from "./roster-file.js";
-import { Schedule } from "./schedule.js";
+import { NeverScheduledError, Schedule } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
-import { Submitter } from "./submit.js";
+import { FINAL_REASONS, Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** Bounds how long silent gateways delay `findRoundAfter` while the others are not ready. */
@@ -55,7 +55,8 @@ export interface Lookup {
 
 /** Reports whether an earlier copy may be stored, or be on its way into the log, despite `error`. A `RangeError` is about an argument, not the bid. */
 function ignoresEarlierCopies(error: unknown): boolean {
-  return error instanceof RefusalError ? ["rate_limited", "round_share_used", "market_retiring"].includes(error.reason) : !(error instanceof RangeError);
+  if (error instanceof NeverScheduledError) return false;
+  return error instanceof RefusalError ? !FINAL_REASONS.has(error.reason) : !(error instanceof RangeError);
 }
 
 /**
@@ -147,13 +148,14 @@ export class Client {
    * Returns the verified receipt once a majority of the gateways has stored the bid durably. The same bid may be submitted
    * again at any time, but it is not sent for the first time once its round is due. An unanswered bid or a result of `parseBid` is then sent only if
    * an inclusion proof shows that the round holds it already. After any error except `UnknownOutcomeError`, this call has stored nothing.
-   * If an earlier call may have stored the bid, as for any result of `parseBid`, a timeout or a refusal by a limit is an `UnknownOutcomeError`.
+   * If an earlier call may have stored the bid, as for any result of `parseBid`, a timeout or a refusal whose cause can pass is an `UnknownOutcomeError`.
    */
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
-    const delivery = deliveries.get(bid) ?? { isDue: (leadMs: number) => this.#triggers.isDueNow(bid.round, leadMs), mayBeStored: true, sentCopyCount: 0, unconfirmedCopyCount: 1 };
+    const delivery = deliveries.get(bid) ?? { isDue: (leadMs: number) => this.#triggers.isDueNow(bid.round, leadMs), possibleStoreCount: 1, sentCopyCount: 0, unconfirmedCopyCount: 1 };
     deliveries.set(bid, delivery);
+    delivery.possibleStoreCount++;
     const outcome = this.#run(options, async (scope) => {
       try {
         return await this.#submitUnlessExposed(scope, bid);
@@ -167,13 +169,10 @@ export class Client {
         throw error instanceof UnknownOutcomeError ? error : new UnknownOutcomeError(bid, error);
       });
     });
-    const receipt = await outcome.catch((error: unknown) => {
-      if (error instanceof UnknownOutcomeError) delivery.mayBeStored = true;
-      else if (delivery.mayBeStored && ignoresEarlierCopies(error)) throw new UnknownOutcomeError(bid, error);
-      throw error;
+    return outcome.catch((error: unknown) => {
+      if (error instanceof UnknownOutcomeError) throw error;
+      throw --delivery.possibleStoreCount > 0 && ignoresEarlierCopies(error) ? new UnknownOutcomeError(bid, error) : error;
     });
-    delivery.mayBeStored = true;
-    return receipt;
   }
 
   async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
@@ -190,7 +189,7 @@ export class Client {
     // The absence of another market's bid from this market's round says nothing.
     if (!(await isSignedForMarket(this.#nodes.chain, bid))) throw new RefusalError("bad_signature", "the bid is not signed for this client's market; it was not sent");
     const included = await this.#membership.isIncluded(scope, bid).catch((error: unknown) => {
-      throw error instanceof RefusalError && error.reason === "unscheduled" ? error : new UnknownOutcomeError(bid, error);
+      throw error instanceof NeverScheduledError ? error : new UnknownOutcomeError(bid, error);
     });
     if (!included) throw new RefusalError("too_late", `round ${bid.round} has closed without this bid; it was not sent after its trigger time`);
   }
@@ -346,7 +345,7 @@ export class Client {
     const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
-      deliveries.set(bid, { isDue: (leadMs) => isDue || this.#triggers.isDueNow(round, leadMs), sentCopyCount: 0, unconfirmedCopyCount: 0 });
+      deliveries.set(bid, { isDue: (leadMs) => isDue || this.#triggers.isDueNow(round, leadMs), possibleStoreCount: 0, sentCopyCount: 0, unconfirmedCopyCount: 0 });
       return bid;
     };
   }

@@ -25,8 +25,8 @@ const OBSERVATION_LIFETIME_MS = 600_000;
 interface Delivery {
   /** Reports whether the bid's round is due, or will be within `leadMs`. */
   isDue: (leadMs: number) => boolean;
-  /** Set for a parsed bid, and once a call has ended with a receipt or an unknown outcome. */
-  mayBeStored?: boolean;
+  /** The calls that are pending, or have ended with a receipt or an unknown outcome. A parsed bid starts with 1. */
+  possibleStoreCount: number;
   /** The copies that have left the client, and that a gateway may have acted on. */
   sentCopyCount: number;
   /** The copies that a gateway may have acted on, but that may never have left: an earlier process's, or those of an unanswered request. */

@@ -25,6 +25,9 @@ export interface TimedStatus {
   receivedAtMs: number;
 }
 
+/** The refusal of a round that is invalid or before the schedule. */
+export class NeverScheduledError extends RefusalError {}
+
 export class Schedule {
   readonly #entries: ScheduleEntry[] = [];
   /** Lets one call fetch while the many that need the same entry at a key change wait for its result. */
@@ -156,7 +159,7 @@ export class Schedule {
       return await fetching;
     } catch (error) {
       if (hasCode(error, Code.OutOfRange)) return undefined;
-      throw hasCode(error, Code.NotFound) ? new RefusalError("unscheduled", error.rawMessage) : error;
+      throw hasCode(error, Code.NotFound) ? new NeverScheduledError("unscheduled", error.rawMessage) : error;
     } finally {
       if (this.#fetching === fetching) this.#fetching = undefined;
       if (this.#roundFetches.get(round) === fetching) this.#roundFetches.delete(round);

@@ -30,7 +30,7 @@ const ABORT_LEAD_MS = 100;
 const SLOW_LINK_BYTES_PER_MS = 16;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
-const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
+export const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
 
 interface Submission {
   bid: SealedBid;

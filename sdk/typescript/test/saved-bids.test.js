@@ -90,10 +90,33 @@ test("a refusal by a limit does not deny an earlier copy", async () => {
     return createClient(async () => new Response(body, { headers: { "content-type": "application/proto" } })).submit(await parseBid(bytes), options);
   };
   await assert.rejects(submitParsedBid({ reason: RefusalReason.RATE_LIMITED, limit: Limit.TRADER }), UnknownOutcomeError);
-  for (const reason of [RefusalReason.ROUND_SHARE_USED, RefusalReason.MARKET_RETIRING]) {
+  for (const reason of [RefusalReason.ROUND_SHARE_USED, RefusalReason.MARKET_RETIRING, RefusalReason.NOT_ENROLLED, RefusalReason.UNSCHEDULED]) {
     await assert.rejects(submitParsedBid({ reason }), UnknownOutcomeError);
   }
   await assert.rejects(submitParsedBid({ reason: RefusalReason.ID_CONFLICT }), { name: "RefusalError" });
+});
+
+test("a parsed bid for a round before the schedule is refused", async () => {
+  const first = new Client(devnet.networkFile);
+  const { bytes } = await first.seal(trader, (await first.getRelease("latest", options)).round, "1", options);
+  const send = async (url, init) => (url.endsWith("/GetAssignment") ? Response.json({ code: "not_found" }, { status: 404 }) : fetch(url, init));
+  await assert.rejects(new Client(devnet.networkFile, { fetch: send }).submit(await parseBid(bytes), options), { name: "RefusalError", reason: "unscheduled" });
+});
+
+test("a refusal does not deny the copy of a pending call", async () => {
+  let deliverCopies;
+  const [delay, requests] = [new Promise((resolve) => (deliverCopies = resolve)), []];
+  const first = createClient((url, init) => requests.push(url) && delay.then(() => fetch(url, init)));
+  const bid = await first.seal(trader, await first.findRoundAfter(60, options), "1", options);
+  const pendingReceipt = first.submit(bid, options);
+  await waitUntil("the request has started", () => requests.length > 0);
+  const verdicts = [{ outcome: { case: "refusal", value: { reason: RefusalReason.NOT_ENROLLED } } }];
+  const body = toBinary(SubmitBidsResponseSchema, create(SubmitBidsResponseSchema, { verdicts }));
+  const repeating = createClient(async () => new Response(body, { headers: { "content-type": "application/proto" } }));
+  const outcome = await repeating.submit(bid, options).catch((error) => error);
+  deliverCopies();
+  assert.equal((await pendingReceipt).bidHash, bid.hash);
+  assert.deepEqual([outcome.name, outcome.cause?.reason], ["UnknownOutcomeError", "not_enrolled"]);
 });
 
 test("a burst of parsed bids shares the queries about its round", async () => {
