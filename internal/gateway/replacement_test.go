@@ -164,6 +164,20 @@ func TestReplacedVotersOfAStoppedGroupAreDeclaredLost(t *testing.T) {
 	require.Len(t, requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t).Bids, 1)
 }
 
+// requireRecoveryAdvice waits for a status with advice, which must have NeedsRecovery.
+// A later status may lack both, because a peer that is silent for a second counts as starting.
+func (n *fixture) requireRecoveryAdvice(member *devnettest.InProcessNode, advice string) {
+	n.t.Helper()
+	wait.Until(n.t, func() error {
+		status := n.fetchStatus(member)
+		if problems := strings.Join(status.GetProblems(), "; "); !strings.Contains(problems, advice) {
+			return fmt.Errorf("the problems of %s are %q", member.Name, problems)
+		}
+		require.True(n.t, status.GetNeedsRecovery())
+		return nil
+	})
+}
+
 func TestStatusNamesTheRecoveryOfAGroupWithAWipedAndADeadGateway(t *testing.T) {
 	t.Parallel()
 	n := startSmallNetwork(t, 3, time.Second)
@@ -172,9 +186,8 @@ func TestStatusNamesTheRecoveryOfAGroupWithAWipedAndADeadGateway(t *testing.T) {
 	devnettest.StopNodes(wiped, dead)
 	require.NoError(t, os.RemoveAll(wiped.Config.DataDirectory))
 	wiped.Start()
-	n.waitForProblem(survivor, fmt.Sprintf(`start %s or, if that is impossible, run "tuvalo admin recover --ignore-unreachable" at %s`,
-		dead.Name, survivor.Name), true)
-	require.True(t, n.fetchStatus(survivor).GetNeedsRecovery())
+	n.requireRecoveryAdvice(survivor, fmt.Sprintf(`start %s or, if that is impossible, run "tuvalo admin recover --ignore-unreachable" at %s`,
+		dead.Name, survivor.Name))
 }
 
 // No voter of the survivor's membership is wiped: the others have been replaced and stopped.
@@ -199,8 +212,7 @@ func TestStatusNamesTheRecoveryFromADiskThatPredatesTwoReplacements(t *testing.T
 		successor.Start()
 	}
 	survivor.Start()
-	n.waitForProblem(survivor, `run "tuvalo admin recover --ignore-unreachable" at `+survivor.Name, true)
-	require.True(t, n.fetchStatus(survivor).GetNeedsRecovery())
+	n.requireRecoveryAdvice(survivor, `run "tuvalo admin recover --ignore-unreachable" at `+survivor.Name)
 }
 
 func TestWipedRemovedGatewayAsksForNoRecovery(t *testing.T) {
