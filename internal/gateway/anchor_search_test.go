@@ -5,6 +5,9 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -176,4 +180,44 @@ func TestRestartedGatewayDoesNotDenyASavedAnchorBeforeItsCommit(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+// The gateway has assembled no anchor, and its searches fail until later rounds have displaced the registry's latest copies.
+func TestAnchorOfAWipedSignerOutlastsFailedSearches(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, Period: 100 * time.Millisecond})
+	cluster.StartNodes()
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	round := n.hideAnchor(2 * anchor.SavedRoundCount)
+	wait.Until(t, wait.NewCheck("the anchor", func() bool { return n.hasAnchor(n.gateways[0], round) }))
+}
+
+// hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
+// could not fetch for roundCount rounds. It then restarts the registry nodes, the first one without its countersignatures.
+func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
+	registries := n.GetNodes(network.RoleRegistry)
+	for _, signer := range registries {
+		signer.Server.Runtime.Mesh.HandleCall(transport.KindFetchCountersignatures, func(context.Context, network.Identity, []byte) ([]byte, error) {
+			return nil, errors.New("refused")
+		})
+	}
+	n.gateways[0].Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
+	firstRound := n.Genesis.GetDueRound(time.Now().Add(anchor.Window)) + 1
+	wait.Until(n.t, wait.NewCheck("a countersigned round", func() bool {
+		round = n.Genesis.GetDueRound(time.Now())
+		return round >= firstRound && !slices.ContainsFunc(registries, func(signer *devnettest.InProcessNode) bool {
+			request := connect.NewRequest(&tuvalov1.GetCountersignatureRequest{Round: uint64(round)})
+			response, err := tuvalov1connect.NewAnchorServiceClient(http.DefaultClient, signer.URL).GetCountersignature(n.ctx, request)
+			return err != nil || response.Msg.GetOffer() == nil
+		})
+	}))
+	time.Sleep(time.Until(n.Genesis.GetTriggerTime(round + roundCount)))
+	require.False(n.t, n.hasAnchor(n.gateways[0], round))
+	devnettest.StopNodes(registries...)
+	require.NoError(n.t, os.RemoveAll(filepath.Join(registries[0].Config.DataDirectory, registry.AnchorSubdirectory)))
+	for _, signer := range registries {
+		signer.Start()
+	}
+	return round
 }

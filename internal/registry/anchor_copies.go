@@ -43,6 +43,7 @@ type copyStore struct {
 	// acknowledgeCopy is called with each synced copy, also with a repeated one.
 	acknowledgeCopy func(anchor.Copy)
 	writeDue        chan struct{}
+	archive         *copyArchive
 
 	mutex    sync.Mutex
 	files    [copyFileCount]map[copyKey]anchor.Copy
@@ -50,7 +51,7 @@ type copyStore struct {
 }
 
 func newCopyStore(runtime *node.Runtime, follower *registrysync.Follower, acknowledgeCopy func(anchor.Copy)) *copyStore {
-	s := &copyStore{runtime: runtime, follower: follower, acknowledgeCopy: acknowledgeCopy}
+	s := &copyStore{runtime: runtime, follower: follower, acknowledgeCopy: acknowledgeCopy, archive: registerCopyArchive(runtime, follower)}
 	s.writeDue, s.unsynced = make(chan struct{}, 1), map[anchor.Copy]bool{}
 	var damagedIndexes []network.Round
 	for fileIndex := range network.Round(copyFileCount) {
@@ -85,6 +86,7 @@ func (s *copyStore) loadFile(fileIndex network.Round) error {
 		}
 		if key, isMarketKnown := s.findKey(copied); isMarketKnown {
 			s.files[fileIndex][key] = copied
+			s.archive.addCopy(key.marketID, copied)
 		}
 	}
 	return nil
@@ -97,6 +99,7 @@ func (s *copyStore) addCopy(copied anchor.Copy) {
 	file := s.files[copied.Offer.Round%copyFileCount]
 	if previous := file[key]; isMarketKnown && previous.Offer.Round < copied.Offer.Round {
 		delete(s.unsynced, previous)
+		s.archive.markDisplaced(previous)
 		file[key], s.unsynced[copied] = copied, true
 	}
 	isSynced := file[key] == copied && !s.unsynced[copied]
@@ -156,7 +159,15 @@ func (s *copyStore) listChangedFiles() (fileIndexes []network.Round) {
 func (s *copyStore) writeFile(fileIndex network.Round) error {
 	s.mutex.Lock()
 	copies := slices.Collect(maps.Values(s.files[fileIndex]))
+	for key, copied := range s.files[fileIndex] {
+		if s.unsynced[copied] {
+			s.archive.addCopy(key.marketID, copied)
+		}
+	}
 	s.mutex.Unlock()
+	if err := s.archive.writeDisplaced(); err != nil {
+		return err
+	}
 	data, err := proto.Marshal(&peerpb.Countersignatures{Copies: convert.Map(copies, anchor.EncodeMessage)})
 	if err == nil {
 		err = s.runtime.Data.WriteFile(formatCopyFileName(fileIndex), data)

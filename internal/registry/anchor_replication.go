@@ -74,7 +74,7 @@ func (r *copyReplicator) addPending(signed anchor.Countersignature) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The gateways have offered this round, so they have committed any anchor of the one that it displaces.
+	// The gateways have offered this round, so they have committed any anchor that they had of the one that it displaces.
 	delete(r.pending, r.latest[key])
 	r.latest[key], r.pending[signed] = signed, pendingCopy{time.Now(), map[network.Identity]bool{}}
 }

@@ -190,13 +190,21 @@ func (s *anchorService) runWriter(ctx context.Context) error {
 	}
 }
 
-func (s *anchorService) serveFetch(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+func parseCountersignatureRequest(payload []byte) (*peerpb.CountersignatureRequest, error) {
 	request := &peerpb.CountersignatureRequest{}
 	if err := proto.Unmarshal(payload, request); err != nil {
 		return nil, err
 	}
 	if count := len(request.GetRounds()); count > anchor.MaxSearchRoundCount {
 		return nil, fmt.Errorf("request has %d rounds, expected at most %d", count, anchor.MaxSearchRoundCount)
+	}
+	return request, nil
+}
+
+func (s *anchorService) serveFetch(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	request, err := parseCountersignatureRequest(payload)
+	if err != nil {
+		return nil, err
 	}
 	market, response := s.selectMarketOf(from), &peerpb.Countersignatures{}
 	var found []anchor.Countersignature

@@ -20,13 +20,13 @@ const (
 	restoreInterval = time.Second
 	// recheckInterval bounds how long an old anchor stays lost if its search failed although no connection did.
 	recheckInterval = time.Minute
-	restoreTimeout  = 30 * time.Second
+	// restoreTimeout exceeds two searchTimeouts for each request of a search of anchor.RecentRoundCount rounds.
+	restoreTimeout = 45 * time.Second
 	// maxCommitDelay is how long after a round's trigger time runCommitter may take to store its anchor.
 	maxCommitDelay = followerDelay + commitTimeout
 )
 
-// retryAges are the ages, in rounds, at which an unanchored round is searched again. A search can time out or precede
-// a write, and the copies of a wiped signer's countersignature last for only anchor.SavedRoundCount rounds.
+// retryAges are the ages, in rounds, at which an unanchored round is searched again. A search can time out or precede a write.
 var retryAges = [...]network.Round{2, 4, 8, 16, 32, 48}
 
 // restorer makes the leader store the anchors that the log lacks.

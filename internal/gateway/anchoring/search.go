@@ -89,26 +89,50 @@ func (s *Service) searchRegistry(ctx context.Context, rounds []network.Round) (m
 		searches[round] = anchor.NewSearch(s.runtime.MarketID, entry.Epoch.Roster)
 		request.Rounds = append(request.Rounds, uint64(round))
 	}
+	responders := s.fetchCountersignatures(ctx, searches, s.follower.ListPeers(network.RoleRegistry), transport.KindFetchCountersignatures, request)
+	// The archives take a second call, so that a slow disk withholds nothing that its node has in memory.
+	closed := max(s.log.GetProgress().ClosedThrough, s.getTriggeredRound())
+	displaced := slices.DeleteFunc(slices.Clone(request.GetRounds()), func(round uint64) bool {
+		return network.Round(round)+anchor.SavedRoundCount > closed || !searches[network.Round(round)].IsUndecided()
+	})
+	if len(displaced) > 0 {
+		s.fetchCountersignatures(ctx, searches, responders, transport.KindFetchArchivedCopies, &peerpb.CountersignatureRequest{Rounds: displaced})
+	}
+	return searches, nil
+}
+
+// fetchCountersignatures adds the responses of peers to searches until all are decided, and returns the peers that have responded.
+func (s *Service) fetchCountersignatures(
+	ctx context.Context, searches map[network.Round]*anchor.Search, peers []network.Identity, kind transport.Kind, request *peerpb.CountersignatureRequest,
+) (responders []network.Identity) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
-	call := transport.NewCall[peerpb.Countersignatures](s.runtime.Mesh, transport.KindFetchCountersignatures, request)
-	for result := range transport.CallAll(ctx, s.follower.ListPeers(network.RoleRegistry), call) {
-		if result.Err == nil {
+	for result := range transport.CallAll(ctx, peers, transport.NewCall[peerpb.Countersignatures](s.runtime.Mesh, kind, request)) {
+		if result.Err != nil {
+			continue
+		}
+		if responders = append(responders, result.Peer); kind == transport.KindFetchArchivedCopies {
+			addCopies(searches, result.Value) // An archive does not show that its node is a non-signer.
+		} else {
 			addResponse(searches, result.Peer, result.Value)
 		}
 		if !slices.ContainsFunc(slices.Collect(maps.Values(searches)), (*anchor.Search).IsUndecided) {
 			break
 		}
 	}
-	return searches, nil
+	return responders
 }
 
-func addResponse(searches map[network.Round]*anchor.Search, from network.Identity, response *peerpb.Countersignatures) {
+func addCopies(searches map[network.Round]*anchor.Search, response *peerpb.Countersignatures) {
 	for _, encoded := range response.GetCopies() {
 		if copied, err := anchor.ParseMessage[anchor.Copy](encoded); err == nil && searches[copied.Offer.Round] != nil {
 			_ = searches[copied.Offer.Round].AddCountersignature(copied.Signer, copied.Countersignature) // An invalid copy is ignored.
 		}
 	}
+}
+
+func addResponse(searches map[network.Round]*anchor.Search, from network.Identity, response *peerpb.Countersignatures) {
+	addCopies(searches, response)
 	received := map[network.Round]anchor.Countersignature{}
 	for _, encoded := range response.GetCountersignatures() {
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil {

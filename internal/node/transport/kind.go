@@ -120,6 +120,9 @@ const (
 // KindAnchorSynced tells a gateway the bid set of an anchor that a registry node has synced.
 const KindAnchorSynced Kind = 56
 
+// KindFetchArchivedCopies asks a registry node for the copies of countersignatures that only its disk holds.
+const KindFetchArchivedCopies Kind = 57
+
 // KindPositionedBidSet is KindBidSet after the log position behind the set.
 const KindPositionedBidSet Kind = 54
 
@@ -207,6 +210,7 @@ var kindSpecs = [256]kindSpec{
 	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 3},
 	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
 	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
+	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},
 	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 4},
 
 	// The gateways' generations.
@@ -248,6 +252,7 @@ const minResponseLimit = 128 << 10
 
 var responseLimits = map[Kind]int{
 	KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindBoardCopyFetch: 2 << 20, KindFetchCountersignatures: 1 << 20,
+	KindFetchArchivedCopies: 4 << 20,
 }
 
 func checkResponseSize(kind Kind, size int) error {
