@@ -48,6 +48,7 @@ type Group interface {
 	View(func(pebble.Reader) error) error
 	HasUnappliedEntries() bool
 	ApplyCommittedAtPeers(context.Context) error
+	FetchUnappliedCommands(context.Context) ([][]byte, error)
 }
 
 // Config is what a Service needs from its gateway.

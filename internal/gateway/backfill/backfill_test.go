@@ -72,6 +72,8 @@ func (unreachablePeer) ListReplicas() []network.Identity            { return []n
 func (unreachablePeer) CheckMember(network.Identity) error          { return nil }
 func (unreachablePeer) HasUnappliedEntries() bool                   { return false }
 func (unreachablePeer) ApplyCommittedAtPeers(context.Context) error { return nil }
+
+func (unreachablePeer) FetchUnappliedCommands(context.Context) ([][]byte, error) { return nil, nil }
 func (unreachablePeer) Call(context.Context, network.Identity, transport.Kind, []byte) ([]byte, error) {
 	return nil, transport.ErrConnectionLost
 }

@@ -138,10 +138,18 @@ func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, opt
 	if err != nil {
 		return err
 	}
+	var logged []bidstore.LoggedRecord
+	if options.ignoreUnreachable { // Otherwise a peer whose unapplied entries may hold a lost record fails the salvage.
+		commands, err := s.group.FetchUnappliedCommands(ctx)
+		if err != nil {
+			return err
+		}
+		logged = bidlog.ListArchiveRecords(commands, roundset.Set{id.GetRounds()})
+	}
 	s.salvageMutex.Lock()
 	if options.ignoreReadErrors {
-		err = s.store.SalvageUnreadable(ctx, id, peers)
-	} else if err = s.store.Salvage(ctx, id, peers, options.isForced); err != nil && !errors.Is(err, bidstore.ErrNotSalvaged) {
+		err = s.store.SalvageUnreadable(ctx, id, peers, logged...)
+	} else if err = s.store.Salvage(ctx, id, peers, options.isForced, logged...); err != nil && !errors.Is(err, bidstore.ErrNotSalvaged) {
 		err = fmt.Errorf("salvage %s: %w; if a disk's read errors are permanent, pass --discard-lost-rounds", id, err)
 	}
 	s.salvageMutex.Unlock()

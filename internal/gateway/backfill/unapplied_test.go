@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,34 +56,112 @@ func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T)
 	require.Equal(t, 2, newest.countAttestations())
 }
 
-// The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
-func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
-	g := newTestGroup(t, 0)
-	attestRound := func(keyper network.KeyperIndex) {
-		attestation := bidlog.RoundAttestation{Round: 1, Attestation: network.Attestation{Keyper: keyper}}
-		require.NoError(t, g.Leader.AddAttestations(t.Context(), []bidlog.RoundAttestation{attestation}))
-	}
-	g.addMembers(1)
-	offset := g.Leader.History.GetExtent(archiveID).Size
-	attestRound(0)
-	recordSize := g.Leader.History.GetExtent(archiveID).Size - offset
-	attestRound(1)
+// loggingGroup does not know whether commands, the last entries of its peers, are committed.
+type loggingGroup struct {
+	Group
+	commands [][]byte
+}
+
+func (g loggingGroup) FetchUnappliedCommands(context.Context) ([][]byte, error) {
+	return g.commands, nil
+}
+
+// addAttestation returns the offset and the size of the new record.
+func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperIndex) (offset, size int) {
+	offset = int(g.Leader.History.GetExtent(archiveID).Size)
+	attestation := bidlog.RoundAttestation{Round: round, Attestation: network.Attestation{Keyper: keyper, Signature: network.Signature{63: 1}}}
+	require.NoError(g.t, g.Leader.AddAttestations(g.t.Context(), []bidlog.RoundAttestation{attestation}))
+	return offset, int(g.Leader.History.GetExtent(archiveID).Size) - offset
+}
+
+// recoverAttestations adds the newest survivor, erases a range of its archive and recovers it with commands,
+// which the older survivor has not applied. It returns the attestations of round 1 before and after that.
+func (g *testGroup) recoverAttestations(offset, size int, commands [][]byte) (expected, actual []network.Attestation) {
+	t := g.t
 	g.addMembers(1)
 	older, newest := g.members[0], g.members[1]
 	older.service.group = &connectedPeer{hasUnappliedEntries: true}
-	newest.service.config.Mesh = remoteMesh{newest}
-	expected, err := newest.ReadAttestations(1, 1)
+	newest.service.config.Mesh, newest.service.group = remoteMesh{newest}, loggingGroup{newest, commands}
+	before, err := newest.ReadAttestations(1, 1)
 	require.NoError(t, err)
-	newest.eraseRange(archiveID, int(offset), int(recordSize))
+	newest.eraseRange(archiveID, offset, size)
 
 	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
 	require.NoError(t, err)
-	attestRound(0) // As the recovery does.
+	for _, command := range bidlog.SelectAttestations(commands, newest.GetSalvagedRounds()) { // As the recovery does.
+		_, err = g.Leader.Propose(t.Context(), command)
+		require.NoError(t, err)
+	}
 	newest.CatchUp()
-	actual, err := newest.ReadAttestations(1, 1)
+	after, err := newest.ReadAttestations(1, 1)
 	require.NoError(t, err)
-	require.ElementsMatch(t, expected[0], actual[0])
+	newest.requireBidSets()
+	return before[0], after[0]
+}
+
+// The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
+func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, size := g.addAttestation(1, 0)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(1, 1)
+	expected, actual := g.recoverAttestations(offset, size, commands)
+	require.Equal(t, expected, actual)
+}
+
+// Two peers return the same entries, of which the last is intact in the archive.
+func TestSalvageRestoresSeveralUnappliedRecords(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, _ := g.addAttestation(1, 0)
+	shorterLog := g.members[0].ListUnappliedCommands()
+	g.anchorRound(2)
+	end, _ := g.addAttestation(1, 1)
+	expected, actual := g.recoverAttestations(offset, end-offset, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
+	require.Equal(t, expected, actual)
+	anchors, err := g.members[1].ReadAnchors(2, 1)
+	require.NoError(t, err)
+	require.NotNil(t, anchors[0])
+}
+
+// recoverFromLongerGap loses the first attestation of round 1 but for its first keptSize bytes, and a record that nobody has.
+func recoverFromLongerGap(t *testing.T, keptSize int) (expected, actual []network.Attestation) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, _ := g.addAttestation(1, 0)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(2, 0)
+	end, _ := g.addAttestation(1, 1)
+	return g.recoverAttestations(offset+keptSize, end-offset-keptSize, commands)
+}
+
+func TestSalvageRestoresAnUnappliedRecordByItsChecksum(t *testing.T) {
+	const headerSize = 8
+	expected, actual := recoverFromLongerGap(t, headerSize)
+	require.Equal(t, expected, actual)
+}
+
+func TestRepeatedAttestationPrecedesALaterOneBehindALongerGap(t *testing.T) {
+	expected, actual := recoverFromLongerGap(t, 0)
+	require.ElementsMatch(t, expected, actual)
 	knownbug.ExpectFailure(t, "a later attestation that a salvage keeps takes the position of a repeated one", func(t require.TestingT) {
 		require.Equal(t, expected, actual)
 	})
+}
+
+// The uncommitted record has the size of the lost one.
+func TestUncommittedAttestationChangesNoProof(t *testing.T) {
+	deposed := newTestGroup(t, 0)
+	deposed.addMembers(1)
+	deposed.addAttestation(1, 0)
+	for _, keptSize := range []int{0, 8} {
+		g := newTestGroup(t, 0)
+		g.addMembers(1)
+		offset, size := g.addAttestation(2, 0)
+		g.addAttestation(1, 1)
+		expected, actual := g.recoverAttestations(offset+keptSize, size-keptSize, deposed.members[0].ListUnappliedCommands())
+		require.Len(t, actual, 2)
+		require.Equal(t, expected, actual[:1])
+	}
 }

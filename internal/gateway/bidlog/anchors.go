@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -43,19 +44,28 @@ func EncodeAnchors(anchors []proof.Anchor) ([]byte, error) {
 
 func (m *Machine) applyAnchors(batch *pebble.Batch, body []byte) ([]byte, error) {
 	m.attested = true
-	for len(body) >= 2 {
-		size := int(binary.BigEndian.Uint16(body))
-		if size > min(len(body)-2, bidstore.MaxArchiveDataSize) {
-			break
+	for round, encoded := range iterateAnchors(body) {
+		if err := m.appendArchive(batch, round, bidstore.RecordAnchor, encoded); err != nil {
+			return nil, err
 		}
-		if anchor, err := proof.ParseAnchor(body[2:][:size]); err == nil {
-			if err := m.appendArchive(batch, anchor.Round, bidstore.RecordAnchor, body[2:][:size]); err != nil {
-				return nil, err
-			}
-		}
-		body = body[2+size:]
 	}
 	return nil, nil
+}
+
+// iterateAnchors yields the round and the encoding of each well-formed anchor in the body of a commandAnchor.
+func iterateAnchors(body []byte) iter.Seq2[network.Round, []byte] {
+	return func(yield func(network.Round, []byte) bool) {
+		for rest := body; len(rest) >= 2; {
+			size := int(binary.BigEndian.Uint16(rest))
+			if size > min(len(rest)-2, bidstore.MaxArchiveDataSize) {
+				return
+			}
+			if anchor, err := proof.ParseAnchor(rest[2:][:size]); err == nil && !yield(anchor.Round, rest[2:][:size]) {
+				return
+			}
+			rest = rest[2+size:]
+		}
+	}
 }
 
 // FindSubstitutedAnchors returns the rounds that may have lost their anchor in a salvage.

@@ -47,6 +47,27 @@ func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]by
 	return selected
 }
 
+// ListArchiveRecords returns the records of attestations and anchors that commands would append for rounds, in order.
+func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []bidstore.LoggedRecord) {
+	for _, command := range commands {
+		if len(command) > 0 && command[0] == commandAnchor {
+			for round, encoded := range iterateAnchors(command[1:]) {
+				records = append(records, bidstore.LoggedRecord{Round: round, Type: bidstore.RecordAnchor, Data: encoded})
+			}
+		} else if len(command) > 0 && command[0] == commandAttest {
+			items := decodeItems[RoundAttestation](command[1:])
+			for index, item := range items {
+				if index == 0 || item.Round != items[index-1].Round {
+					records = append(records, bidstore.LoggedRecord{Round: item.Round, Type: bidstore.RecordAttestations})
+				}
+				last := &records[len(records)-1]
+				last.Data = appendAttestation(last.Data, &item.Attestation)
+			}
+		}
+	}
+	return slices.DeleteFunc(records, func(record bidstore.LoggedRecord) bool { return !rounds.Contains(record.Round) })
+}
+
 // AdvanceCursors raises the stored cursors of keypers.
 func (l *Log) AdvanceCursors(ctx context.Context, cursors []KeyperCursor) error {
 	return proposeItems(ctx, l, commandAdvance, cursors...)

@@ -68,16 +68,16 @@ type gap struct {
 // its round's files. A repeated salvage restores what peers have gained since, and otherwise fails with ErrNotSalvaged.
 // Unless isForced is set, a gateway that may have records of an earlier generation leaves the salvage to the others.
 // It fails with ErrUnreadable if a read error at any gateway may hide one of those records.
-func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForced bool) error {
-	return s.salvageSegment(ctx, id, peers, isForced, false)
+func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForced bool, logged ...LoggedRecord) error {
+	return s.salvageSegment(ctx, id, peers, logged, isForced, false)
 }
 
 // SalvageUnreadable is a forced Salvage that also gives up the records whose reads fail.
-func (s *Store) SalvageUnreadable(ctx context.Context, id SegmentID, peers []Copy) error {
-	return s.salvageSegment(ctx, id, peers, true, true)
+func (s *Store) SalvageUnreadable(ctx context.Context, id SegmentID, peers []Copy, logged ...LoggedRecord) error {
+	return s.salvageSegment(ctx, id, peers, logged, true, true)
 }
 
-func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, isForced, ignoreReadErrors bool) error {
+func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, logged []LoggedRecord, isForced, ignoreReadErrors bool) error {
 	view := s.getSegmentView(id)
 	s.mutex.Lock()
 	copies := []Copy{{s.held, s.ReadRaw, s.ReadRawStrictly}}
@@ -99,6 +99,7 @@ func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, 
 	if err := mergeGaps(ctx, id, data, copies, extents); err != nil {
 		return err
 	}
+	restoreLoggedRecords(id, data, view.extent, logged)
 	if !ignoreReadErrors {
 		// A read error matters only in the gaps that no other copy has filled.
 		strictCopies := slices.Clone(copies)

@@ -153,3 +153,27 @@ func FuzzCombineBlocks(f *testing.F) {
 		require.Equal(t, record, combineBlocks(testID, offset, append(copies, record)))
 	})
 }
+
+// FuzzRestoreLoggedRecords overwrites part of a segment. A restoration may only change a byte to its original value.
+func FuzzRestoreLoggedRecords(f *testing.F) {
+	f.Add(uint8(0), make([]byte, 30), []byte("other"))
+	f.Add(uint8(recordHeaderSize), []byte{0xff}, []byte("other"))
+	f.Fuzz(func(t *testing.T, offset uint8, damage, uncommitted []byte) {
+		var original []byte
+		var extent Extent
+		records := []LoggedRecord{{1, RecordAttestations, uncommitted}}
+		for _, data := range []string{"first", "second", "third"} {
+			payload := slices.Concat([]byte{7: 1, byte(RecordAttestations)}, []byte(data))
+			original = appendRecord(original, testArchiveID, extent.Size, nil, payload)
+			extent.addRecord(len(payload), hashPayload(KindArchive, payload))
+			records = append(records, LoggedRecord{1, RecordAttestations, []byte(data)})
+		}
+		damaged := slices.Clone(original)
+		copy(damaged[int(offset)%len(damaged):], damage)
+		restored := slices.Clone(damaged)
+		restoreLoggedRecords(testArchiveID, restored, extent, records)
+		for index, actual := range restored {
+			require.Contains(t, []byte{original[index], damaged[index]}, actual)
+		}
+	})
+}

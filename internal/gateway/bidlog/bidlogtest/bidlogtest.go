@@ -128,6 +128,13 @@ func (r *Replica) applyCommands() (result []byte, err error) {
 	return result, nil
 }
 
+// ListUnappliedCommands returns the commands that CatchUp would apply.
+func (r *Replica) ListUnappliedCommands() [][]byte {
+	r.cluster.mutex.Lock()
+	defer r.cluster.mutex.Unlock()
+	return r.cluster.commands[r.appliedCount:]
+}
+
 func (c *Cluster) transmit(byteCount int) {
 	if c.Transmit != nil {
 		c.Transmit(byteCount)
