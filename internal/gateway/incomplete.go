@@ -69,7 +69,7 @@ func (g rebuilder) PrepareRebuild(
 			rounds.GetHighest(),
 		)
 	}
-	attestations, err := g.fetchUnappliedAttestations(ctx, lost.Archive.Union(g.survivor.GetSalvagedRounds()))
+	attestations, err := g.fetchUnappliedAttestations(ctx, lost.Archive)
 	if err != nil {
 		return nil, err
 	}
@@ -131,14 +131,30 @@ func (g rebuilder) PrepareRebuild(
 	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, attestations), errors.Join(startErr, err, closeErr)
 }
 
-// fetchUnappliedAttestations returns commands that repeat the attestations of rounds from the other survivors' last log entries.
+// fetchUnappliedAttestations returns commands that repeat the attestations of lost and salvaged rounds from the other survivors' last log entries.
 // A survivor may have served proofs from those before its restart. An uncommitted attestation is as valid, and changes no complete proof.
-func (g rebuilder) fetchUnappliedAttestations(ctx context.Context, rounds roundset.Set) ([][]byte, error) {
+func (g rebuilder) fetchUnappliedAttestations(ctx context.Context, lost roundset.Set) ([][]byte, error) {
+	rounds := lost.Union(g.survivor.GetSalvagedRounds())
 	if len(rounds) == 0 || !g.runtime.Chain.IsDefaultMarket() {
 		return nil, nil
 	}
 	commands, err := g.group.FetchUnappliedCommands(ctx)
-	return bidlog.SelectAttestations(commands, rounds), err
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
+	defer cancel()
+	insertions, err := g.survivor.EncodeInsertions(ctx, commands, rounds.Subtract(lost), func(round network.Round) (int, error) {
+		entry, err := g.follower.FetchEntry(ctx, round)
+		if err != nil {
+			return 0, err
+		}
+		return entry.Epoch.Roster.Threshold, nil
+	})
+	if err != nil { // A failure would leave the market stopped.
+		g.runtime.Log.Warn("cannot restore the order of repeated attestations; a proof may get other signers", "error", err)
+	}
+	return append(insertions, bidlog.SelectAttestations(commands, rounds)...), nil
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

@@ -76,7 +76,7 @@ func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperInd
 
 // recoverAttestations adds the newest survivor, erases a range of its archive and recovers it with commands,
 // which the older survivor has not applied. It returns the attestations of round 1 before and after that.
-func (g *testGroup) recoverAttestations(offset, size int, commands [][]byte) (expected, actual []network.Attestation) {
+func (g *testGroup) recoverAttestations(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation) {
 	t := g.t
 	g.addMembers(1)
 	older, newest := g.members[0], g.members[1]
@@ -88,7 +88,9 @@ func (g *testGroup) recoverAttestations(offset, size int, commands [][]byte) (ex
 
 	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
 	require.NoError(t, err)
-	for _, command := range bidlog.SelectAttestations(commands, newest.GetSalvagedRounds()) { // As the recovery does.
+	insertions, err := newest.EncodeInsertions(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return threshold, nil })
+	require.NoError(t, err)
+	for _, command := range append(insertions, bidlog.SelectAttestations(commands, newest.GetSalvagedRounds())...) { // As the recovery does.
 		_, err = g.Leader.Propose(t.Context(), command)
 		require.NoError(t, err)
 	}
@@ -106,7 +108,7 @@ func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
 	offset, size := g.addAttestation(1, 0)
 	commands := g.members[0].ListUnappliedCommands()
 	g.addAttestation(1, 1)
-	expected, actual := g.recoverAttestations(offset, size, commands)
+	expected, actual := g.recoverAttestations(offset, size, 1, commands)
 	require.Equal(t, expected, actual)
 }
 
@@ -118,32 +120,39 @@ func TestSalvageRestoresSeveralUnappliedRecords(t *testing.T) {
 	shorterLog := g.members[0].ListUnappliedCommands()
 	g.anchorRound(2)
 	end, _ := g.addAttestation(1, 1)
-	expected, actual := g.recoverAttestations(offset, end-offset, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
+	expected, actual := g.recoverAttestations(offset, end-offset, 1, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
 	require.Equal(t, expected, actual)
 	anchors, err := g.members[1].ReadAnchors(2, 1)
 	require.NoError(t, err)
 	require.NotNil(t, anchors[0])
 }
 
-// recoverFromLongerGap loses the first attestation of round 1 but for its first keptSize bytes, and a record that nobody has.
-func recoverFromLongerGap(t *testing.T, keptSize int) (expected, actual []network.Attestation) {
+// recoverFromLongerGap loses the second and third of four attestations but for keptSize bytes, and a record that nobody has.
+func recoverFromLongerGap(t *testing.T, keptSize, threshold int) (expected, actual []network.Attestation) {
 	g := newTestGroup(t, 0)
+	g.addAttestation(1, 0)
 	g.addMembers(1)
-	offset, _ := g.addAttestation(1, 0)
+	offset, _ := g.addAttestation(1, 1)
+	g.addAttestation(1, 2)
 	commands := g.members[0].ListUnappliedCommands()
 	g.addAttestation(2, 0)
-	end, _ := g.addAttestation(1, 1)
-	return g.recoverAttestations(offset+keptSize, end-offset-keptSize, commands)
+	end, _ := g.addAttestation(1, 3)
+	return g.recoverAttestations(offset+keptSize, end-offset-keptSize, threshold, commands)
 }
 
 func TestSalvageRestoresAnUnappliedRecordByItsChecksum(t *testing.T) {
-	const headerSize = 8
-	expected, actual := recoverFromLongerGap(t, headerSize)
+	const headerSize, threshold = 8, 2
+	expected, actual := recoverFromLongerGap(t, headerSize, threshold)
+	require.Equal(t, expected[:threshold], actual[:threshold])
+}
+
+func TestRepeatedAttestationsPrecedeALaterOneThatMakesNoProof(t *testing.T) {
+	expected, actual := recoverFromLongerGap(t, 0, 3)
 	require.Equal(t, expected, actual)
 }
 
-func TestRepeatedAttestationPrecedesALaterOneBehindALongerGap(t *testing.T) {
-	expected, actual := recoverFromLongerGap(t, 0)
+func TestRepeatedAttestationsPrecedeALaterOneThatMakesAProof(t *testing.T) {
+	expected, actual := recoverFromLongerGap(t, 0, 2)
 	require.ElementsMatch(t, expected, actual)
 	knownbug.ExpectFailure(t, "a later attestation that a salvage keeps takes the position of a repeated one", func(t require.TestingT) {
 		require.Equal(t, expected, actual)
@@ -160,7 +169,7 @@ func TestUncommittedAttestationChangesNoProof(t *testing.T) {
 		g.addMembers(1)
 		offset, size := g.addAttestation(2, 0)
 		g.addAttestation(1, 1)
-		expected, actual := g.recoverAttestations(offset+keptSize, size-keptSize, deposed.members[0].ListUnappliedCommands())
+		expected, actual := g.recoverAttestations(offset+keptSize, size-keptSize, 1, deposed.members[0].ListUnappliedCommands())
 		require.Len(t, actual, 2)
 		require.Equal(t, expected, actual[:1])
 	}

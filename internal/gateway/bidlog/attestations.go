@@ -187,7 +187,7 @@ func (l *Log) ReadAttestations(first network.Round, count int) ([][]network.Atte
 		archived, err := store.ReadArchive(context.Background(), first, count, bidstore.RecordAttestations)
 		for i, records := range archived {
 			if len(rounds[i]) == 0 && len(records) > 0 {
-				rounds[i] = decodeAttestations(dropRepeatedKeypers(slices.Concat(records...)))
+				rounds[i] = decodeAttestations(joinAttestationRecords(records))
 			}
 		}
 		return err

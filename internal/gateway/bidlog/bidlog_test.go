@@ -276,8 +276,8 @@ func TestRoundCannotExpireBeforeItsBidSetIsSettled(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	const kindCount = 20
-	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32, 45, 46, 47}
+	const kindCount = 21
+	kinds := [kindCount]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 25, 30, 31, 32, 45, 46, 47, 50}
 	cluster := bidlogtest.NewLegacyCluster(f)
 	sealed := cluster.Seal(cluster.NewSealer(5).Encapsulate(cluster.EnrollTrader("trader", 0)), bid.ID{}, nil)
 	cluster.Submit(sealed)
@@ -288,7 +288,7 @@ func FuzzApply(f *testing.F) {
 		f.Add(isActivated, byte(8), slices.Concat(make([]byte, 8), sealed.Point[48:], size[2:], sealed.Sealed.Bytes()))
 		// A generation's start with one range, trader, credential and lost segment.
 		f.Add(isActivated, byte(17), slices.Concat(make([]byte, 48), slices.Repeat([]byte{0, 0, 0, 1}, 3), make([]byte, 16+32+32+17)))
-		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 60, 9, 16} {
+		for kind, itemSize := range [kindCount]int{132, 16, 36, 32, 82, 40, 40, 132, 50, 80, 1, 346, 16, 61, 74, 32, 17, 60, 9, 16, 90} {
 			f.Add(isActivated, byte(kind), slices.Repeat([]byte{0xff}, 2*itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize))
 			f.Add(isActivated, byte(kind), make([]byte, itemSize+1))

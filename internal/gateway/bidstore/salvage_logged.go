@@ -2,6 +2,7 @@ package bidstore
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -81,4 +82,24 @@ func fillGapsExactly(id SegmentID, data []byte, gaps []gap, payloads [][]byte) b
 		}
 	}
 	return true
+}
+
+// CountRecordsBeforeLastGap returns how many records of round and recordType precede the last substitute of their segment.
+// Without a substitute, all count.
+func (s *Store) CountRecordsBeforeLastGap(ctx context.Context, round network.Round, recordType RecordType) (count int, err error) {
+	err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
+		totalCount, hasSubstitute := 0, false
+		for _, found := range loaded.labels {
+			if found == (label{round, recordType}) {
+				totalCount++
+			} else if found.recordType == recordSubstitute {
+				count, hasSubstitute = totalCount, true
+			}
+		}
+		if !hasSubstitute {
+			count = totalCount
+		}
+		return nil
+	})
+	return count, err
 }

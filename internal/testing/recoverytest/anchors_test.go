@@ -15,6 +15,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
@@ -241,4 +242,20 @@ func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 			require.LessOrEqual(t, r.fetchAnswers(gateway, r.client).IncompleteRounds.Count(), uint64(2))
 		})
 	}
+}
+
+func TestSalvageRestoresAnAnchorFromTheRegistrysArchive(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
+	gateway, registries := r.gateways[0], r.GetNodes(network.RoleRegistry)
+	_, expected := r.findConsecutiveAnchors(gateway)
+	r.openAnchor(gateway, expected.Round+anchor.SavedRoundCount+10)
+	r.stopAndEraseAnchors(gateway, expected, expected)
+	r.restartNodes(registries[:1], r.wipeDisk)
+	require.NoError(t, gateway.Start())
+	wait.Until(t, wait.NewCheck("the anchor", func() bool {
+		actual, isMarked := r.openAnchor(gateway, expected.Round)
+		require.False(t, isMarked)
+		return actual != nil && assert.Equal(t, expected, actual)
+	}))
 }

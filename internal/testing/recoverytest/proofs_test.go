@@ -1,6 +1,7 @@
 package recoverytest
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -75,7 +76,42 @@ func TestRecoveryKeepsTheProofsThatOnlyAnOlderSurvivorHolds(t *testing.T) {
 // The newest survivor has joined from a snapshot, so its log does not show that the former leader's last entries are committed.
 func TestRecoveryKeepsTheLastProofsOfAFormerLeader(t *testing.T) {
 	t.Parallel()
-	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 4, Threshold: 3, GatewayCount: 5, EpochDuration: time.Hour}), "", 1)
+	r, first, last, expected := killLeaderAfterProofs(t)
+	r.requireProofsAfterArchiveLoss(first, last, expected)
+}
+
+// The newest survivor loses the end of the last proof and the next round's proof, and keeps a later attestation.
+func TestRecoveryPutsTheLastProofOfAFormerLeaderBeforeALaterAttestation(t *testing.T) {
+	t.Parallel()
+	r, first, last, expected := killLeaderAfterProofs(t)
+	newest, connection := r.gateways[1], r.connectTo(r.gateways[1])
+	defer connection.Close()
+	next := r.fetchAttestations(newest, last+1, last+1)[last+1]
+	require.NoError(t, r.GetNodes(network.RoleKeyper)[3].Start())
+	wait.Until(t, wait.NewCheck("a later attestation", func() bool {
+		verified, err := connection.GetProof(r.ctx, last)
+		return err == nil && len(verified.Proof.LaterAttestations) > 0
+	}))
+	// The newest survivor cannot replay the later attestation from its log.
+	r.restartNodes([]*devnet.Node{newest}, r.wipeDisk)
+	wait.Until(t, func() error { return r.checkReady([]*devnet.Node{newest}) })
+	r.fetchAttestations(newest, last, last)
+	r.requireProofsAfterDamage(first, last, expected, func(path string) error {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		const recordPrefixSize, attestationSize = 8 + 9 + 10, 74
+		start := bytes.Index(data, expected[last][2].Signature[:])
+		for index := 1; index >= 0 && bytes.Index(data, expected[last][index].Signature[:]) == start-attestationSize; index-- {
+			start -= attestationSize
+		}
+		clear(data[start-recordPrefixSize : bytes.Index(data, next[2].Signature[:])+1])
+		return os.WriteFile(path, data, 0o600)
+	})
+}
+
+// killLeaderAfterProofs kills the first gateway, which has served expected as the leader, and replaces the second one's disk.
+func killLeaderAfterProofs(t *testing.T) (r *run, first, last network.Round, expected map[network.Round][]network.Attestation) {
+	r = newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 4, Threshold: 3, GatewayCount: 5, EpochDuration: time.Hour}), "", 1)
 	r.GetNodes(network.RoleKeyper)[3].Stop()
 	r.waitForReport()
 	wait.Until(t, func() error {
@@ -85,21 +121,25 @@ func TestRecoveryKeepsTheLastProofsOfAFormerLeader(t *testing.T) {
 	older, newest := r.gateways[0], r.gateways[1]
 	progress, err := r.client.GetProgress(r.ctx)
 	require.NoError(t, err)
-	first := max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
-	last := first + 3
-	expected := r.fetchAttestations(older, first, last)
+	first = max(progress.FirstScheduledRound, r.Genesis.GetDueRound(time.Now())+1)
+	last = first + 3
+	expected = r.fetchAttestations(older, first, last)
 	older.Kill()
 	later := r.Genesis.GetDueRound(time.Now()) + 3
 	r.fetchAttestations(newest, later, later)
 	r.restartNodes([]*devnet.Node{newest}, r.wipeDisk)
 	wait.Until(t, func() error { return r.checkReady([]*devnet.Node{newest}) })
 	r.fetchAttestations(newest, later, later)
-	r.requireProofsAfterArchiveLoss(first, last, expected)
+	return r, first, last, expected
 }
 
 // requireProofsAfterArchiveLoss recovers from the second gateway, without its archive, and the stopped first one.
 // A proof that is collected again has the stopped last keyper in place of the first.
 func (r *run) requireProofsAfterArchiveLoss(first, last network.Round, expected map[network.Round][]network.Attestation) {
+	r.requireProofsAfterDamage(first, last, expected, os.Remove)
+}
+
+func (r *run) requireProofsAfterDamage(first, last network.Round, expected map[network.Round][]network.Attestation, damageFile func(path string) error) {
 	t, keypers, older, newest := r.T, r.GetNodes(network.RoleKeyper), r.gateways[0], r.gateways[1]
 	keypers[0].Stop()
 	newest.Stop()
@@ -108,7 +148,7 @@ func (r *run) requireProofsAfterArchiveLoss(first, last network.Round, expected 
 	require.NoError(t, err)
 	require.NotEmpty(t, segments)
 	for _, segment := range segments {
-		require.NoError(t, os.Remove(segment))
+		require.NoError(t, damageFile(segment))
 	}
 	r.restartNodes([]*devnet.Node{older, newest, keypers[3]}, keepDisk)
 	// The flag would give up the older survivor before it has connected. Only the first keyper is down.
