@@ -2,6 +2,7 @@ package recoverytest
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -80,17 +81,18 @@ func TestRecoveryKeepsTheLastProofsOfAFormerLeader(t *testing.T) {
 	r.requireProofsAfterArchiveLoss(first, last, expected)
 }
 
-// The newest survivor loses the end of the last proof and the next round's proof, and keeps a later attestation.
+// The newest survivor loses the last record of the last proof, and keeps a later attestation.
+// If that record has several attestations, so that the others make no proof, it loses the next round's records too.
 func TestRecoveryPutsTheLastProofOfAFormerLeaderBeforeALaterAttestation(t *testing.T) {
 	t.Parallel()
 	r, first, last, expected := killLeaderAfterProofs(t)
-	newest, connection := r.gateways[1], r.connectTo(r.gateways[1])
-	defer connection.Close()
+	newest := r.gateways[1]
 	next := r.fetchAttestations(newest, last+1, last+1)[last+1]
 	require.NoError(t, r.GetNodes(network.RoleKeyper)[3].Start())
 	wait.Until(t, wait.NewCheck("a later attestation", func() bool {
-		verified, err := connection.GetProof(r.ctx, last)
-		return err == nil && len(verified.Proof.LaterAttestations) > 0
+		request := connect.NewRequest(&tuvalov1.GetProofsRequest{FirstRound: uint64(last), Count: 1, IncludeLaterAttestations: true})
+		response, err := tuvalov1connect.NewProofServiceClient(http.DefaultClient, newest.URL).GetProofs(r.ctx, request)
+		return err == nil && len(response.Msg.GetProofs()[0].GetLaterAttestations()) > 0
 	}))
 	// The newest survivor cannot replay the later attestation from its log.
 	r.restartNodes([]*devnet.Node{newest}, r.wipeDisk)
@@ -101,10 +103,11 @@ func TestRecoveryPutsTheLastProofOfAFormerLeaderBeforeALaterAttestation(t *testi
 		require.NoError(t, err)
 		const recordPrefixSize, attestationSize = 8 + 9 + 10, 74
 		start := bytes.Index(data, expected[last][2].Signature[:])
+		end := start + len(network.Signature{})
 		for index := 1; index >= 0 && bytes.Index(data, expected[last][index].Signature[:]) == start-attestationSize; index-- {
-			start -= attestationSize
+			start, end = start-attestationSize, max(end, bytes.Index(data, next[2].Signature[:]))
 		}
-		clear(data[start-recordPrefixSize : bytes.Index(data, next[2].Signature[:])+1])
+		clear(data[start-recordPrefixSize : end])
 		return os.WriteFile(path, data, 0o600)
 	})
 }
