@@ -24,6 +24,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -191,6 +192,23 @@ func TestAnchorOfAWipedSignerOutlastsFailedSearches(t *testing.T) {
 	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
 	round := n.hideAnchor(2 * anchor.SavedRoundCount)
 	wait.Until(t, wait.NewCheck("the anchor", func() bool { return n.hasAnchor(n.gateways[0], round) }))
+}
+
+func TestAnchorThatExpiresAtTheRegistryMarksItsRound(t *testing.T) {
+	t.Parallel()
+	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
+		KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, Period: network.MinPeriod, EpochDuration: time.Hour,
+	})
+	cluster.StartNodes()
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	gateway, round := n.gateways[0], n.hideAnchor(anchor.RecentRoundCount)
+	// The leader searches as soon as a registry node connects.
+	requireValue(n.client.GetProof(n.ctx, n.Genesis.GetDueRound(time.Now().Add(3*time.Second))))(t)
+	isKept := n.hasAnchor(gateway, round) || len(gateway.Server.Runtime.GetStatus().GetIncompleteRounds()) > 0
+	knownbug.ExpectFailure(t, "an anchor that no gateway could fetch for 4,096 rounds is lost without a mark", func(t require.TestingT) {
+		require.True(t, isKept)
+	})
 }
 
 // hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway

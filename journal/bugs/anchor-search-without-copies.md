@@ -29,8 +29,30 @@ Repeating each undecided search every second was rejected: while two registry no
 ## Cost and limits
 
 One field in a request between nodes. While rounds are unanchored, each is searched for seven times instead of once, in the same calls.
-An anchor that no gateway has assembled is still lost if a signer is wiped, and the leader reaches no holder of its copy for 64 rounds.
+
+## The second fix
+
+An anchor that no gateway had assembled was still lost if a signer was wiped, and the leader reached no holder of its copy for 64 rounds. A model confirmed that with a test.
+
+A registry node now archives each copy for 4,096 rounds, which is as far back as the leader searches. It does so in the background when the copy is 32 rounds old,
+and at the latest before the write that displaces it. If a search leaves an older round undecided, a second call asks the archives of the nodes that have answered.
+The previous version is not asked, and sends no copies.
+
+| Rejected on paper | Why |
+|---|---|
+| Keep 4,096 rounds of copies in memory | About 500 MB with 64 markets |
+| Refuse a new copy until the gateways have confirmed the one that it displaces | Clients see only copied signatures, so gateways that confirm nothing could hide every later anchor |
+| Keep each copy until the gateways confirm it | They could fill the registry's disks, with the same effect |
+| Offer no round while an earlier one is undecided | One dead and one restarted registry node would stop all anchors |
+| Mark a round that is still undecided at that age | It would mark the intact rounds of a registry outage, an hour after they opened |
+
+**Cost.** With five registry nodes, each keeps up to 6.5 MB per market, and rewrites a file of up to 360 kB every 32 rounds. While old rounds are undecided, as with two nodes down,
+the search of every minute reads about 850 bytes more for each of them and each node. These sizes are calculated.
+
+**Still open.** Such an anchor is lost without a mark if the leader cannot fetch it for 4,096 rounds, with or without a wipe. The last four options above are those that would prevent it.
+`gateway.TestAnchorThatExpiresAtTheRegistryMarksItsRound` is an expected failure.
 
 ## Tests
 
 `gateway.TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway` and `TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies`. Both failed before the fix.
+`TestAnchorOfAWipedSignerOutlastsFailedSearches` failed before the second. `recoverytest.TestSalvageRestoresAnAnchorFromTheRegistrysArchive` reads the archive on real processes.

@@ -24,12 +24,21 @@ unapplied entries, and repeats their attestations of that segment's rounds in it
 `recoverytest.TestRecoveryKeepsTheLastProofsOfAFormerLeader` failed in 2 of 6 runs on real processes before the fix, because the last entry is not always unapplied.
 `replication.TestCommitThatFollowsTheLastReportOfAFormerLeaderIsFetched` replaces the expected failure.
 
-**Still open.** If the newest survivor has lost a proof's record, but keeps a later attestation of that round, the repeated ones follow it, so the proof has that signer.
-`backfill.TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged` is an expected failure. Two fixes were rejected on paper, because the entry may be uncommitted:
+**Third fix.** If the newest survivor had lost a proof's record, but kept a later attestation of that round, the repeated ones followed it, so the proof had that signer.
+The entry may be uncommitted. Always putting it first would change a proof that the newest survivor has whole, and always writing it into a gap could hide a lost settlement. Two rules are safe:
 
-- Putting the repeated attestations first would change a proof that the newest survivor has whole. A gap does not show which rounds it held.
-- Writing them into the gap would make it too small for a settlement that it did hold, and that round would read as empty. Accepting them only if the segment then matches its
-  running hash would be safe, but helps only if nothing else is lost. That was not built.
+- A salvage with `--ignore-unreachable` writes the attestations and anchors of unapplied entries into its gaps if a record's surviving checksum, or the segment's running hash, shows that they were there.
+- Otherwise the recovery appends an insertion. A reader puts its attestations at the segment's last gap, unless the round's earlier records already make a proof.
+
+**Cost:** one log command and one form of archive record, both of format 4, which every recovery activates. If the round's schedule entry or segment is unreadable, the recovery logs a warning and only appends.
+`recoverytest.TestRecoveryPutsTheLastProofOfAFormerLeaderBeforeALaterAttestation` failed in 4 of 8 runs on real processes without the two rules, and in none of 10 with them.
+`backfill.TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged`, `TestSalvageRestoresAnUnappliedRecordByItsChecksum`, `TestRepeatedAttestationsPrecedeALaterOneThatMakesNoProof` and
+`TestUncommittedAttestationChangesNoProof` test the parts.
+
+**Still open.** The proof gets other signers if the record's checksum is lost, the segment has also lost a record that nobody can supply, and the round's remaining attestations make a proof.
+`backfill.TestRepeatedAttestationsPrecedeALaterOneThatMakesAProof` is an expected failure. Take a run in which the entry was replaced, those attestations were the proof, and the gap held other rounds.
+Its disks differ only in the running hash, which cannot be checked without the lost records, so either order is wrong in one of the runs.
+By reading, a later attestation that lies between two gaps also stays ahead of the insertion. Inserting at the first gap would instead reorder a proof behind the gap of an earlier salvage.
 
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 

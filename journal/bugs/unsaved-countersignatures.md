@@ -43,12 +43,26 @@ Its bids do not change, and the client's copy of the anchor stays valid. `TestCr
 **Why no fix restores it.** Take a run in which the round's anchor was served, and one in which the nodes crashed just before the last needed signature. If the surviving registry minority had synced
 no copy of that signature, and the surviving gateways had not received it, their disks are the same in both runs. Only serving later helps, and then only until those further copies are lost too:
 
-| Option, none of them built | Verdict |
+| Option | Verdict |
 |---|---|
 | Serve an anchor only once every registry node has it | One node that is down would hide every anchor from the SDKs, although four signers make one |
 | Serve it only after the gateways' commit | The SDKs also assemble it from the registry, which must not depend on the gateways: they could hide an anchor |
 | Mark each undecided round near the end of the log after a restart | A restarted registry node rules out no round, so every crash of the whole network would mark intact auctions |
-| Mark them only if a registry majority has started without its files | Only a partial fix. It misses files that were restored from a backup, and a gateway that restarts again before the registry returns no longer knows the rounds. The mark could also follow the round's opening, and would hit rounds that never had an anchor |
+| Mark them only if a registry majority has lost its files | Built and removed; see below |
+
+**The attempt.** At its start, each gateway noted its last closed rounds, and asked the registry for the latest anchor among them that the log has. A node without any signature of it has lost files,
+also if it was restored from a backup. If a majority had, the gateway marked the undecided ones of those rounds. Each case ran three times on real processes, with three registry nodes, three gateways,
+a period of 200 ms and a margin of 3 s:
+
+| After a crash of every node | Result |
+|---|---|
+| No file is lost | The anchor is kept, and nothing is marked |
+| All nodes lose their anchor files | The round is marked, with nine others |
+| The gateways lose theirs, and the registry's are from a backup of about 2 s before the round opened | The anchor is still lost without a mark |
+| Only the registry loses its files | Ten rounds are marked, among them the one whose anchor a gateway then restored from its own file. A second such crash, of a healthy network, marked two or three more |
+
+So it fixed one form of the bug, and marked auctions that had lost neither a bid nor an anchor after a lesser fault. A mark is permanent, and a client must opt in to read such a round.
+Waiting for the other gateways' files would remove some of those marks, but not those of rounds that closed and were never countersigned: their disks equal those of the lost anchor.
 
 By reading: while a registry node runs the previous version, only the second fix applies. And a lying signer can displace the copies of its own signature.
 
