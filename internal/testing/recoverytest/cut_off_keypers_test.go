@@ -22,6 +22,29 @@ import (
 // The keyper's memory and every disk are as after a plain restart of the registry, so a recovery can trust no reservations of theirs.
 func TestRecoveryMarksARoundThatWasReservedWhileTheKeypersWereCutOff(t *testing.T) {
 	t.Parallel()
+	checkReservationWithoutKeypers(t, registryHistory{})
+}
+
+// The backup is from a shutdown during an outage of the gateways, so it may wrongly state that no reservation has followed.
+func TestRecoveryMarksARoundThatWasReservedAfterAnOutageOfTheGateways(t *testing.T) {
+	t.Parallel()
+	for name, startsFromOlderBackup := range map[string]bool{"restarted": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkReservationWithoutKeypers(t, registryHistory{gatewayOutage: time.Second, startsFromOlderBackup: startsFromOlderBackup})
+		})
+	}
+}
+
+type registryHistory struct {
+	// gatewayOutage is how long the gateway is cut off before the registry's shutdown and backup.
+	gatewayOutage time.Duration
+	// startsFromOlderBackup makes the registry reserve the round with a disk from before gatewayOutage.
+	startsFromOlderBackup bool
+}
+
+// checkReservationWithoutKeypers requires a mark for a lost bid whose round neither the keyper nor the registry's backup knows.
+func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour})
 	cluster.StartNodes()
@@ -43,9 +66,26 @@ func TestRecoveryMarksARoundThatWasReservedWhileTheKeypersWereCutOff(t *testing.
 	storeBid(100)
 
 	registry, backup := cluster.GetNodes(network.RoleRegistry)[0], filepath.Join(t.TempDir(), "registry")
+	olderBackup := filepath.Join(t.TempDir(), "registry")
+	if history.startsFromOlderBackup {
+		registry.Stop()
+		require.NoError(t, copyDisk(olderBackup, registry.Config.DataDirectory))
+		registry.Start()
+		wait.UntilEvery(t, devnettest.ScrapeInterval, func() error {
+			return devnettest.CheckMetricAtLeast(ctx, registry.Node, "tuvalo_witnessed_markets", 1)
+		})
+	}
+	if history.gatewayOutage > 0 {
+		cluster.Links.Block(func(from, _ string) bool { return from == gateway.PeerAddress })
+		time.Sleep(history.gatewayOutage)
+	}
 	cluster.Links.Block(func(from, _ string) bool { return from == keyper.PeerAddress })
 	registry.Stop()
 	require.NoError(t, copyDisk(backup, registry.Config.DataDirectory))
+	if history.startsFromOlderBackup {
+		require.NoError(t, os.RemoveAll(registry.Config.DataDirectory))
+		require.NoError(t, copyDisk(registry.Config.DataDirectory, olderBackup))
+	}
 	registry.Start()
 	lostRound := storeBid(9000)
 
