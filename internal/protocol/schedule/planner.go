@@ -24,6 +24,9 @@ const (
 	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
 	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
 	extensionLeadTime = 500 * time.Millisecond
+	// minFixedStepEpochDuration is the shortest epoch duration without long extensions, which a restored
+	// registry cannot sign again. Catching up then takes at most one assignment per minute of an outage.
+	minFixedStepEpochDuration = 10 * time.Minute
 	// A dealing or endorsing phase that could close waits for silent members half as long as it has
 	// taken so far, within these bounds. The lower bound grows with each failure.
 	minStragglerTimeout = 100 * time.Millisecond
@@ -151,7 +154,8 @@ func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.Regi
 		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
 	case s.IsExtensionDue(now):
 		step := max(length/10, 1)
-		if last = scheduled + step; scheduled < due+length/2 && !observation.RequiresFixedSteps {
+		usesFixedSteps := observation.RequiresFixedSteps || getEpochDuration(genesis) >= minFixedStepEpochDuration
+		if last = scheduled + step; scheduled < due+length/2 && !usesFixedSteps {
 			// It ends where the steps would, so a registry that loses it gives none of its rounds to a new epoch.
 			missingCount := genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + length - scheduled
 			last = scheduled + (missingCount+step-1)/step*step

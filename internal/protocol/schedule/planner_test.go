@@ -212,6 +212,30 @@ func TestPlannerGivesTheRoundsOfALostLongExtensionTheSameEpoch(t *testing.T) {
 	})
 }
 
+func TestPlannerSignsTheLostExtensionsOfAnOutageAgainWithLongEpochs(t *testing.T) {
+	for _, epochRounds := range []uint64{600, 3600} {
+		t.Run(fmt.Sprint(epochRounds), func(t *testing.T) {
+			lost, restored := newDriver(t, epochRounds, 1), newDriver(t, epochRounds, 1)
+			for _, d := range []*driver{lost, restored} {
+				d.run(4*time.Second, nil)
+				d.planner, d.uptime = schedule.Planner{EpochsAhead: 1}, d.uptime+3*time.Hour
+			}
+			// The keypers have failed, but the leader still counts them as connected.
+			lost.answeringCount = 0
+			lost.run(4*time.Second, nil)
+			require.GreaterOrEqual(t, lost.getHorizon(), int(epochRounds))
+			restored.requiresFixedSteps, restored.uptime = true, lost.uptime
+			restored.run(5*time.Second, nil)
+
+			expected, actual := lost.listEntries(), restored.listEntries()
+			require.Greater(t, actual[len(actual)-1].Assignment.Epoch, expected[len(expected)-1].Assignment.Epoch)
+			for index, entry := range expected {
+				require.Equal(t, entry.Assignment.Assignment, actual[index].Assignment.Assignment)
+			}
+		})
+	}
+}
+
 func TestRepeatedRequestsAddOneEpochAtMost(t *testing.T) {
 	d := newDriver(t, 3600, 1)
 	d.run(4*time.Second, nil)
