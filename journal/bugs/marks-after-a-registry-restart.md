@@ -27,7 +27,7 @@ The only way out is to forbid B, by letting a new reservation wait for a thresho
 wait for all bids [was tried](restore-of-both-groups.md#what-remains-no-keyper-remembers), and not kept. Reservations on the keypers' disks would also turn a restore of the
 registry and the keypers, which marks all rounds today, into a loss without a mark.
 
-**The other cases have a fix that was designed but not built: a handover.** A registry node that is shut down, or outlives the gateways by some seconds, could leave its
+**A design for the other cases: a handover.** A registry node that is shut down, or outlives the gateways by some seconds, could leave its
 reservations in the keypers' memory, and take no more until it has withdrawn them from a threshold. Its next process would adopt them. The design has these costs:
 
 - A node's disk may be an old copy, so no starting node knows whether a handover exists. Each must withdraw one before it confirms a reservation.
@@ -35,7 +35,7 @@ reservations in the keypers' memory, and take no more until it has withdrawn the
 - A handover that expires bounds that wait, but then covers only restarts that are faster than the wait. A reboot needs minutes.
 - Bids would also wait whenever an outage of the keypers begins during one of the gateways.
 
-A mistake in it would lose bids without a mark, whereas the bug marks intact rounds. Nobody has measured it.
+A mistake in it would lose bids without a mark, whereas the bug marks intact rounds. It became the third attempt.
 
 **Tests.** `TestRollingRestartOfTheRegistryMarksNoFurtherRounds`, and two expected failures: `TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore` and `TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives`.
 
@@ -43,3 +43,21 @@ A mistake in it would lose bids without a mark, whereas the bug marks intact rou
 took the reservations to the keypers, and a starting registry node adopted them. Both expected failures disappeared. But keypers that are cut off keep their memory too:
 in run B a bid was acknowledged for round 9008, and the recovery marked only rounds 13 to 224. The prototype was not kept.
 `TestRecoveryMarksARoundThatWasReservedWhileTheKeypersWereCutOff` is that run, and passes without it.
+
+**The third attempt: the handover, built and not kept.** Once no gateway was connected, a registry node refused reservations and left its own in the keypers' memory.
+Its next process withdrew them, and adopted them if a threshold returned the same. When the registry outlived the gateways by a second, both expected failures disappeared.
+Three rules were tried for a starting node that reaches no keypers:
+
+| It confirms a reservation | After a restart | After a start from an older backup |
+|---|---|---|
+| Only after the withdrawal | No receipt in 3 minutes, also without any handover | No receipt in 3 minutes |
+| At once, unless its disk records a handover | No receipt in 3 minutes | Round 9033 lost its bid, and only 25 to 224 were marked |
+| After a timeout of 2 s | A bid was lost without a mark | A bid was lost without a mark |
+
+The columns are the two cases of `TestRecoveryMarksARoundThatWasReservedAfterAnOutageOfTheGateways`, which pass without the prototype.
+The last two rules passed the older test of run B, so that test alone would have let a loss through.
+
+**So the argument also covers an orderly shutdown.** We had guessed that it needs a simultaneous crash. But a registry cannot tell lost gateways from ones that are cut off. In run B,
+cut them off for as long as they are down in A, and take the backup after the shutdown. Then cut the keypers off, start the registry, and let the gateways return and take the distant bid.
+After their loss and the restore, every disk and every keyper is as in A, whatever was handed over. A fix must therefore refuse that bid, as the first rule does,
+although bids [are acknowledged in an outage of the keypers](../../docs/guides/runbook.md#region-outage). By reading, even that rule is unsafe if the process in between is of the previous version, which withdraws nothing.

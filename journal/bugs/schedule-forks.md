@@ -53,8 +53,29 @@ That version only identifies the signers. Nodes now compare assignments as if th
 Two nodes can then serve copies of one assignment that differ in the roster version and the signatures. Both verify, and have the same rounds and key.
 That still breaks the promise that an assignment never changes, so it is listed below.
 
-A second reader proposed extensions that keep the old version. That changes the registry's state machine, so it needs a new data format, and would end downgrades of the registry. It was not built.
+A second reader proposed extensions that keep the old version. That changes the registry's state machine, so it needs a new data format, and would end downgrades of the registry.
 The leader cannot choose the version within the present format: each node fills it in when it applies the command, and again at each roster change.
+
+That was built later, and not kept. The registry activated format 4, after which an extension kept its predecessor's version unless the list of registry nodes had changed.
+The expected failure disappeared, and the registry's other tests passed. The format then did harm in a network with the released binary, on separate processes with three registry nodes:
+
+| Case | Without the format | With it |
+|---|---|---|
+| One node is upgraded, and the other two are wiped | `admin recover` works | It refuses until they are upgraded |
+| All are upgraded, and two are restored with their old binary | They catch up from the third | No leader after 30 s. They advise to start the running third or to declare it lost, although only it has the newer log |
+
+The second is [an open bug of the gateways](old-version-misses-an-upgraded-survivor.md), which the format extends to the registry. Advice that loses commands is worse than two valid copies with the same rounds and key.
+The change is worth repeating once that bug is fixed and the registry needs a new format anyway.
+
+It would make the signed fields equal, but not always the signatures. No fix can do that while any majority may sign: a restored registry
+cannot reproduce the signature of a node that is now down.
+
+## A long extension
+
+A restored registry signed steps in place of a lost long extension, so the gateways that held it stopped. With epochs of 10 minutes or more, including the default hour, the planner now always uses steps.
+That costs ten assignments for each epoch duration of an outage, as it already did while any node was silent. Only the leader's choice changes, so no format does.
+On separate processes with 10-minute epochs, a devnet that had been stopped for 23 minutes released the due round within about 2 s of its start.
+`TestPlannerSignsTheLostExtensionsOfAnOutageAgainWithLongEpochs` failed before. Shorter epochs keep the long extension: at 10 s, a night's outage would need about 30,000 assignments.
 
 ## What remains
 
@@ -64,7 +85,7 @@ All of these need the whole registry to be restored, and to start while every ho
   `TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry` is an expected failure. For a while that test ignored the version, which a second reader found.
 - A registry node was added or removed during an outage of the keypers. The restored registry's extensions have other signers, but the same epoch: the returning gateways stop until their copy is deleted, and their bids open.
   Accepting those signers would let retired registry nodes sign again. `TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry` is an expected failure.
-- A long extension, if the keypers fail just as it is signed. The effect is the same, and the last assertion of its test is an expected failure.
+- A long extension, if epochs are shorter than 10 minutes and the keypers fail just as it is signed. The effect is the same, and the last assertion of its test is an expected failure.
 - A new epoch's assignment, if the keypers fail at the end of its DKG and the backups were taken between the start of its endorsements and that assignment. Such a log looks like that of a power loss.
   It has the epoch's key, but if the DKG is then aborted, the next epoch gets the same rounds, and the bids for them do not open. By reading, an extension that has become due has that effect too.
   `TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment` is an expected failure.

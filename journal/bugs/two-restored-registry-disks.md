@@ -31,3 +31,18 @@ commit has three holders and no witness. Using them only when they run would nar
 | An erasure vote | The erasure waits for the votes on the next epoch |
 
 Only the second row was tested; the others are by reading.
+
+## A further check, of both arguments
+
+By a model that wrote neither. **The proof holds for the log, but not for every loss that a user can see.**
+
+- **The log: confirmed.** In the twin run, the two nodes crash at the moment of their backups and nothing is proposed. The four then have the same disks and get the same messages, so
+  no election rule can separate the runs. Waiting for the fifth would let one dead node stop the registry after a power loss. No change of the elections can make the expected failure pass.
+- **It needs more than three faults.** The other two nodes must also miss the command until its three holders have failed.
+- **A user loses an acknowledgement, which need not follow from a commit.** The registry could commit on three nodes, and report success only once a fourth has the command.
+  But the loss arises only when no fourth gets it. So this would turn every approval with two nodes down into an unknown outcome, and the registry must tolerate two.
+- **With the keypers and gateways down too, the proof is complete.** An acknowledged approval has three holders at most. Such approvals are needed, for example to reach keypers that have all moved.
+- **While the keypers run, a fix is possible and was not built.** They hold committed rosters, but no pending approvals. Approvals are signed and name their roster's predecessor, so the keypers could
+  store them before the acknowledgement, and a starting registry could import them. That needs a new call, a bounded file at each keyper, and a rule that keeps a replaced proposal from returning.
+
+So the proof covers rosters and approvals from an outage of the keypers and gateways. For the others, the bug is open without an attempt. This check was by reading.
