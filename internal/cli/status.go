@@ -111,7 +111,7 @@ func summarizeStatus(chain *network.Chain, servingVersion uint64, reports []clie
 	}
 	output.Markets = summarizeMarkets(chain, reports)
 	if serving, err := chain.GetRoster(servingVersion); err == nil {
-		limitSpareSigners(output.Markets, serving, reports)
+		limitSpareSigners(output.Markets, serving, roster, reports)
 	}
 	for _, market := range output.Markets {
 		if market.ID == chain.MarketID {

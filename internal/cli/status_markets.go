@@ -148,10 +148,13 @@ func (m *marketStatusOutput) addAnchors(voters []*tuvalov1.NodeStatus) {
 }
 
 // limitSpareSigners counts only the ready registry nodes of roster, unless none is ready. A gateway counts all that are connected.
-func limitSpareSigners(markets []marketStatusOutput, roster *network.Roster, reports []client.NodeReport) {
+// A node that latest has removed has left its replication group and is never ready, so it counts if it answers.
+func limitSpareSigners(markets []marketStatusOutput, roster, latest *network.Roster, reports []client.NodeReport) {
 	readyCount := 0
 	for _, report := range reports {
-		if _, isSigner := roster.FindMember(network.RoleRegistry, report.Member.Identity); isSigner && report.Err == nil && isReady(report.Status) {
+		_, isSigner := roster.FindMember(network.RoleRegistry, report.Member.Identity)
+		_, isListed := latest.FindMember(network.RoleRegistry, report.Member.Identity)
+		if isSigner && report.Err == nil && (isReady(report.Status) || !isListed) {
 			readyCount++
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -82,4 +83,23 @@ func TestSpareGatewaysAndSignersAreThoseThatAreReady(t *testing.T) {
 		assert.Equal(t, test.expectedGatewayCount, market.SpareGatewayCount, name)
 		assert.Equal(t, test.expectedSignerCount, *market.SpareSignerCount, name)
 	}
+}
+
+func TestRemovedRegistryNodeIsASpareSignerWhileItAnswers(t *testing.T) {
+	fixture := networktest.New(t, networktest.Options{Registries: 5})
+	nodes := append(slices.Clone(fixture.Registries), fixture.NewNode(network.RoleRegistry, 5))
+	fixture.ChangeRoster(fixture.Chain.GetLatestRoster().Threshold, fixture.Keypers, nodes[1:], fixture.Gateways)
+	var reports []client.NodeReport
+	for _, node := range nodes {
+		reports = append(reports, client.NodeReport{Role: network.RoleRegistry, Member: node.Member, Status: &tuvalov1.NodeStatus{}})
+	}
+	reports = append(reports, client.NodeReport{Role: network.RoleGateway, Member: fixture.Gateways[0].Member, Status: &tuvalov1.NodeStatus{
+		RaftState: "leader", Anchors: &tuvalov1.AnchorStatus{SignerCount: 5, Threshold: 4},
+	}})
+
+	removed := &reports[0]
+	removed.Status.Problems = []string{"the replication group has no leader"}
+	assert.Equal(t, 1, *summarizeStatus(fixture.Chain, 0, reports).Markets[0].SpareSignerCount)
+	removed.Status, removed.Err = nil, errors.New("unreachable")
+	assert.Equal(t, 0, *summarizeStatus(fixture.Chain, 0, reports).Markets[0].SpareSignerCount)
 }

@@ -14,3 +14,6 @@ The metric `tuvalo_gateway_spare_anchor_signers` and the live page still count c
 
 **Tests.** `gateway.TestReturningGatewayIsNotReadyWhileFarBehind`, `TestGatewayWithoutARegistryMajorityIsNotReady` and `cli.TestSpareGatewaysAndSignersAreThoseThatAreReady` failed before the fix.
 On separate processes under load, with pauses, a partition and slow links, 48 answers were ready while more than 2.5 s behind before the fix, and none after it.
+
+**A regression,** found by a model that tested the operator's tools. A removed registry node countersigns until it is retired, but is never ready, so `status` showed one spare signer too few for each replacement.
+It now counts while it answers, also if its disk is hung. `cli.TestRemovedRegistryNodeIsASpareSignerWhileItAnswers` failed before that.

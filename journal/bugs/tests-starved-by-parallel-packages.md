@@ -50,9 +50,9 @@ Each row is one run on 32 cores, of which other programs used about 40%.
 
 **Fix.** `make test` runs nine tests of a package at once on 32 cores, and two on 2 cores as before. No test changed.
 
-**One package could still overload itself.** In a full run beside other builds, 17 tests of `internal/gateway` failed together, and their networks took about 100 s to start.
-`go test` runs one parallel test per core, and each network needs over half a core at a fixed rate, so one that gets less never catches up. Beside 12 busy loops on four cores,
-none of eight tests passed when all ran at once, and all passed in 30 s when two did. The package now runs one test per four cores, and at least two.
+**A reproduction.** In the failed run the networks took about 100 s to start.
+Each network needs over half a core at a fixed rate, so one that gets less never catches up. Beside 12 busy loops on four cores,
+none of eight tests passed when all ran at once, and all passed in 30 s when two did.
 
 `TestStatusNamesTheRecoveryFromADiskThatPredatesTwoReplacements` failed once under load, and a change of the survey was suspected. It read the advice from one status and `NeedsRecovery` from the next.
 A pause of the process for 1.2 s withdrew both in 6 of 8 trials, because the peers had been silent; without a pause, in none of 8. That test and its sibling now require both in the same status.
