@@ -123,3 +123,13 @@ Light diagnostic runs overlapped `mass-restart-10m`. None had a violation. `scal
 | `smoke-slow-link` | 2,889 | 242 | 1,028 | 0 |
 | `threshold` | 48,787 | 1,180 | 0 | 729 |
 | `trigger-replay` | 375,596 | 33 | 0 | 0 |
+
+## The ten-minute scenarios after the fixes
+
+They first ran at the same time, on one machine whose host withheld 3,163 s of CPU time, at 6cd309fb. `quorum-outage-10m` had opened 873,490 of 3,114,962 bids when the run ended,
+and `mass-restart-10m` opened 156 rounds late. Two networks of 64 keypers do not fit 32 cores, so each then ran once alone, on the code of 4291f871. Neither had a violation or missed an expectation.
+
+| Scenario | Acknowledged and opened | Too late | `backlog_ms` |
+|---|---|---|---|
+| `mass-restart-10m` | 3,351,603 | 375 | 0 |
+| `quorum-outage-10m` | 3,173,405 | 680 | 1,692 |

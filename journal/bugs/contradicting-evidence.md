@@ -15,3 +15,6 @@ It costs memory for each receipt, and about 75 bytes per bid for an export that 
 
 Tests: `TestEmptyRoundHasOnlyTheEmptyRoot`, `TestFilesMustAgreeOnTheBidCount`, `TestReceiptContradictsEvidenceThatLacksItsBid`,
 `TestBidIsNotBothPresentAndAbsent`, `TestFilesMustBeOfOneMarket`.
+
+**What no verifier can see.** A model that tested the operator's tools saw `verify --market NAME` accept a former market's file alone. That file and the network file
+are the same bytes as before the name was reused, when accepting them was right, so no offline check can tell the two cases apart. The market's ID does.
