@@ -150,6 +150,9 @@ func TestStaleTriggerFarBehindTheLocalClockDecidesNothing(t *testing.T) {
 			}
 			_, err := m.client.FindRoundAfter(withTimeout(), 2)
 			require.ErrorIs(t, err, context.DeadlineExceeded)
+			_, err = m.client.Submit(withTimeout(), sealed)
+			require.ErrorIs(t, err, client.ErrNotSent)
+			require.NotErrorAs(t, err, new(*client.UnknownOutcomeError))
 			_, err = m.client.Submit(withTimeout(), check(bid.Parse(sealed.Bytes())))
 			require.ErrorAs(t, err, new(*client.UnknownOutcomeError))
 			require.ErrorContains(t, err, client.ErrNotSent.Error())

@@ -28,6 +28,7 @@ func TestUnknownOutcomeCanBeResentAndCheckedAndDecidesTheExitStatus(t *testing.T
 	resent, err := parseSealedFile(line)
 	require.NoError(t, err)
 	require.Equal(t, sealed.Bytes(), resent.Bytes())
+	require.EqualExportedValues(t, sealed, resent)
 
 	var subject proof.Finding
 	require.NoError(t, proof.ReadSavedBids(bytes.NewReader(line), func(saved *proof.SavedBid) (err error) {
