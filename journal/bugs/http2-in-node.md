@@ -14,6 +14,6 @@ A model that tested the second fix found that every TLS call timed out in Node 2
 That `fetch` has the older kind of handler, which Node's dispatcher refuses. The SDK now selects the global dispatcher's version by the handler.
 We checked Node 20, 22, 24 and 26 with undici 6, 7.11, 7.30 and 8, each imported, installed, or set as the dispatcher: 9 of 128 combinations had failed, and none does now.
 
-undici 8's `install()` in Node 22 or 24 still selects HTTP/2, like a caller's own `fetch`. Passing a dispatcher in those versions too would override the default one of a program's wrapper of `fetch`.
+undici 8's `install()` in Node 22 or 24 still selects HTTP/2, like a caller's own `fetch`. Passing a dispatcher in those versions too would override the default one of a program's wrapper of `fetch`. That is an expected failure.
 
 Test: `http-version.test.js`. It imitates Node 26, so that it also runs in Node 20.

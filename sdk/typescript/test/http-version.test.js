@@ -58,6 +58,14 @@ test("the default fetch works in an ES module bundle, which cannot load undici",
   assert.equal(await fetchVersion(await importBundledFetch()), "1.1");
 });
 
+test("known bug: the default fetch uses HTTP/2 after the install() of undici 8 in Node 22 or 24", async (context) => {
+  const fetchVersion = await startVersionServer(context);
+  Object.defineProperty(process.versions, "undici", { value: "7.0.0" });
+  const version = await fetchVersion(defaultFetch);
+  assert.throws(() => assert.equal(version, "1.1"), assert.AssertionError, "the bug is fixed; remove this expectation");
+  assert.equal(version, "2.0");
+});
+
 test("known bug: an ES module bundle cannot use HTTPS_PROXY", async (context) => {
   const [bundledFetch, originalEnvironment] = [await importBundledFetch(), process.env];
   process.env = { HTTPS_PROXY: "http://127.0.0.1:1" };
