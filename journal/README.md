@@ -267,6 +267,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [The Go SDK repeated an unanswered bid after its key](bugs/go-bid-repeated-after-its-key.md)
 - [Streams and proofs hid anchors and marks](bugs/hidden-anchors-and-marks.md)
 - [In Node 26, the TypeScript SDK kept dropped connections, and froze its process](bugs/http2-in-node.md)
+- [A Node trader's queries for the current round overloaded it in an outage](bugs/round-queries-overload-node.md)
 - [One voter with a hung disk kept four restarted ones from electing a leader](bugs/hung-voter-blocks-elections.md)
 - [A power loss during the creation of keys left a directory that never started](bugs/interrupted-key-creation.md)
 - [A keyper's new address took effect at the commit](bugs/keyper-address-change.md)

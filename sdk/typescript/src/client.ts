@@ -13,9 +13,10 @@ import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurrou
 import { Genesis, readInteger } from "./genesis.js";
 import { MembershipChecker } from "./membership.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
+import { QueryBatcher } from "./query-batches.js";
 import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js";
 import { extendChainFromFile } from "./roster-file.js";
-import { NeverScheduledError, Schedule } from "./schedule.js";
+import { NeverScheduledError, Schedule, type TimedStatus } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
 import { FINAL_REASONS, Submitter } from "./submit.js";
@@ -74,6 +75,7 @@ export class Client {
   readonly #submitter: Submitter;
   readonly #membership: MembershipChecker;
   readonly #triggers: TriggerTracker;
+  readonly #statusBatchers = new Map<string, QueryBatcher<TimedStatus>>();
   readonly #encapsulators = new Map<number, Encapsulator>();
   /** Their bid keys cannot be extracted from Web Crypto. */
   readonly #sealFunctions = new WeakMap<TraderKey, Map<number, SealPlaintext>>();
@@ -113,11 +115,20 @@ export class Client {
     readInteger("offset", offset, 0, Number.MAX_SAFE_INTEGER);
     const cutoffWaitMs = Math.min(MAX_CUTOFF_WAIT_MS, (options?.timeoutMs ?? DEFAULT_TIMEOUT_MS) / 2);
     const query = async (scope: Scope) => this.#schedule.confirmTrigger(scope, await this.#schedule.fetchStatusWithCutoff(scope, cutoffWaitMs));
-    const answer = await this.#run(options, offset > 0 ? (scope) => this.#triggers.waitConclusiveStatus(scope, query) : (scope) => this.#schedule.fetchTrigger(scope));
+    const fetchAnswer = (scope: Scope) => (offset > 0 ? this.#triggers.waitConclusiveStatus(scope, query) : this.#schedule.fetchTrigger(scope));
+    const answer = await this.#run(options, (scope) => this.#getStatusBatcher(offset > 0, cutoffWaitMs).runQuery(scope, fetchAnswer));
     const { status } = answer;
     const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer), this.#triggers.recordStatus(answer)) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
+  }
+
+  /** Calls share a query only if their values of `cutoffWaitMs` differ by less than a fifth. */
+  #getStatusBatcher(needsCutoff: boolean, cutoffWaitMs: number): QueryBatcher<TimedStatus> {
+    const key = `${needsCutoff} ${Math.round(4 * Math.log2(cutoffWaitMs))}`;
+    const batcher = this.#statusBatchers.get(key) ?? new QueryBatcher<TimedStatus>(cutoffWaitMs / 5);
+    this.#statusBatchers.set(key, batcher);
+    return batcher;
   }
 
   /** Asks a gateway how long before its trigger time a round stops taking bids. */

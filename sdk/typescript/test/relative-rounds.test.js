@@ -1,6 +1,8 @@
 // `findRoundAfter` while gateways restart or lag. No request leaves the process.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { GetStatusResponseSchema } from "../dist/generated/tuvalo/v1/node_pb.js";
 import { Genesis } from "../dist/genesis.js";
@@ -46,4 +48,65 @@ test("findRoundAfter includes its wait for silent registry nodes", async () => {
   const staySilent = (_fields, signal) => new Promise((_resolve, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
   const round = await findNextRound(() => encodeStatus({ ...GATEWAY_FIELDS, triggerAgeMs: BigInt(periodMs - 100) }), staySilent);
   assert.ok(round >= 17, `round ${round} is closed`);
+});
+
+/** Every node reports the local clock's trigger and the `marginMs` of a request's arrival, but answers only after `deliverAnswers`. */
+function createDelayedNetwork() {
+  const [network, clock] = [{ marginMs: 0, signals: [] }, new Genesis(genesis)];
+  const delivery = new Promise((resolve) => (network.deliverAnswers = resolve));
+  const fetch = async (url, { signal }) => {
+    if (!url.endsWith("/GetStatus")) return UNAVAILABLE();
+    network.signals.push(signal);
+    const round = BigInt(clock.getDueRound(Date.now()));
+    const answer = encodeStatus({ triggeredRound: round, cutoffRound: round, cutoffMarginMs: network.marginMs });
+    await Promise.race([delivery, once(signal, "abort")]);
+    signal.throwIfAborted();
+    return answer;
+  };
+  return Object.assign(network, { client: new Client(genesis, { fetch }) });
+}
+
+for (const offset of [0, 5]) {
+  test(`calls of findRoundAfter(${offset}) share their queries while the nodes are silent`, async (context) => {
+    context.mock.timers.enable({ apis: ["setTimeout"] });
+    const [{ client, signals, deliverAnswers }, calls] = [createDelayedNetwork(), []];
+    for (let index = 0; index < 200; index++) {
+      calls.push(client.findRoundAfter(offset, { timeoutMs: 10_000 - index }));
+      await setImmediate();
+      context.mock.timers.tick(5);
+    }
+    const requestCount = signals.length;
+    deliverAnswers();
+    await Promise.all(calls);
+    assert.ok(requestCount < calls.length / 2, `${requestCount} requests for ${calls.length} calls`);
+  });
+}
+
+test("findRoundAfter uses no answer from before its call", async () => {
+  const network = createDelayedNetwork();
+  const earlier = network.client.findRoundAfter(1);
+  await setImmediate();
+  assert.equal(network.signals.length, 1);
+  network.marginMs = 1000 * periodMs;
+  const later = network.client.findRoundAfter(1);
+  await setImmediate();
+  network.deliverAnswers();
+  assert.ok((await later) - (await earlier) > 900);
+});
+
+test("a signal ends only its own findRoundAfter, and the last call ends the query", async () => {
+  for (const abortsAll of [false, true]) {
+    const [{ client, signals, deliverAnswers }, controllers] = [createDelayedNetwork(), [new AbortController(), new AbortController()]];
+    const calls = controllers.map(({ signal }) => client.findRoundAfter(1, { signal }));
+    await setImmediate();
+    controllers[0].abort(new Error("first"));
+    await assert.rejects(calls[0], /first/);
+    if (abortsAll) {
+      controllers[1].abort(new Error("second"));
+      await assert.rejects(calls[1], /second/);
+      assert.ok(signals.length > 0 && signals.every(({ aborted }) => aborted));
+    }
+    deliverAnswers();
+    assert.ok((await (abortsAll ? client.findRoundAfter(1) : calls[1])) > 0);
+  }
 });
