@@ -336,6 +336,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [One seed of the history test read a round without an applied bid](bugs/round-read-without-an-applied-bid.md)
 - [A restore from very recent copies could change a round that had been served](bugs/round-served-before-the-registry-knew.md)
 - [A salvage made empty rounds unreadable, although their anchors showed them empty](bugs/salvage-loses-empty-rounds.md)
+- [A repeated salvage declared later, intact rounds lost](bugs/repeated-salvage-loses-later-rounds.md)
 - [A salvage lost rounds whose bids existed](bugs/salvage-loses-rounds.md)
 - [A salvage could lose an anchor without a mark](bugs/salvage-misses-late-anchors.md)
 - [Read errors made gateways overwrite intact history](bugs/salvage-over-read-errors.md)

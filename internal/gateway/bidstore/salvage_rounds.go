@@ -16,13 +16,18 @@ import (
 // where the longest file ends, of the gateways that claim it, and this gateway's ID index must know of no later bid.
 // Likewise a round is empty if none of those gateways has a file, and the index has no bid although it covers the round.
 // For the rounds in earlierEmpty, another salvage has shown that coverage.
+// empty also holds the rounds whose anchor has no bids, so that they do not widen a substitute's range of unknown rounds.
 func (s *Store) measureRounds(
 	ctx context.Context, view View, copies []Copy, archive []byte, rounds, earlierEmpty roundset.Set, extents map[network.Round]Extent,
 ) (empty roundset.Set, err error) {
 	anchored, unanchored := listAnchoredSets(archive, GetArchiveID(max(rounds.GetHighest(), 1))), map[network.Round]Extent{}
 	for id := range (Rounds{Bids: rounds.Subtract(view.Discarded)}).All() {
 		set, isAnchored := anchored[id.Round]
-		if extents[id.Round].Count > 0 || isAnchored && set.BidCount == 0 {
+		if extents[id.Round].Count > 0 {
+			continue
+		}
+		if isAnchored && set.BidCount == 0 {
+			empty = empty.Union(roundset.New(id.Round, id.Round))
 			continue
 		}
 		sources := slices.DeleteFunc(slices.Clone(copies), func(source Copy) bool {
@@ -39,7 +44,7 @@ func (s *Store) measureRounds(
 		}
 	}
 	if len(unanchored) == 0 {
-		return nil, nil
+		return empty, nil
 	}
 	covered := s.getIndexedRounds()
 	lastOffsets, err := s.ids.FindLastOffsets(ctx, roundset.CollectRounds(slices.Collect(maps.Keys(unanchored))))
