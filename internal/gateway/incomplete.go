@@ -38,7 +38,8 @@ func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.L
 		ListCopiedCredentials: g.listCopiedCredentials,
 	})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
-		if lost := history.GetLostRounds(); len(lost) > 0 {
+		// Only a recovery asks the removed gateways, which may have these rounds.
+		if lost := history.GetLostRounds(); len(lost) > 0 && len(g.group.ListRecoverySources()) == 0 {
 			status.Warnings = append(status.Warnings, fmt.Sprintf("no gateway has a whole copy of %d rounds between %d and %d; restore their "+
 				`files, or run "tuvalo admin recover --discard-lost-rounds" at this gateway`, lost.Count(), lost[0].First, lost.GetHighest()))
 		}
@@ -52,13 +53,17 @@ func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.L
 func (g rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
 ) ([][]byte, error) {
+	g.history.AddExtraSources(ctx, g.group.ListRecoverySources(), request.GetIgnoreUnreachable())
+	defer g.history.RemoveExtraSources()
 	g.anchors.ScrubLastAnchors(g.survivor)
 	findLost := g.history.FindLost
 	if request.GetDiscardLostRounds() {
 		findLost = g.history.FindLostOrUnreadable
 	}
 	lost, err := findLost(ctx, request.GetIgnoreUnreachable())
-	if err != nil {
+	if backfill.IsSourceUnreachable(err) {
+		return nil, fmt.Errorf("%w; start them, or pass --ignore-unreachable", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if rounds := lost.Bids.Union(lost.Archive); len(rounds) > 0 && !request.GetDiscardLostRounds() {

@@ -160,8 +160,11 @@ type Group struct {
 	witnessedVoters []network.Identity
 	// surveyedMembers is the result of listRemovedMembersAheadOfLog.
 	surveyedMembers []network.Identity
-	// maySurveyedMembersRead is true while surveyedMembers is not empty and isMajorityBehindWitness holds.
+	// maySurveyedMembersRead is true while surveyedMembers is not empty, and isUnwitnessed or isMajorityBehindWitness holds.
 	maySurveyedMembersRead bool
+	// recoverySources holds the removed members while the replica has no leader.
+	recoverySources    []network.Identity
+	isAwaitingRecovery atomic.Bool
 	// excluded holds the removed members that the operator has declared lost.
 	excluded      map[network.Identity]bool
 	memberReports []MemberReport

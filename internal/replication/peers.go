@@ -151,6 +151,9 @@ func (r *replica) listRecipients() map[network.Identity]bool {
 	for _, voter := range r.listVotersAheadOfLog() {
 		recipients[voter] = true
 	}
+	for _, member := range r.listRemovedMembersAheadOfLog() {
+		recipients[member] = true
+	}
 	for p := range r.peers.AllWithForeign() {
 		if p.GetSilence() < peerTimeout {
 			recipients[p.Identity] = true

@@ -15,6 +15,8 @@ type RemovedMember struct {
 	Identity network.Identity
 	// LastRosterVersion is that of the newest roster that lists the node.
 	LastRosterVersion uint64
+	// MayBeRetired is true if the node's last epoch is erased and no member reports that the group needs it.
+	MayBeRetired bool
 }
 
 // SetRemovedMemberSource sets the function, which must not block, from which a survey learns of removed members. Call it before Run.
@@ -23,11 +25,12 @@ func (g *Group) SetRemovedMemberSource(listRemovedMembers func() []RemovedMember
 }
 
 // listPossibleSurvivors returns the nodes that may have newer data than the reachable replicas, although neither the
-// roster nor membership has to list them. membership is the newest that any reachable replica has, or nil. newest has the newest reachable log.
-func (r *replica) listPossibleSurvivors(membership *peerpb.ReplicationMembership, newest *peertable.Peer) []network.Identity {
+// roster nor a membership has to list them. newest has the newest reachable log.
+func (r *replica) listPossibleSurvivors(newest *peertable.Peer) []network.Identity {
+	// An adopted membership may be that of a removed member that has stopped since.
+	membership := findNewestMembership(r.listRunningReplicas())
 	if r.isUnwitnessed() {
-		// membership may be that of a removed member that has stopped since.
-		return r.listMembersRemovedAfter(findNewestMembership(r.listRunningReplicas()))
+		return r.listMembersRemovedAfter(membership)
 	}
 	voters := r.witnessed.listVoters()
 	if membership != nil && len(voters) > 0 && !r.witnessed.IsAheadOf(getPeerGeneration(newest), newest.GetLast()) {
@@ -43,6 +46,9 @@ func (r *replica) listMembersRemovedAfter(membership *peerpb.ReplicationMembersh
 		return nil
 	}
 	for _, removed := range r.group.listRemovedMembers() {
+		if removed.MayBeRetired && len(r.witnessed.Synced) > 0 {
+			continue // The witness lists it if it still votes.
+		}
 		// A node that had left the roster before the last change of membership cannot have joined after that change.
 		if removed.LastRosterVersion >= membership.GetRosterVersion() {
 			members = append(members, removed.Identity)
@@ -82,7 +88,7 @@ func (r *replica) listRemovedMembersAfterLoss() []network.Identity {
 	membership := findNewestMembership(runningDesired)
 	voters, intactCount := listVoters(membership), 0
 	for _, voter := range voters {
-		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() == voter.GetRaftId() {
+		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() == voter.GetRaftId() && !hasAppliedOwnRemoval(p, membership) {
 			intactCount++
 		}
 	}
@@ -90,6 +96,28 @@ func (r *replica) listRemovedMembersAfterLoss() []network.Identity {
 		return nil
 	}
 	return r.listMembersRemovedAfter(membership)
+}
+
+// listAdmittedMembersAfterLoss returns those of listRemovedMembersAfterLoss that may take part in Raft. A stopped desired voter may have the
+// newest log, and a removed member's membership need not list it. So until it runs, only a member that has rebuilt the group is admitted.
+func (r *replica) listAdmittedMembersAfterLoss() []network.Identity {
+	removed := r.listRemovedMembersAfterLoss()
+	if len(removed) == 0 {
+		return nil
+	}
+	desired, _ := r.group.getDesiredMembers()
+	running := r.listRunningReplicas()
+	if !slices.ContainsFunc(desired, func(member Member) bool { return !member.NonVoting && running[member.Identity] == nil }) {
+		return removed
+	}
+	return slices.DeleteFunc(removed, func(member network.Identity) bool {
+		return running[member] == nil || getPeerGeneration(running[member]).Compare(getGeneration(r.membership)) <= 0
+	})
+}
+
+// hasAppliedOwnRemoval reports whether p has applied a successor of membership that omits p.
+func hasAppliedOwnRemoval(p *peertable.Peer, membership *peerpb.ReplicationMembership) bool {
+	return isNewer(p.Status.GetMembership(), membership) && !hasIdentity(p.Status.GetMembership(), p.Identity)
 }
 
 // hasUnrecordedRemoval reports whether the roster of rosterVersion has removed a node that never joined, and has no other removal pending.
@@ -109,12 +137,41 @@ func (r *replica) hasUnrecordedRemoval(desired []Member, rosterVersion uint64) b
 	})
 }
 
-// listRemovedMembersAheadOfLog returns the removed members that may have the newest log, while the replica has no leader and lacks the witness's checkpoint.
+// listRemovedMembersAheadOfLog returns every node that listPossibleSurvivors may expect while the replica has no leader:
+// the witness's voters and, if the replica lacks the witness's checkpoint, the removed members.
 func (r *replica) listRemovedMembersAheadOfLog() []network.Identity {
-	if !r.isLeaderlessBehindWitness() {
+	switch {
+	case r.leaderID != raft.None:
 		return nil
+	case r.isUnwitnessed():
+		return r.listRemovedMembersAfterLoss()
+	case r.isLeaderlessBehindWitness():
+		return append(r.witnessed.listVoters(), r.listMembersRemovedAfter(nil)...)
 	}
-	return r.listMembersRemovedAfter(r.getNewestMembership())
+	return r.witnessed.listVoters()
+}
+
+// ListRecoverySources returns the removed members from which a recovery may copy history. It returns nil while the replica has a leader.
+func (g *Group) ListRecoverySources() []network.Identity {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(g.recoverySources), func(source network.Identity) bool { return g.excluded[source] })
+}
+
+// IsAwaitingRecovery is true from a survey that shows a lost majority until the replica has joined a working group.
+func (g *Group) IsAwaitingRecovery() bool { return g.isAwaitingRecovery.Load() }
+
+func (r *replica) updateAwaitingRecovery() {
+	if r.leaderID != raft.None {
+		if r.isCaughtUp || !r.getNewestMembership().GetIsRebuilding() {
+			r.group.isAwaitingRecovery.Store(false)
+		}
+		return
+	}
+	survey := r.surveyReplicas()
+	if survey.IsWitnessed && !survey.HasLeader && survey.HasDesiredMajority && (!survey.HasIntactMajority() || survey.IsRolledBack()) {
+		r.group.isAwaitingRecovery.Store(true)
+	}
 }
 
 // isSurveyedMember reports whether identity is in the result of listRemovedMembersAheadOfLog and is not excluded.

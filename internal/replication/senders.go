@@ -22,9 +22,15 @@ func (r *replica) publishMemberships() {
 	current := knownMemberships{r.membership, r.pendingMembership, r.getNewestMembership()}
 	isSeekingData := r.membership == nil && !slices.ContainsFunc(r.peers.ListLive(), (*peertable.Peer).ClaimsLeadership)
 	witnessedVoters, surveyedMembers := r.listVotersAheadOfLog(), r.listRemovedMembersAheadOfLog()
-	maySurveyedMembersRead := len(surveyedMembers) > 0 && r.isMajorityBehindWitness()
+	maySurveyedMembersRead := len(surveyedMembers) > 0 && (r.isUnwitnessed() || r.isMajorityBehindWitness())
+	var recoverySources []network.Identity
+	if r.leaderID == raft.None {
+		recoverySources = r.listMembersRemovedAfter(nil)
+	}
+	r.updateAwaitingRecovery()
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
+	r.group.recoverySources = recoverySources
 	r.group.memberships, r.group.isSeekingData, r.group.witnessedVoters = current, isSeekingData, witnessedVoters
 	r.group.surveyedMembers, r.group.maySurveyedMembersRead = surveyedMembers, maySurveyedMembersRead
 }
@@ -40,10 +46,10 @@ func (r *replica) isLeaderlessBehindWitness() bool {
 
 // listVotersAheadOfLog returns the witness's voters while the replica has no leader and lacks the witness's checkpoint.
 // Its membership may then omit a voter that has the newest log, and that the roster has replaced.
-// Without a checkpoint, it returns the result of listRemovedMembersAfterLoss.
+// Without a checkpoint, it returns the result of listAdmittedMembersAfterLoss.
 func (r *replica) listVotersAheadOfLog() []network.Identity {
 	if r.isUnwitnessed() {
-		return r.listRemovedMembersAfterLoss()
+		return r.listAdmittedMembersAfterLoss()
 	}
 	if !r.isLeaderlessBehindWitness() {
 		return nil

@@ -33,6 +33,10 @@ type Survey struct {
 	Wiped []network.Identity
 	// Unreachable lists the voters, the desired members and, without a leader, the other possible survivors that do not answer.
 	Unreachable []network.Identity
+	// UnreachableRemoved lists those of Unreachable that are neither voters nor desired members.
+	UnreachableRemoved []network.Identity
+	// Reachable lists the replicas that answer, including this one.
+	Reachable []network.Identity
 	// IsPending is true if one of Unreachable is connected, so it is starting or repairing its files, and may have data.
 	IsPending bool
 	// Outdated lists the reachable replicas whose version lacks this one's format.
@@ -120,6 +124,7 @@ func (r *replica) surveyReplicas() Survey {
 	self := running[r.group.config.Self]
 	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0, Replica: ReplicaID{getPeerGeneration(self), r.id}}, self
 	for _, p := range running {
+		survey.Reachable = append(survey.Reachable, p.Identity)
 		if p.Status.GetLeaderId() != raft.None && !r.isObsolete(p.Status.GetMembership()) {
 			survey.HasLeader = true
 		}
@@ -168,9 +173,10 @@ func (r *replica) surveyReplicas() Survey {
 		}
 	}
 	if !survey.HasLeader {
-		for _, survivor := range r.listPossibleSurvivors(membership, newest) {
+		for _, survivor := range r.listPossibleSurvivors(newest) {
 			if running[survivor] == nil && !slices.Contains(survey.Unreachable, survivor) {
 				survey.Unreachable = append(survey.Unreachable, survivor)
+				survey.UnreachableRemoved = append(survey.UnreachableRemoved, survivor)
 			}
 		}
 	}

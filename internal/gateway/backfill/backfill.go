@@ -63,6 +63,9 @@ type Config struct {
 
 // Service implements replication.History for a segment store.
 type Service struct {
+	// extraSources is nil or the sources of AddExtraSources.
+	extraSources atomic.Pointer[[]network.Identity]
+
 	config  Config
 	store   *bidstore.Store
 	group   Group

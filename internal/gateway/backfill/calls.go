@@ -41,6 +41,12 @@ func (e *noCopyError) Is(target error) bool {
 	return target == bidstore.ErrNoCopy && len(e.unreachable) == 0
 }
 
+// IsSourceUnreachable reports whether err names a gateway that may have a copy but has not answered.
+func IsSourceUnreachable(err error) bool {
+	noCopy, isNoCopy := errors.AsType[*noCopyError](err)
+	return isNoCopy && len(noCopy.unreachable) > 0
+}
+
 // isLostAtAll reports whether err shows that none of voters has a copy.
 func isLostAtAll(err error, voters []network.Identity) bool {
 	noCopy, isNoCopy := errors.AsType[*noCopyError](err)
@@ -134,8 +140,34 @@ func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
 	return s.newFetchFrom(id, s.listPeers)
 }
 
+// AddExtraSources makes repairs and salvages also read from sources, until RemoveExtraSources. Their copies never count as a member's,
+// so FindLost fetches them. It repeats the earlier salvages, because no bids can be fetched for a round without its settlement.
+func (s *Service) AddExtraSources(ctx context.Context, sources []network.Identity, ignoreUnreachable bool) {
+	if len(sources) == 0 {
+		return
+	}
+	s.extraSources.Store(&sources)
+	for id := range (bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}).All() {
+		// FindLost reports the gateways that do not answer.
+		if err := s.salvageSegment(ctx, id, salvageOptions{ignoreUnreachable: ignoreUnreachable}); err != nil {
+			s.config.Log.Debug("the salvage with extra sources has restored nothing", "segment", id.String(), "error", err)
+		}
+	}
+}
+
+// RemoveExtraSources reverts AddExtraSources.
+func (s *Service) RemoveExtraSources() { s.extraSources.Store(nil) }
+
 func (s *Service) listPeers() []network.Identity {
-	return slices.DeleteFunc(s.group.ListReplicas(), func(member network.Identity) bool { return member == s.config.Self })
+	peers := s.group.ListReplicas()
+	if sources := s.extraSources.Load(); sources != nil {
+		for _, source := range *sources {
+			if !slices.Contains(peers, source) {
+				peers = append(peers, source)
+			}
+		}
+	}
+	return slices.DeleteFunc(peers, func(member network.Identity) bool { return member == s.config.Self })
 }
 
 // runRepair repeats a repair with each peer alone, if some peer may have supplied the records of another generation.

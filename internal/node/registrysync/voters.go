@@ -30,6 +30,7 @@ import (
 //   - A removed gateway is retired only after a complete report that omits it. Without reports nothing
 //     changes, also across a restart, because its successor may be down or may never have started.
 //   - Only the gateways of the latest roster report. A removed one's key may be stolen, and must not extend its own access.
+//   - A gateway whose group awaits a recovery reports every removed one that is not retired, because it may hold the only copy.
 
 const (
 	voterFileName       = Subdirectory + "/voters"
@@ -45,6 +46,8 @@ type removedGateway struct {
 	// lastVersion is that of the newest roster that lists member.
 	lastVersion uint64
 	mayVote     bool
+	// isNamed is true while a current report lists member.
+	isNamed bool
 }
 
 type receivedVoterReport struct {
@@ -58,6 +61,8 @@ type voterTracker struct {
 	// listOwnVoters is nil unless the node is a gateway with a replica.
 	listOwnVoters func() (voters []network.Identity, isComplete bool)
 	hasLeader     func() bool
+	// isAwaitingRecovery is nil or the argument of RetainRemovedGateways.
+	isAwaitingRecovery func() bool
 	// changed is signalled when a mayVote has changed.
 	changed chan struct{}
 
@@ -100,6 +105,22 @@ func (f *Follower) ReportVoters(listVoters func() (voters []network.Identity, is
 	f.config.Public.Handle(peerpbconnect.NewVoterServiceHandler(f.voters, node.HandlerOptions))
 }
 
+// RetainRemovedGateways keeps removed gateways from being retired while isAwaitingRecovery holds. It may be called only during setup.
+func (f *Follower) RetainRemovedGateways(isAwaitingRecovery func() bool) {
+	f.voters.isAwaitingRecovery = isAwaitingRecovery
+}
+
+// MayBeRetired reports whether identity is a removed gateway whose last epoch is erased, and that no current report lists.
+// A node with old data keeps such a gateway as a peer until it gets a complete report.
+func (f *Follower) MayBeRetired(identity network.Identity) bool {
+	t := f.voters
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.followChain()
+	gateway, isRemoved := t.removed[identity]
+	return isRemoved && !gateway.isNamed && gateway.lastVersion < f.GetOldestRosterVersion()
+}
+
 func containsIdentity(identities [][]byte, identity network.Identity) bool {
 	return slices.ContainsFunc(identities, func(other []byte) bool { return bytes.Equal(other, identity[:]) })
 }
@@ -119,7 +140,7 @@ func (t *voterTracker) followChain() {
 				continue
 			}
 			for _, member := range market.Gateways {
-				if removed[member.Identity] = (removedGateway{member, current, roster.Version, true}); roster.Version == latest.Version {
+				if removed[member.Identity] = (removedGateway{member, current, roster.Version, true, false}); roster.Version == latest.Version {
 					delete(removed, member.Identity)
 				}
 			}
@@ -127,7 +148,7 @@ func (t *voterTracker) followChain() {
 	}
 	for identity, previous := range t.removed {
 		if gateway, isRemoved := removed[identity]; isRemoved && gateway.lastVersion == previous.lastVersion {
-			gateway.mayVote = previous.mayVote
+			gateway.mayVote, gateway.isNamed = previous.mayVote, previous.isNamed
 			removed[identity] = gateway
 		}
 	}
@@ -182,6 +203,9 @@ func (t *voterTracker) buildReport() *peerpb.VoterReport {
 	chain := t.follower.GetChain()
 	hasLeader := t.hasLeader()
 	voters, isComplete := t.listOwnVoters()
+	if t.isAwaitingRecovery != nil && t.isAwaitingRecovery() {
+		voters = append(voters, slices.DeleteFunc(t.follower.ListPeers(network.RoleGateway), t.follower.MayBeRetired)...)
+	}
 	report := &peerpb.VoterReport{RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete, HasLeader: hasLeader}
 	for _, voter := range voters {
 		_, isListed := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, voter)
@@ -241,6 +265,8 @@ func (t *voterTracker) applyReports() *peerpb.VoterFile {
 			isNamed = isNamed || containsIdentity(report.GetRemovedVoters(), identity)
 			isOmitted = isOmitted || report.GetIsComplete() && report.GetRosterVersion() > gateway.lastVersion
 		}
+		gateway.isNamed = isNamed
+		t.removed[identity] = gateway
 		if mayVote := isNamed || gateway.mayVote && !isOmitted; mayVote != gateway.mayVote {
 			gateway.mayVote = mayVote
 			t.removed[identity] = gateway

@@ -83,6 +83,10 @@ func checkSameReplica(prepared, current replication.Survey) error {
 // newClaimedCheck returns the check of the surveys that follow a claim, for commands that were prepared at the survey prepared.
 func (s *recoveryService) newClaimedCheck(prepared replication.Survey, ignoreUnreachable bool) func(replication.Survey) error {
 	return func(latest replication.Survey) error {
+		// The claim puts the witness ahead of every log, so latest also expects removed nodes that prepared has ruled out.
+		latest.Unreachable = slices.DeleteFunc(slices.Clone(latest.Unreachable), func(member network.Identity) bool {
+			return !latest.IsPending && slices.Contains(latest.UnreachableRemoved, member) && !slices.Contains(prepared.Reachable, member)
+		})
 		return cmp.Or(checkSameReplica(prepared, latest), s.checkSource(latest, ignoreUnreachable, latest.IsNewest))
 	}
 }

@@ -52,6 +52,7 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 			status := group.GetStatus()
 			return status.CaughtUp && status.Leader != network.Identity{}
 		})
+		source.RetainRemovedGateways(group.IsAwaitingRecovery)
 	}
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
 	setMembers := func() {
