@@ -70,6 +70,7 @@ func (r *replica) buildRecoveryView() recovery.View {
 		HasLeader: r.leaderID != raft.None, IsLeader: r.isLeader(), Uptime: time.Since(r.startedAt), External: r.viewWitness(),
 	}
 	desired, _ := r.group.getDesiredMembers()
+	view.HasSilentJoiningVoter = !view.HasLeader && slices.ContainsFunc(desired, r.isSilentJoiningVoter)
 	for _, membership := range r.listPossibleMemberships() {
 		var voters []recovery.Voter
 		for _, voter := range listVoters(membership) {
@@ -90,6 +91,11 @@ func (r *replica) buildRecoveryView() recovery.View {
 		})
 	}
 	return view
+}
+
+func (r *replica) isSilentJoiningVoter(member Member) bool {
+	return !member.NonVoting && !slices.Contains(listVoterIdentities(r.getNewestMembership(), 0), member.Identity) &&
+		r.listRunningReplicas()[member.Identity] == nil && !r.isLost(member.Identity)
 }
 
 // readLeaderReport returns nil unless status is that of a ready leader.

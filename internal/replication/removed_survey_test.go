@@ -5,7 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -145,5 +148,53 @@ func TestMemberWithOldDataSurveysTheSecondOfTwoReplacedNodes(t *testing.T) {
 		c.wipeAndStart(1, 4)
 		c.start(0)
 		c.requireCompleteSurveys(removedNode, 0, 1, removedNode)
+	})
+}
+
+// Node 2 was replaced while it was down, and the backup of node 0 still lists it. Only node 3 has the last commands.
+func TestRestoredMemberAndRemovedVoterWaitForTheSuccessor(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.checkConverged()
+		backup := c.backUp(0)
+		c.kill(2)
+		c.start(3)
+		c.changeVoters(3, 0, 1, 3)
+		c.propose(3, 5)
+		c.checkConverged()
+		c.kill(0, 1, 3)
+		c.restore(0, backup)
+		c.wipeAndStart(1)
+		c.start(0, 2)
+		c.requireNoLeader()
+		c.start(3)
+		c.checkConverged()
+	})
+}
+
+func TestSurveyCountsTheVotersOfAnUncommittedPromotion(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		leader := c.waitHealthy()
+		others := c.listOthers(leader)
+		c.network.setFilter(func(_, _ int, kind transport.Kind, payload []byte) verdict {
+			if message := (&raftpb.Message{}); kind == transport.KindRaftMessage && proto.Unmarshal(payload, message) == nil {
+				for _, entry := range message.GetEntries() {
+					if _, next := parseMembershipChange(entry); len(listVoters(next)) == 4 {
+						return dropMessage
+					}
+				}
+			}
+			return deliverMessage
+		})
+		c.setMembers(listMembers(0, 1, 2, 3))
+		c.start(3)
+		c.requireNever("the commit of the promotion", func() bool { voters, _ := c.getGroup(leader).ListVoters(); return len(voters) == 4 })
+		c.kill(0, 1, 2, 3)
+		c.network.setFilter(nil)
+		c.wipeAndStart(others[1], 3)
+		c.start(leader, others[0])
+		c.requireNoLeader()
+		require.True(c.t, c.surveyReplicas(leader).IsMajorityLost())
+		c.rebuildFrom(leader)
+		c.checkConverged()
 	})
 }

@@ -151,6 +151,12 @@ func (r *replica) surveyReplicas() Survey {
 	survey.GenerationNumber = max(membership.GetGeneration(), r.witnessed.Generation.Number)
 
 	generation := getGeneration(membership)
+	// A restarted voter also needs a majority of each membership that may be committed.
+	for _, pending := range r.listPossibleMemberships() {
+		if !survey.HasLeader && getGeneration(pending) == generation && isNewer(pending, membership) && hasLostMajority(pending, running) {
+			membership = pending
+		}
+	}
 	for _, voter := range listVoters(membership) {
 		survey.VoterCount++
 		identity := getIdentity(voter)
@@ -184,6 +190,17 @@ func (r *replica) surveyReplicas() Survey {
 		return r.group.config.Mesh.IsConnected(member) && (r.group.checkSender(member) == nil || r.group.isSurveyedMember(member))
 	})
 	return survey
+}
+
+// hasLostMajority reports whether at least half of the voters of membership run under other Raft IDs.
+func hasLostMajority(membership *peerpb.ReplicationMembership, running map[network.Identity]*peertable.Peer) bool {
+	voters, wipedCount := listVoters(membership), 0
+	for _, voter := range voters {
+		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() != voter.GetRaftId() {
+			wipedCount++
+		}
+	}
+	return len(voters)-wipedCount <= len(voters)/2
 }
 
 // isDesiredMajority reports whether isIncluded holds for a majority of the desired voters.

@@ -25,6 +25,8 @@ type View struct {
 	Peers []Peer
 	// External is nil for a group whose progress nobody outside it records.
 	External *ExternalWitness
+	// HasSilentJoiningVoter is true if a voter of the roster has no vote in the newest applied membership, and does not answer.
+	HasSilentJoiningVoter bool
 }
 
 // ExternalWitness is what the replica has heard from outside its group since it started.
@@ -148,6 +150,11 @@ func (v *View) hasAllAnswers() bool {
 			}
 		}
 		if intactCount <= len(voters)/2 {
+			return false
+		}
+		// The silent voter may have replaced a leaving one, and may have committed entries with a gone one.
+		isIntactAndLeaving := func(voter Voter) bool { return voter.IsLeaving && v.isSelfOrAmong(v.Peers, voter) }
+		if v.External == nil && v.HasSilentJoiningVoter && intactCount < len(voters) && slices.ContainsFunc(voters, isIntactAndLeaving) {
 			return false
 		}
 	}
