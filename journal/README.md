@@ -312,6 +312,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A recovery succeeded although a settled round was lost](bugs/recovery-misses-latent-damage.md)
 - [A bid that was refused as too late was stored after a recovery](bugs/recovery-reopens-closed-rounds.md)
 - [A recovery dropped every bid although a replaced voter held them](bugs/recovery-without-a-replaced-voter.md)
+- [Recoveries lost the data of removed nodes, or waited for them without end](bugs/removed-nodes-in-a-recovery.md)
 - [Refused credentials were missing from the log](bugs/refusals-missing-from-the-log.md)
 - [A refused bid was in its round after a recovery from a deposed leader](bugs/refused-bid-returns-from-a-deposed-leader.md)
 - [After a refused second start, `store verify` passed a cut log](bugs/refused-start-disables-verify.md)
