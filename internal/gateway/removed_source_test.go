@@ -13,6 +13,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -88,4 +89,21 @@ func TestClaimDoesNotMakeARecoveryExpectARemovedGateway(t *testing.T) {
 	n.restartWithoutData(n.gateways[1], n.gateways[2])
 	n.waitForProblem(survivor, `run "tuvalo admin recover" at `+survivor.Name, true)
 	require.NoError(t, n.runRecovery(survivor))
+}
+
+func TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Second)
+	removed, keypers := n.gateways[0], n.GetNodes(network.RoleKeyper)
+	n.storeBid([]byte("before"))
+	devnettest.StopNodes(keypers...)
+	devnettest.StopNodes(n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed))
+	for _, keyper := range keypers {
+		keyper.Start()
+	}
+	n.waitForDisconnection()
+	status := n.fetchStatus(removed)
+	knownbug.ExpectFailure(t, "a removed gateway is retired while the other gateways of its market are down", func(t require.TestingT) {
+		require.False(t, isRetired(status))
+	})
 }
