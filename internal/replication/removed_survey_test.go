@@ -200,3 +200,14 @@ func TestSurveyCountsTheVotersOfAnUncommittedPromotion(t *testing.T) {
 		c.checkConverged()
 	})
 }
+
+func TestSurveyIgnoresTheVersionOfARemovedMember(t *testing.T) {
+	runCluster(t, 3, func(c *cluster) {
+		c.restoreMembersAfterRemoval(false)
+		c.start(3)
+		c.configure = func(_ int, config *Config) { config.MaxFormat = max(firstFormat, config.MaxFormat) + 1 }
+		c.start(0, 1, 2)
+		c.requireCompleteSurveys(3, 0)
+		require.Empty(c.t, c.surveyReplicas(0).Outdated)
+	})
+}

@@ -128,7 +128,8 @@ func (r *replica) surveyReplicas() Survey {
 		if p.Status.GetLeaderId() != raft.None && !r.isObsolete(p.Status.GetMembership()) {
 			survey.HasLeader = true
 		}
-		if max(firstFormat, p.Status.GetMaxFormat()) < r.group.config.MaxFormat {
+		// A removed member that takes no part in Raft does not join a rebuilt group.
+		if max(firstFormat, p.Status.GetMaxFormat()) < r.group.config.MaxFormat && r.group.checkSender(p.Identity) == nil {
 			survey.Outdated = append(survey.Outdated, p.Identity)
 		}
 		if isNewer(p.Status.GetMembership(), membership) {

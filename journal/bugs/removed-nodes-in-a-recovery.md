@@ -19,11 +19,12 @@ The common cause: separate conditions decided which removed nodes a survey expec
 
 **Failed attempts.** Reading from the removed gateways alone still lost the rounds on real processes: an automatic salvage had already given up their settlements.
 Refusing a removed registry node altogether while a voter is down would have ended the recovery at that node.
+Hearing more gateways at first made a recovery demand the upgrade of a removed one. The version check now omits those that take no part in Raft.
 
 **Cost.** A removed gateway's key can connect for as long as its market awaits a recovery. A recovery that would give up rounds needs `--ignore-unreachable` if a removed,
 unretired gateway is down. A registry that restarts during a replacement, with a wiped voter, may wait until the successor runs. No format changes.
 
 **Not changed.** A removed gateway without a vote is still retired if no majority of the roster's gateways runs when its last epoch is erased, or if all of them restart after that.
-A wiped gateway cannot tell it from one that was retired long ago.
+A wiped gateway cannot tell it from one that was retired long ago. `gateway.TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown` is an expected failure.
 
 **Tests.** `internal/replication/removed_survey_test.go` and `internal/gateway/removed_source_test.go`.
