@@ -366,6 +366,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [After `declare-lost`, two of five gateways acknowledged bids](bugs/two-copies-after-declare-lost.md)
 - [A gateway and a trader could choose a bid's price after the key was out](bugs/two-outcomes-of-a-bid.md)
 - [Two restored registry disks can lose acknowledged commands](bugs/two-restored-registry-disks.md)
+- [A removed registry node and one restored disk overwrote the intact member](bugs/removed-voter-and-restored-disk.md)
 - [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
 - [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)
 - [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)

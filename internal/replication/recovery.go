@@ -98,6 +98,17 @@ func (r *replica) isSilentJoiningVoter(member Member) bool {
 		r.listRunningReplicas()[member.Identity] == nil && !r.isLost(member.Identity)
 }
 
+// listAwaitedJoiningVoters returns the roster's voters that an admission may wait for, although no membership has to list them.
+func (r *replica) listAwaitedJoiningVoters() (awaited []network.Identity) {
+	desired, _ := r.group.getDesiredMembers()
+	for _, member := range desired {
+		if r.leaderID == raft.None && r.membership != nil && r.viewWitness() == nil && r.isSilentJoiningVoter(member) {
+			awaited = append(awaited, member.Identity)
+		}
+	}
+	return awaited
+}
+
 // readLeaderReport returns nil unless status is that of a ready leader.
 func (r *replica) readLeaderReport(status *peerpb.ReplicationStatus) *recovery.LeaderReport {
 	if status.GetCommitIndex() == 0 {
@@ -125,6 +136,7 @@ func (r *replica) declareLost(identity network.Identity) error {
 	switch {
 	case identity == r.group.config.Self || r.peers.IsRunning(identity):
 		return fmt.Errorf("declare %s lost: the node is running", identity)
+	case slices.Contains(r.listAwaitedJoiningVoters(), identity):
 	case !slices.ContainsFunc(r.listPossibleMemberships(), func(m *peerpb.ReplicationMembership) bool { return hasIdentity(m, identity) }):
 		return fmt.Errorf("declare %s lost: not a member of the %s group", identity, r.group.config.Name)
 	}

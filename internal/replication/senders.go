@@ -83,9 +83,10 @@ func (r *replica) excludeRemovedMember(identity network.Identity) {
 	}
 }
 
-// ListMembers returns the members of every membership that may be in effect.
+// ListMembers returns the members of every membership that may be in effect, and the result of listAwaitedJoiningVoters.
 func (g *Group) ListMembers(ctx context.Context) (members []network.Identity, err error) {
 	err = g.callReplica(ctx, func(r *replica) error {
+		members = r.listAwaitedJoiningVoters()
 		for _, membership := range r.listPossibleMemberships() {
 			for _, member := range membership.GetMembers() {
 				members = append(members, getIdentity(member))

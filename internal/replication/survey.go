@@ -119,8 +119,24 @@ func compareLogs(p, other *peertable.Peer) int {
 	return cmp.Or(getPeerGeneration(p).Compare(getPeerGeneration(other)), p.GetLast().Compare(other.GetLast()))
 }
 
+// surveyReplicas counts the voters of a pending membership if only that lacks an intact majority,
+// because a restarted replica needs a majority in each possible membership.
 func (r *replica) surveyReplicas() Survey {
-	running, membership := r.listRunningReplicas(), r.getNewestMembership()
+	applied := r.surveyMembership(r.getNewestMembership())
+	if applied.HasLeader || !applied.HasIntactMajority() || applied.IsRolledBack() {
+		return applied
+	}
+	for _, membership := range r.listPossibleMemberships() {
+		if pending := r.surveyMembership(membership); !pending.HasIntactMajority() {
+			return pending
+		}
+	}
+	return applied
+}
+
+// surveyMembership counts the voters of membership, or of a newer one that a running replica has applied.
+func (r *replica) surveyMembership(membership *peerpb.ReplicationMembership) Survey {
+	running := r.listRunningReplicas()
 	self := running[r.group.config.Self]
 	survey, newest := Survey{IsWitnessed: r.witnessed.Generation.GroupID != 0, Replica: ReplicaID{getPeerGeneration(self), r.id}}, self
 	for _, p := range running {
@@ -152,12 +168,6 @@ func (r *replica) surveyReplicas() Survey {
 	survey.GenerationNumber = max(membership.GetGeneration(), r.witnessed.Generation.Number)
 
 	generation := getGeneration(membership)
-	// A restarted voter also needs a majority of each membership that may be committed.
-	for _, pending := range r.listPossibleMemberships() {
-		if !survey.HasLeader && getGeneration(pending) == generation && isNewer(pending, membership) && hasLostMajority(pending, running) {
-			membership = pending
-		}
-	}
 	for _, voter := range listVoters(membership) {
 		survey.VoterCount++
 		identity := getIdentity(voter)
@@ -191,17 +201,6 @@ func (r *replica) surveyReplicas() Survey {
 		return r.group.config.Mesh.IsConnected(member) && (r.group.checkSender(member) == nil || r.group.isSurveyedMember(member))
 	})
 	return survey
-}
-
-// hasLostMajority reports whether at least half of the voters of membership run under other Raft IDs.
-func hasLostMajority(membership *peerpb.ReplicationMembership, running map[network.Identity]*peertable.Peer) bool {
-	voters, wipedCount := listVoters(membership), 0
-	for _, voter := range voters {
-		if p := running[getIdentity(voter)]; p != nil && p.Status.GetRaftId() != voter.GetRaftId() {
-			wipedCount++
-		}
-	}
-	return len(voters)-wipedCount <= len(voters)/2
 }
 
 // isDesiredMajority reports whether isIncluded holds for a majority of the desired voters.

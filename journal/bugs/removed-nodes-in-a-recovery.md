@@ -9,22 +9,22 @@ The common cause: separate conditions decided which removed nodes a survey expec
 | The removed gateway with the only copy was retired while its market was stopped. A recovery without a flag then started from nothing | Only a vote delayed a retirement | A gateway that has seen a lost majority reports every unretired removed gateway as needed, until it joins a working group |
 | `--discard-lost-rounds` was advised for rounds that a running removed gateway held | Repairs asked only members | A recovery also reads from removed gateways, and repeats earlier salvages with them |
 | A removed registry node with a stale log was elected, and overwrote the intact member that started later* | It was admitted to Raft while a voter of the roster was down | Until then it counts only in a survey, unless it has rebuilt the group |
-| The same, if a restored node's membership still listed the removed node | All voters of that membership had answered or were wiped | They also wait for the roster's voter that the membership lacks |
+| The same, if a restored node's membership still listed the removed node | All voters of that membership had answered or were wiped | They also [wait for the roster's voter](removed-voter-and-restored-disk.md) that the membership lacks |
 | A recovery failed after its claim* | The claim put the record ahead of every log, so the survey expected more nodes | The check after a claim expects only the removed nodes that answered before it |
 | Empty gateways advised a recovery without a flag after the removed source had stopped | The membership that they had adopted from it hid it | Only the memberships of running replicas count |
 | A retired gateway blocked the automatic recovery* | A restored gateway keeps every removed one as a peer until a leader reports | One whose last epoch is erased is expected only if the record or a report lists it |
 | The advice was circular, or said to start a running removed gateway (partly *) | The survey expected nodes whose statuses it refused, or to which it sent none | A replica without a leader exchanges statuses with the record's voters and, if it is behind the record, with every removed gateway |
 | The advice was circular after two replacements in the registry | A node that had applied its own removal counted as an intact voter | It does not count |
-| A registry with an uncommitted promotion elected nobody and refused a recovery | The survey counted only the applied membership | It counts a pending one that has lost its majority |
+| A registry with an uncommitted promotion elected nobody and refused a recovery | The survey counted only the applied membership | It counts a pending one that lacks an intact majority. The first fix counted only wiped voters, and still refused `--ignore-unreachable` if one was down |
 
 **Failed attempts.** Reading from the removed gateways alone still lost the rounds on real processes: an automatic salvage had already given up their settlements.
 Refusing a removed registry node altogether while a voter is down would have ended the recovery at that node.
 Hearing more gateways at first made a recovery demand the upgrade of a removed one. The version check now omits those that take no part in Raft.
 
 **Cost.** A removed gateway's key can connect for as long as its market awaits a recovery. A recovery that would give up rounds needs `--ignore-unreachable` if a removed,
-unretired gateway is down. A registry that restarts during a replacement, with a wiped voter, may wait until the successor runs. No format changes.
+unretired gateway is down. A registry that restarts during a replacement, with a wiped voter, may wait until the successor runs or is declared lost. No format changes.
 
 **Not changed.** A removed gateway without a vote is still retired if no majority of the roster's gateways runs when its last epoch is erased, or if all of them restart after that.
 A wiped gateway cannot tell it from one that was retired long ago. `gateway.TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown` is an expected failure.
 
-**Tests.** `internal/replication/removed_survey_test.go` and `internal/gateway/removed_source_test.go`.
+**Tests.** `internal/replication/removed_survey_test.go`, `internal/replication/pending_promotion_test.go` and `internal/gateway/removed_source_test.go`.
