@@ -376,4 +376,5 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An idle gateway shed most of one request of large bids](bugs/window-never-grows-for-large-bids.md)
 - [A wiped successor of a dead registry node did not tick](bugs/wiped-registry-successor.md)
 - [Exports were created world-readable](bugs/world-readable-exports.md)
+- [A node exited when the last block of its round log was unreadable](bugs/write-beyond-an-unreadable-block.md)
 - [`status` omitted a necessary recovery, and advised a needless one](bugs/wrong-advice-about-a-recovery.md)

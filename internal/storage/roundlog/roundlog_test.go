@@ -390,6 +390,20 @@ func FuzzSegment(f *testing.F) {
 	})
 }
 
+func TestRoundIsStoredBeyondAnUnreadableLastBlock(t *testing.T) {
+	disk := faultfs.NewPageCacheFS(vfs.NewMem(), getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
+	log := openTestLog(t, disk)
+	const damagedRound, laterRound = roundsPerPage + 1, 2*roundsPerPage + 2
+	require.NoError(t, storeRounds(log, 1, damagedRound))
+	disk.BreakBlock(getOffset(log.getSegment(1), damagedRound))
+
+	require.NoError(t, storeRounds(log, laterRound, laterRound))
+	records, err := log.ReadRange(1, laterRound)
+	require.NoError(t, err)
+	require.Equal(t, append(makeRecords(1, roundsPerPage), makeRecords(laterRound, laterRound)...), records)
+	require.False(t, log.GetRanges().Contains(damagedRound), "the erased round must be fetched again")
+}
+
 func TestRoundsOfAnUnreadableBlockCanBeStoredAgain(t *testing.T) {
 	disk := faultfs.NewPageCacheFS(vfs.NewMem(), getSegmentName(roundset.Range{First: 1, Last: 3 * roundsPerPage}, false))
 	log := openTestLog(t, disk)

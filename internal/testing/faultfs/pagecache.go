@@ -155,13 +155,17 @@ func (f cachedFile) ReadAt(data []byte, offset int64) (int, error) {
 	return count, err
 }
 
-// WriteAt follows ext4, which first reads a block that the write covers only partly.
+// WriteAt follows ext4, which first reads a block that the write covers only partly,
+// and the file's partial last block if the write starts beyond it.
 func (f cachedFile) WriteAt(data []byte, offset int64) (int, error) {
 	f.cache.mutex.Lock()
 	defer f.cache.mutex.Unlock()
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
+	}
+	if size := info.Size(); offset > size && size%cacheBlockSize > 0 && f.cache.blocks[size/cacheBlockSize] == blockUnreadable {
+		return 0, syscall.EIO
 	}
 	end := offset + int64(len(data))
 	for index := offset / cacheBlockSize; index*cacheBlockSize < end; index++ {
