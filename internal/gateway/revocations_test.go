@@ -20,6 +20,7 @@ import (
 // registryRevocationCount is the number of revocations that the registry keeps of one market.
 const registryRevocationCount = 100_000
 
+// revokeUnknownTraders can fill two cores, so its callers do not run in parallel with other tests.
 func (n *fixture) revokeUnknownTraders(count int) {
 	identities := make([]network.Identity, count)
 	for index := range identities {
@@ -42,7 +43,6 @@ func (n *fixture) recoverFirstGateway() {
 }
 
 func TestRevocationThatTheRegistryHasEvictedSurvivesARecovery(t *testing.T) {
-	t.Parallel()
 	n := startNetwork(t, time.Hour)
 	trader := network.GetIdentity(generateKey(t))
 	requireValue(n.sendEnrolment(newEnrolment(trader, nil)))(t)
@@ -88,7 +88,6 @@ func throttleDials(from, to *devnettest.InProcessNode) {
 }
 
 func TestRecoveryFetchesAllRevocationsOverASlowLink(t *testing.T) {
-	t.Parallel()
 	n := startNetwork(t, time.Hour)
 	trader, registry := network.GetIdentity(n.TraderKey), n.GetNodes(network.RoleRegistry)[0]
 	requireValue(n.sendEnrolment(newEnrolment(trader, nil)))(t)

@@ -56,3 +56,6 @@ none of eight tests passed when all ran at once, and all passed in 30 s when two
 
 `TestStatusNamesTheRecoveryFromADiskThatPredatesTwoReplacements` failed once under load, and a change of the survey was suspected. It read the advice from one status and `NeedsRecovery` from the next.
 A pause of the process for 1.2 s withdrew both in 6 of 8 trials, because the peers had been silent; without a pause, in none of 8. That test and its sibling now require both in the same status.
+
+On two cores, `TestRecoveryFetchesAllRevocationsOverASlowLink` had made 80,000 of its 100,000 revocations at its timeout, beside another devnet and another package.
+Alone there it takes 16 s. It and its sibling no longer run in parallel with other tests.
