@@ -26,6 +26,7 @@ const (
 // pendingCopy is a countersignature that no majority has acknowledged.
 type pendingCopy struct {
 	addedAt time.Time
+	// holders is false for a node of the previous version, which counts without a copy.
 	holders map[network.Identity]bool
 }
 
@@ -35,6 +36,8 @@ type copyReplicator struct {
 	follower   *registrysync.Follower
 	store      *copyStore
 	replicated wakeup.Broadcast
+	// markSaved is called, without the mutex, once a majority has synced a copy. A call may be repeated.
+	markSaved func(anchor.Countersignature)
 
 	mutex   sync.Mutex
 	pending map[anchor.Countersignature]pendingCopy
@@ -42,12 +45,12 @@ type copyReplicator struct {
 	latest map[copyKey]anchor.Countersignature
 }
 
-func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower) *copyReplicator {
-	r := &copyReplicator{runtime: runtime, follower: follower}
+func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, markSaved func(anchor.Countersignature)) *copyReplicator {
+	r := &copyReplicator{runtime: runtime, follower: follower, markSaved: markSaved}
 	r.pending, r.latest = map[anchor.Countersignature]pendingCopy{}, map[copyKey]anchor.Countersignature{}
 	r.store = newCopyStore(runtime, follower, func(copied anchor.Copy) {
 		if copied.Signer == runtime.Self {
-			r.recordHolder(runtime.Self, copied.Countersignature)
+			r.recordHolder(runtime.Self, copied.Countersignature, true)
 		} else {
 			runtime.Mesh.Send(copied.Signer, transport.KindCountersignatureSynced, anchor.EncodeMessage(copied.Countersignature))
 		}
@@ -59,7 +62,7 @@ func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower) *
 	})
 	runtime.Mesh.Handle(transport.KindCountersignatureSynced, func(from network.Identity, payload []byte) {
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](payload); err == nil {
-			r.recordHolder(from, signed)
+			r.recordHolder(from, signed, true)
 		}
 	})
 	runtime.Go("countersignature copy retries", r.runRetries)
@@ -83,7 +86,7 @@ func (r *copyReplicator) sendCopies(signed anchor.Countersignature) {
 	encoded := anchor.EncodeMessage(signed)
 	for _, peer := range r.follower.ListPeers(network.RoleRegistry) {
 		if level := r.runtime.Mesh.GetWireLevel(peer); level > 0 && !transport.KindCountersignatureCopy.IsKnownAt(level) {
-			r.recordHolder(peer, signed) // The previous version keeps no copies, and an upgrade must cost no anchors.
+			r.recordHolder(peer, signed, false) // The previous version keeps no copies, and an upgrade must cost no anchors.
 		} else {
 			r.runtime.Mesh.Send(peer, transport.KindCountersignatureCopy, encoded)
 		}
@@ -91,24 +94,41 @@ func (r *copyReplicator) sendCopies(signed anchor.Countersignature) {
 	r.store.addCopy(anchor.Copy{Signer: r.runtime.Self, Countersignature: signed})
 }
 
-func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Countersignature) {
+func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Countersignature, hasCopy bool) {
+	isReplicated, isSynced := r.addHolder(holder, signed, hasCopy)
+	if isSynced {
+		r.markSaved(signed) // It must precede the return of waitUntilReplicated.
+	}
+	if isReplicated {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.pending, signed)
+		r.replicated.Notify()
+	}
+}
+
+// addHolder reports whether the holders of signed are a majority, and whether those with a copy are.
+func (r *copyReplicator) addHolder(holder network.Identity, signed anchor.Countersignature, hasCopy bool) (isReplicated, isSynced bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	pending, isPending := r.pending[signed]
 	if !isPending {
-		return
+		return false, false
 	}
 	entry, err := r.follower.GetEntry(signed.Offer.Round)
 	if err != nil {
-		return // The retry is acknowledged again.
+		return false, false // The retry is acknowledged again.
 	}
 	if _, isMember := entry.Epoch.Roster.FindMember(network.RoleRegistry, holder); isMember {
-		pending.holders[holder] = true
+		pending.holders[holder] = hasCopy
 	}
-	if len(pending.holders) >= entry.Epoch.Roster.GetRegistryMajority() {
-		delete(r.pending, signed)
-		r.replicated.Notify()
+	copyCount, majority := 0, entry.Epoch.Roster.GetRegistryMajority()
+	for _, isCopied := range pending.holders {
+		if isCopied {
+			copyCount++
+		}
 	}
+	return len(pending.holders) >= majority, copyCount >= majority
 }
 
 func (r *copyReplicator) runRetries(ctx context.Context) error {

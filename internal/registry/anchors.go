@@ -34,8 +34,8 @@ const (
 	maxWriteDuration = anchor.Window
 )
 
-// anchorService countersigns the gateways' bid sets. A gateway gets a countersignature once it is synced,
-// and a client once a majority has synced a copy too (anchor_copies.go). Those that arrive during a write share the next.
+// anchorService countersigns the gateways' bid sets. A client gets a countersignature once a majority has synced a copy
+// (anchor_copies.go), and a gateway also once this node has synced it. Those that arrive during a write share the next.
 // A full disk holds up no countersignature: it can last for hours, and would leave all those rounds unanchored.
 type anchorService struct {
 	*clock
@@ -50,7 +50,7 @@ type anchorService struct {
 
 func registerAnchorService(c *clock, generations *witness.Server) {
 	s := &anchorService{clock: c, countersigner: anchor.NewCountersigner(c.runtime.Keys.Identity, c.ticker)}
-	s.saveDue, s.replicator = make(chan struct{}, 1), newCopyReplicator(c.runtime, c.follower)
+	s.saveDue, s.replicator = make(chan struct{}, 1), newCopyReplicator(c.runtime, c.follower, s.markSaved)
 	s.slack = promauto.With(c.runtime.Metrics).NewHistogram(prometheus.HistogramOpts{
 		Name: "tuvalo_countersignature_slack_seconds", Help: "How much later a bid set could have arrived and still been countersigned.",
 		Buckets: []float64{0.005, 0.01, 0.02, 0.03, 0.04, 0.06, 0.08, 0.1, 0.125, 0.15, 0.175, 0.2, 0.3, 0.5},
@@ -127,6 +127,20 @@ func (s *anchorService) sendCountersignature(signed anchor.Countersignature) {
 	}
 }
 
+// markSaved sends signed once this node or a majority has synced it, whichever is first. After
+// a wait for a stalled disk, signed could anchor a round that has already opened as unanchored.
+func (s *anchorService) markSaved(signed anchor.Countersignature) {
+	s.mutex.Lock()
+	index := slices.Index(s.unsaved, signed)
+	if index >= 0 {
+		s.unsaved = slices.Delete(s.unsaved, index, index+1)
+	}
+	s.mutex.Unlock()
+	if index >= 0 {
+		s.sendCountersignature(signed)
+	}
+}
+
 // findSaved requires the clock's mutex.
 func (s *anchorService) findSaved(market *network.Chain, round network.Round) (anchor.Countersignature, bool) {
 	signed, found := s.countersigner.FindCountersignature(market, round)
@@ -170,7 +184,7 @@ func (s *anchorService) runWriter(ctx context.Context) error {
 		case <-s.saveDue:
 		}
 		s.mutex.Lock()
-		latest, added := s.countersigner.ListLatest(anchor.SavedRoundCount), s.unsaved
+		latest, added := s.countersigner.ListLatest(anchor.SavedRoundCount), slices.Clone(s.unsaved)
 		s.mutex.Unlock()
 		data, err := proto.Marshal(&peerpb.Countersignatures{Countersignatures: convert.Map(latest, anchor.EncodeMessage)})
 		if err == nil {
@@ -181,11 +195,8 @@ func (s *anchorService) runWriter(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		s.unsaved = s.unsaved[len(added):]
-		s.mutex.Unlock()
 		for _, signed := range added {
-			s.sendCountersignature(signed)
+			s.markSaved(signed)
 		}
 	}
 }
@@ -236,11 +247,16 @@ func (s *anchorService) GetCountersignature(ctx context.Context, request *connec
 			return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
 		}
 	}
+	round := network.Round(request.Msg.GetRound())
 	s.mutex.Lock()
-	signed, found := s.findSaved(chain, network.Round(request.Msg.GetRound()))
+	signed, isSigned := s.countersigner.FindCountersignature(chain, round)
+	s.mutex.Unlock()
+	isReplicated := isSigned && s.replicator.waitUntilReplicated(ctx, signed)
+	s.mutex.Lock()
+	_, isSaved := s.findSaved(chain, round)
 	s.mutex.Unlock()
 	response := &tuvalov1.GetCountersignatureResponse{}
-	if found && !s.replicator.waitUntilReplicated(ctx, signed) {
+	if found := isSigned && isSaved; found && !isReplicated {
 		return nil, connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("no registry majority has synced the countersignature of round %d yet", signed.Offer.Round))
 	} else if found {

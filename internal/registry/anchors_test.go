@@ -117,3 +117,43 @@ func TestClientSeesACountersignatureOnlyOnceAMajorityHasSyncedIt(t *testing.T) {
 	unblock()
 	requireCountersignature(t, c, fetchOffer, round)
 }
+
+// A countersignature that waited for its signer's disk would anchor a round that has already opened as unanchored.
+func TestHungDisksOfAMinorityDelayNoCountersignature(t *testing.T) {
+	t.Parallel()
+	c, disks := newFixture(t, 5, 4, hourRounds), []*faultfs.CrashFS{faultfs.NewCrashFS(1), faultfs.NewCrashFS(2)}
+	c.registries[0].Environment.FS, c.registries[1].Environment.FS = disks[0], disks[1]
+	received, fetchOffer, sendOffer := startSigner(t, c)
+
+	defer blockSyncs(t, disks[0])()
+	defer blockSyncs(t, disks[1])()
+	c.WaitUntil("a countersignature", func() bool {
+		sendOffer()
+		return len(received) > 0
+	})
+	requireCountersignature(t, c, fetchOffer, <-received)
+}
+
+func TestCopiesOfAMinorityReleaseNoUnsavedCountersignature(t *testing.T) {
+	t.Parallel()
+	c, disks := newFixture(t, 3, 4, hourRounds), []*faultfs.CrashFS{faultfs.NewCrashFS(1), faultfs.NewCrashFS(2)}
+	c.registries[0].Environment.FS, c.registries[1].Environment.FS = disks[0], disks[1]
+	received, fetchOffer, sendOffer := startSigner(t, c)
+
+	defer blockSyncs(t, disks[0])()
+	unblock := blockSyncs(t, disks[1])
+	offered := map[network.Round]bool{}
+	c.WaitUntil("a stalled write", func() bool {
+		offered[sendOffer()] = true
+		return c.registries[0].hasProblem("a write of the countersignatures has not finished")
+	})
+	require.Empty(t, received)
+	for round := range offered {
+		offer, err := fetchOffer(round)
+		require.NoError(t, err)
+		require.Nil(t, offer)
+	}
+	unblock()
+	c.WaitUntil("a countersignature", func() bool { return len(received) > 0 })
+	requireCountersignature(t, c, fetchOffer, <-received)
+}
