@@ -372,6 +372,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)
+- [A round opened as unanchored, and had an anchor afterwards](bugs/late-countersignatures.md)
 - [Waiting calls outlived their token and their credential](bugs/waiting-calls-outlive-their-token.md)
 - [An idle gateway shed most of one request of large bids](bugs/window-never-grows-for-large-bids.md)
 - [A wiped successor of a dead registry node did not tick](bugs/wiped-registry-successor.md)
