@@ -133,3 +133,15 @@ and `mass-restart-10m` opened 156 rounds late. Two networks of 64 keypers do not
 |---|---|---|---|
 | `mass-restart-10m` | 3,351,603 | 375 | 0 |
 | `quorum-outage-10m` | 3,173,405 | 680 | 1,692 |
+
+## An earlier measurement of the fixes
+
+Commit bc178db has the client derive every bid key, and a receipt wait for the registry's disks and for the keypers. It alternated with a8101f2, the third version,
+in three runs each. The first pair ran on a host that withheld CPU time, and that run of bc178db had 9 violations:
+
+| Commit | Runs | Open p50 | Open p99 | Release p99 | Acknowledgement p50 | Its p99 | A keyper's CPU per round |
+|---|---|---|---|---|---|---|---|
+| bc178db | 2 | 183 to 191 | 473 to 591 | 42 to 54 | 38 | 69 to 77 | 59 |
+| a8101f2 | 2 | 101 to 117 | 308 to 348 | 51 to 56 | 9 to 10 | 45 to 57 | 24 to 25 |
+| bc178db, short of CPU | 1 | 2,462 | 4,681 | 433 | 369 | 2,019 | 56 |
+| a8101f2, short of CPU | 1 | 483 | 1,962 | 686 | 276 | 2,639 | 37 |
