@@ -369,6 +369,7 @@ One page for each: who found it, its cause, the fix, the failed attempts and the
 - [A removed registry node and one restored disk overwrote the intact member](bugs/removed-voter-and-restored-disk.md)
 - [An added gateway with an empty disk answered 404](bugs/unassigned-gateway-answers-404.md)
 - [Gateways used descriptors and memory without a bound](bugs/unbounded-gateway-resources.md)
+- [A recovery asked for the start of a removed gateway that was running](bugs/unapplied-entries-of-a-removed-gateway.md)
 - [An unknown drand chain hash read the whole schedule](bugs/unknown-drand-chain.md)
 - [One unreadable bid failed the ID lookup of its whole batch](bugs/unreadable-bid-fails-its-batch.md)
 - [An anchor could disappear in a crash of every node](bugs/unsaved-countersignatures.md)

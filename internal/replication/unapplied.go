@@ -79,6 +79,7 @@ func (r *replica) listCommittedTerms() committedTerms {
 
 // ApplyCommittedAtPeers returns once each running replica of this generation has applied those entries
 // of its log that this replica has applied. It does nothing in a group with a leader.
+// It also calls the recovery sources that send no status. If one of those fails, so do the reads of its unapplied history.
 func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 	var peers []network.Identity
 	var request []byte
@@ -100,8 +101,11 @@ func (g *Group) ApplyCommittedAtPeers(ctx context.Context) error {
 	callPeer := func(ctx context.Context, peer network.Identity) ([]byte, error) {
 		return g.config.Mesh.Call(ctx, peer, transport.KindApplyCommitted, request)
 	}
-	for result := range transport.CallAll(ctx, peers, callPeer) {
-		if result.Err != nil {
+	sources := slices.DeleteFunc(g.ListRecoverySources(), func(source network.Identity) bool {
+		return len(request) == 0 || slices.Contains(peers, source) || !g.config.Mesh.IsConnected(source)
+	})
+	for result := range transport.CallAll(ctx, slices.Concat(peers, sources), callPeer) {
+		if result.Err != nil && slices.Contains(peers, result.Peer) {
 			err = errors.Join(err, fmt.Errorf("apply the last log entries of %s: %w; repeat the command, or stop that node", result.Peer, result.Err))
 		}
 	}
