@@ -25,6 +25,10 @@ We did not build the other option, to answer `unavailable` and let the SDKs retr
 
 No further message or write. A call for an unsaved countersignature can wait until 750 ms after its signing.
 A signer that crashes before its own write no longer serves that signature to clients. The gateways restore it from the copies.
+If no majority can sync, an opening takes 0.55 s instead of 0.06 s.
+
+A model that tested this fix found that gateways of the previous version do not ask for copies. With two stalled signers, no signature delivered to a gateway and then a power loss of both groups,
+an anchor that a client had seen was missing until the gateways were upgraded. The fix stays, because the old bug needed only the stalls.
 
 ## What remains
 
