@@ -145,3 +145,12 @@ in three runs each. The first pair ran on a host that withheld CPU time, and tha
 | a8101f2 | 2 | 101 to 117 | 308 to 348 | 51 to 56 | 9 to 10 | 45 to 57 | 24 to 25 |
 | bc178db, short of CPU | 1 | 2,462 | 4,681 | 433 | 369 | 2,019 | 56 |
 | a8101f2, short of CPU | 1 | 483 | 1,962 | 686 | 276 | 2,639 | 37 |
+
+## Ten minutes of faults
+
+A model that wrote no product code built a recorder and a checker. They ran once at f47282cb on one 32-core machine: 64 keypers, two markets, 5,479 bids/s for 604 s, 11 key changes,
+a gateway replacement in each market, four power losses of whole groups, one wiped majority, and overlapping random faults.
+
+The record had no wrong answer and no unmarked loss. Of 3,045,917 acknowledged bids, 2,491 were lost with the wiped majority, all in marked rounds.
+Two rounds opened late in both markets, 3.7 to 4.7 s after their release. In the 2.5 s before the first, two registry nodes had restarted, one gateway of each market had been killed and a DKG had run.
+The client logged that it waited for the bid keys. The cause was not found, and no fix was tried.
