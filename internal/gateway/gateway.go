@@ -91,21 +91,23 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	if err := g.openLog(); err != nil {
 		return err
 	}
-	config, chain := nodeRuntime.Config.Gateway, nodeRuntime.Chain
+	config, chain, meter := nodeRuntime.Config.Gateway, nodeRuntime.Chain, nodeRuntime.Env.CPU
+	tuneRuntime()
 	g.connectPeerLookups()
 	g.trees = bidtree.NewCache(g.log)
 	g.announcer = &announcer{gateway: g}
 	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
 	g.admitter = admission.New(admission.Config{
 		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
-		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace, CoreCount: tuneRuntime(),
+		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace,
+		CPU:      meter, CoreCount: meter.ReserveCores(),
 		IsRetiring: g.isRetiring, ReserveRounds: g.witness.ReserveRounds,
 		GetTiming: g.getAdmissionTiming,
 	})
 	g.opener = opening.NewService(opening.Config{
 		NetworkID: chain.ID, Log: g.log, Trees: g.trees, Releases: g.releaser, FetchEntry: g.follower.FetchEntry,
-		Period: chain.Genesis.GetPeriod(), WorkerCount: tuneRuntime(), Logger: nodeRuntime.Log,
-		ReadCPUTime: admission.ReadProcessCPUTime, WaitFinal: g.announcer.waitClosed,
+		Period: chain.Genesis.GetPeriod(), WorkerCount: meter.ReserveCores(), Logger: nodeRuntime.Log,
+		ReadCPUTime: meter.ReadProcessTime, WaitFinal: g.announcer.waitClosed,
 	})
 	g.proofs = g.newProofSource()
 	g.metrics = newMetrics(g)

@@ -7,8 +7,6 @@ import (
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 )
 
 // Each collection stops the world twice, and has to wait for opening threads that
@@ -26,12 +24,11 @@ const (
 	heapGrowthBytesPerSecond = 24 << 20
 )
 
-// tuneRuntime adjusts the Go runtime once per process, and returns the number of opening workers: one per core.
-var tuneRuntime = sync.OnceValue(func() int {
+// tuneRuntime adjusts the garbage collector once per process.
+var tuneRuntime = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		followLiveMemory(time.Now())
 	}
-	return keypool.ReserveCores()
 })
 
 // followLiveMemory sets the collector's parameters now and after each collection. 10,000 connections or

@@ -67,9 +67,12 @@ func (r *Runtime) RequireNodeKey() connect.HandlerOption {
 }
 
 // NewAdminClient returns a client for the admin listener of a node on this machine. It signs the calls that RequireNodeKey guards.
-func NewAdminClient() *http.Client {
+func NewAdminClient() *http.Client { return NewAdminClientWithDialer(new(net.Dialer).DialContext) }
+
+// NewAdminClientWithDialer is NewAdminClient for the machine whose loopback connections dial opens.
+func NewAdminClientWithDialer(dial func(ctx context.Context, protocol, address string) (net.Conn, error)) *http.Client {
 	// A listener that also serves remote metrics has the certificate of the node's public host, which is not valid for loopback.
-	loopback := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	loopback := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true, DialContext: dial}
 	return &http.Client{Transport: adminTransport{loopback}, CheckRedirect: func(*http.Request, []*http.Request) error {
 		return errors.New("an admin listener must not redirect")
 	}}

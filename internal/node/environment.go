@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"io"
 	"net"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
 )
 
@@ -19,9 +22,13 @@ type Environment struct {
 	// Dial and Listen open peer connections.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Listen func(address string) (net.Listener, error)
+	// ListenHTTP binds the public and the admin listener.
+	ListenHTTP func(address string) (net.Listener, error)
+	CPU        cpu.Meter
+	LogOutput  io.Writer
 }
 
-// NewEnvironment returns the real file system, clock and network.
+// NewEnvironment returns the real file system, clock, network, cores and standard error.
 func NewEnvironment() Environment {
 	return Environment{
 		FS:  vfs.Default,
@@ -29,8 +36,13 @@ func NewEnvironment() Environment {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return (&net.Dialer{Control: congestion.SelectForLatency}).DialContext(ctx, "tcp", address)
 		},
-		Listen: func(address string) (net.Listener, error) {
-			return (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
-		},
+		Listen:     listenTCP,
+		ListenHTTP: listenTCP,
+		CPU:        cpu.System{},
+		LogOutput:  os.Stderr,
 	}
+}
+
+func listenTCP(address string) (net.Listener, error) {
+	return (&net.ListenConfig{Control: congestion.SelectForLatency}).Listen(context.Background(), "tcp", address)
 }

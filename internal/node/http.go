@@ -88,7 +88,7 @@ func guardAdmin(next http.Handler) http.Handler {
 }
 
 func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsConfig *tls.Config, maxConnections, maxExemptConnections int) error {
-	listener, err := r.listen(name, address, NewEnvironment().Listen)
+	listener, err := r.listen(name, address, r.Env.ListenHTTP)
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"slices"
 	"time"
 
@@ -193,7 +192,7 @@ func (r *Runtime) open() error {
 	if r.Role == network.RoleGateway {
 		r.selectMarket()
 	}
-	logOutput := logqueue.NewWriter(os.Stderr)
+	logOutput := logqueue.NewWriter(r.Env.LogOutput)
 	r.OnClose(logOutput.Close)
 	r.Log = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: r.Config.LogLevel})).With("role", r.Role)
 	r.registerOperations()

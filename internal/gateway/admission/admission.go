@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -63,6 +64,7 @@ type Config struct {
 	// DefaultBidsPerSecond limits a trader that was enrolled without a rate.
 	DefaultBidsPerSecond uint32
 	CoreCount            int
+	CPU                  cpu.Meter
 }
 
 // Admitter admits bids while Run runs. It is safe for concurrent use.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog/bidlogtest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -49,7 +50,7 @@ func newAdmitter(t testing.TB, cluster *bidlogtest.Cluster) (*Admitter, *bidlogt
 	admitter := New(Config{
 		Chain: cluster.Chain, Log: replica.Log, Schedule: schedule, GetSpace: func() Space { return Space{} },
 		GetTiming:            func() Timing { return Timing{UntilCutoff: time.Second} },
-		DefaultBidsPerSecond: 1000, CoreCount: 8,
+		DefaultBidsPerSecond: 1000, CoreCount: 8, CPU: cpu.System{},
 	})
 	var running sync.WaitGroup
 	running.Go(func() { _ = admitter.Run(t.Context()) }) // It returns only its context's error.

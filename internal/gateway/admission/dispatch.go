@@ -45,10 +45,10 @@ type checkBudget struct {
 	microseconds *rate.Limiter
 }
 
-func newCheckBudget(coreCount int) *checkBudget {
+func newCheckBudget(coreCount int, readCPU func() cpuTimes) *checkBudget {
 	perSecond := minCheckShare * float64(coreCount) * 1e6
 	return &checkBudget{
-		headroom: newHeadroom(coreCount, newCPUReader(coreCount), time.Now()),
+		headroom: newHeadroom(coreCount, readCPU, time.Now()),
 		cores:    make(chan struct{}, (coreCount+1)/2), microseconds: rate.NewLimiter(rate.Limit(perSecond), int(perSecond/4)),
 	}
 }
@@ -88,7 +88,7 @@ func (a *Admitter) Run(ctx context.Context) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
 	batches.Go(func() { a.catchUps.serveRequests(ctx, a.Log) })
-	budget, preparing := newCheckBudget(a.CoreCount), &preparation{shrunk: make(chan struct{}, 1)}
+	budget, preparing := newCheckBudget(a.CoreCount, newCPUReader(a.CPU, a.CoreCount)), &preparation{shrunk: make(chan struct{}, 1)}
 	for nextAt := time.Now(); ; {
 		if err := a.waitForBatch(ctx, nextAt); err != nil {
 			return err

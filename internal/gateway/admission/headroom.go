@@ -1,10 +1,10 @@
 package admission
 
 import (
-	"syscall"
+	"cmp"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 )
 
 const (
@@ -17,34 +17,16 @@ const (
 	headroomSampleInterval = 50 * time.Millisecond
 )
 
-// ReadProcessCPUTime returns the user and system time of all threads.
-func ReadProcessCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // cpuTimes holds cumulative seconds.
 type cpuTimes struct{ idle, process float64 }
 
 // newCPUReader returns a function that reads the process's CPU time and the idle time of the CPUs that it may use.
-// Without /proc, only the process's own use limits the headroom.
-func newCPUReader(coreCount int) func() cpuTimes {
-	self, _ := procfs.Self()
-	status, _ := self.NewStatus()
-	files, _ := procfs.NewDefaultFS()
+// If the idle time is unknown, only the process's own use limits the headroom.
+func newCPUReader(meter cpu.Meter, coreCount int) func() cpuTimes {
 	start := time.Now()
-	return func() (times cpuTimes) {
-		times.process = ReadProcessCPUTime().Seconds()
-		if stat, err := files.Stat(); err == nil {
-			for _, cpu := range status.CpusAllowedList {
-				times.idle += stat.CPU[int64(cpu)].Idle + stat.CPU[int64(cpu)].Iowait
-			}
-		}
-		if times.idle == 0 {
-			times.idle = float64(coreCount) * time.Since(start).Seconds()
-		}
-		return times
+	return func() cpuTimes {
+		idle := cmp.Or(meter.ReadIdleSeconds(), float64(coreCount)*time.Since(start).Seconds())
+		return cpuTimes{idle: idle, process: meter.ReadProcessTime().Seconds()}
 	}
 }
 

@@ -47,7 +47,7 @@ func newEnvironment(start time.Time) node.Environment {
 	var listenerAddresses sync.Map
 	real, createdAt := node.NewEnvironment(), time.Now()
 	return node.Environment{
-		FS:  real.FS,
+		FS: real.FS, ListenHTTP: real.ListenHTTP, CPU: real.CPU, LogOutput: real.LogOutput,
 		Now: func() time.Time { return start.Add(time.Since(createdAt)) },
 		Listen: func(address string) (net.Listener, error) {
 			listener, err := real.Listen(anyPort)
