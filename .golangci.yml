@@ -21,6 +21,7 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -35,6 +36,7 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -48,6 +50,7 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/storage
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -60,6 +63,7 @@ linters:
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/compute
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -71,6 +75,7 @@ linters:
           files: ["**/internal/compute/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -81,6 +86,7 @@ linters:
         node:
           files: ["**/internal/node/**", "!$test", "!**/*test/*.go"]
           deny:
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -89,7 +95,7 @@ linters:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/cli
             - pkg: github.com/tuvalo-exchange/tuvalo/client
         replication:
-          files: ["**/internal/replication/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/{quorum,replication}/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway
@@ -133,6 +139,7 @@ linters:
           files: ["${base-path}/bid/**", "${base-path}/client/**", "${base-path}/network/**", "${base-path}/proof/**", "!$test", "!**/*test/*.go"]
           deny:
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/node
+            - pkg: github.com/tuvalo-exchange/tuvalo/internal/quorum
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/replication
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/keyper
             - pkg: github.com/tuvalo-exchange/tuvalo/internal/gateway

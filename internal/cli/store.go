@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -24,7 +25,7 @@ import (
 
 // storeVerifiers check every kind of store. An absent store has no damage.
 var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
-	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, replication.Verify, registry.Verify, gateway.Verify,
+	datadir.Verify, roundlog.Verify, sharelog.Verify, keystore.Verify, quorum.Verify, replication.Verify, registry.Verify, gateway.Verify,
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, registrysync.Subdirectory)
 	},

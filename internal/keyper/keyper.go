@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -32,12 +33,17 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	runtime.Go("generation copies", runWriter)
+	registers, err := quorum.OpenStore(runtime, source)
+	if err != nil {
+		return err
+	}
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err
 	}
 	releaseConfig := releasedriver.NewObserverConfig(runtime, source)
 	releaseConfig.Secrets, releaseConfig.AttestationKey = shares, runtime.Keys.Identity
+	releaseConfig.GetAttachment = registers.GetAttachment
 	releases, err := releasedriver.New(releaseConfig)
 	if err != nil {
 		return err
@@ -45,6 +51,7 @@ func Setup(runtime *node.Runtime) error {
 	// No task runs before Setup returns, so the cycle can be closed here.
 	shares.secretSource, err = epochkeys.New(epochkeys.Config{
 		Host: runtime.GetHost(), Data: runtime.Data, Keys: runtime.Keys, Schedule: source, Releases: releases,
+		CheckHandover: registers.CheckHandover,
 	})
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -37,6 +38,7 @@ const GroupName = "registry"
 const proposeTimeout = 5 * time.Second
 
 type server struct {
+	keypers  *quorum.Client
 	runtime  *node.Runtime
 	follower *registrysync.Follower
 	machine  *machine
@@ -101,6 +103,8 @@ func Setup(runtime *node.Runtime) error {
 		stopRetries()
 		return nil
 	})
+	s.keypers = quorum.NewClient(runtime, source)
+	s.keypers.SetLifted(runtime.Config.Registry.StartWithoutKeypers)
 	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)

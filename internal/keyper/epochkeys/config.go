@@ -19,6 +19,8 @@ type Config struct {
 	Keys     *keystore.Keys
 	Schedule Schedule
 	Releases Releases
+	// CheckHandover fails while the keyper lacks the registers of an earlier committee. It is nil for a keyper without registers.
+	CheckHandover func(predecessor *network.Roster) error
 }
 
 // Schedule is the part of registrysync.Follower that a Manager uses.

@@ -3,9 +3,9 @@ package epochkeys
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -48,7 +48,7 @@ func (m *Manager) voteForErasure(ctx context.Context) error {
 	return nil
 }
 
-// checkCommitteesArchived fails while an erasure of epoch would end a committee whose releases
+// checkCommitteesArchived fails while an erasure of epoch would end a committee whose releases or registers
 // this keyper still needs, or whose attestations the gateways do. Nobody else can make those.
 func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epoch, durableThrough network.Round) error {
 	first, _ := m.config.Schedule.GetScheduledRange()
@@ -56,28 +56,18 @@ func (m *Manager) checkCommitteesArchived(ctx context.Context, epoch network.Epo
 	for err == nil && entry.Assignment.Epoch <= epoch {
 		committee, lastRound := entry.Epoch.Roster, entry.Assignment.LastRound
 		entry, err = m.config.Schedule.GetEntry(lastRound + 1)
-		if err != nil || !changesCommittee(committee, entry.Epoch.Roster) {
+		if err != nil || !schedule.ChangesCommittee(committee, entry.Epoch.Roster) {
 			continue
 		}
 		deadlineRound := lastRound + network.Round(maxArchiveWait/m.config.Chain.Genesis.GetPeriod())
-		if err = m.config.Releases.CheckArchived(ctx, lastRound); err != nil && durableThrough > deadlineRound {
-			m.config.Log.Warn("voting for an erasure although the old committee's releases or attestations are not handed over",
+		if err = m.config.Releases.CheckArchived(ctx, lastRound); err == nil && m.config.CheckHandover != nil {
+			err = m.config.CheckHandover(committee)
+		}
+		if err != nil && durableThrough > deadlineRound {
+			m.config.Log.Warn("voting for an erasure although the old committee's releases, attestations or registers are not handed over",
 				"last_round", lastRound, "error", err)
 			err = nil
 		}
 	}
 	return err
-}
-
-// changesCommittee includes additions and a new threshold: the check at a later removal counts
-// a threshold of the later committee, which need not contain a threshold of previous.
-func changesCommittee(previous, next *network.Roster) bool {
-	if previous.Version == next.Version {
-		return false
-	}
-	return len(previous.Keypers) != len(next.Keypers) || previous.Threshold != next.Threshold ||
-		slices.ContainsFunc(previous.Keypers, func(member network.Member) bool {
-			_, found := next.FindMember(network.RoleKeyper, member.Identity)
-			return !found
-		})
 }

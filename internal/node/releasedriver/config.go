@@ -11,6 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/release"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
 )
 
 // Config holds a Releaser's dependencies.
@@ -22,6 +23,8 @@ type Config struct {
 	// Secrets supplies a keyper's shares, and AttestationKey is its identity key. An observer has neither.
 	Secrets        release.Secrets
 	AttestationKey ed25519.PrivateKey
+	// GetAttachment supplies data that the fsync of each release covers too. It may be nil.
+	GetAttachment roundlog.AttachmentSource
 	// Dial and Now serve only a removed keyper that the mesh refuses.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	Now  func() time.Time

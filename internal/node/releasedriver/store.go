@@ -59,6 +59,7 @@ func openStore(config Config) (s *store, loggedShares []release.LoggedShare, err
 		return nil, nil, err
 	}
 	config.OnClose(s.rounds.Close)
+	s.rounds.SetAttachmentSource(config.GetAttachment)
 	if damaged := s.rounds.GetRecovery().Damaged; len(damaged) > 0 {
 		config.Log.Warn("round log is damaged; fetching the rounds from peers", "rounds", damaged)
 	}

@@ -105,6 +105,9 @@ const (
 	KindFetchGenerationCopy
 )
 
+// KindRegister writes or reads a register at a keyper.
+const KindRegister Kind = 110
+
 // KindGatewayRecordCopy leaves a gateway's record of its group with a keyper.
 const KindGatewayRecordCopy Kind = 51
 
@@ -212,6 +215,8 @@ var kindSpecs = [256]kindSpec{
 	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
 	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},
 	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 4},
+
+	KindRegister: {"register", Live, anyRole, 4 << 20, 5},
 
 	// The gateways' generations.
 	KindGeneration:          {"generation", Live, gateways, 16 << 10, 3},

@@ -114,6 +114,21 @@ func (d *Directory) replaceFile(name string, data []byte) error {
 	return d.FS.Rename(temporaryPath, d.Join(name))
 }
 
+// ModifyFile opens or creates a file for modify, and records any error as a failure.
+func (d *Directory) ModifyFile(name string, modify func(vfs.File) error) error {
+	if err := d.GetFailure(); err != nil {
+		return err
+	}
+	handle, err := d.FS.OpenReadWrite(d.Join(name), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(modify(handle), handle.Close())
+	}
+	if err != nil {
+		return d.RecordFailure(fmt.Errorf("write %s: %w", name, err))
+	}
+	return nil
+}
+
 // ReadFile returns the payload of the last WriteFile. IsLost is true of the
 // error if the file is absent (ErrNotFound) or damaged (ErrCorrupt).
 func (d *Directory) ReadFile(name string) ([]byte, error) {

@@ -22,7 +22,6 @@ package framelog
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -146,7 +145,7 @@ func (l *Log) adoptFile(file *logFile, scan *fileScan) error {
 	if scan.isConfirmed && len(scan.damagedPages) == 0 {
 		return nil
 	}
-	return l.modifyFile(file.name, func(handle vfs.File) error {
+	return l.directory.ModifyFile(file.name, func(handle vfs.File) error {
 		for _, offset := range scan.damagedPages {
 			if err := l.writeFrame(handle, file.name, frame{offset: offset}); err != nil {
 				return err
@@ -159,17 +158,6 @@ func (l *Log) adoptFile(file *logFile, scan *fileScan) error {
 		// enough: after a failed fsync, Linux marks the unwritten pages clean.
 		return l.commitFrame(handle, file.name, scan.frames[len(scan.frames)-1])
 	})
-}
-
-func (l *Log) modifyFile(name string, modify func(vfs.File) error) error {
-	handle, err := l.directory.FS.OpenReadWrite(l.directory.Join(name), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(modify(handle), handle.Close())
-	}
-	if err != nil {
-		return l.directory.RecordFailure(fmt.Errorf("write %s: %w", name, err))
-	}
-	return nil
 }
 
 func (l *Log) writeFrame(handle vfs.File, name string, f frame) error {
@@ -199,7 +187,7 @@ func (l *Log) Commit(stream Stream, lastRound network.Round, payload []byte) err
 		return err
 	}
 	name, next := l.reserveFrame(stream, lastRound, payload)
-	return l.modifyFile(name, func(handle vfs.File) error {
+	return l.directory.ModifyFile(name, func(handle vfs.File) error {
 		info, err := handle.Stat()
 		if err != nil {
 			return err

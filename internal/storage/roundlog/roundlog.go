@@ -7,6 +7,7 @@
 //	pages 1...:  14 records | 64 zero bytes
 //	record:      version (4) | round (8) | epoch (8) | key (96) | signature (96) |
 //	             held-at (8) | attestation (64) | CRC-32C (4)
+//	then:        two slots for attachments (attachment.go)
 //
 // The suffix is ".full" once every round of the segment is synced, and ".open"
 // otherwise. Open reads only the open segments, so there is no index that could
@@ -81,7 +82,9 @@ type Log struct {
 	// Lock order: syncMutex, nameMutex, mutex.
 
 	// syncMutex serialises Sync.
-	syncMutex sync.Mutex
+	syncMutex        sync.Mutex
+	attachmentSource AttachmentSource
+	attachmentCount  int
 
 	// nameMutex keeps a segment's name stable while it is being opened.
 	nameMutex sync.RWMutex
@@ -214,6 +217,10 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 			return err
 		}
 	}
+	markAttachmentSynced, err := l.writeAttachment(file, segment)
+	if err != nil {
+		return err
+	}
 	if err := file.SyncData(); err != nil {
 		return err
 	}
@@ -222,6 +229,7 @@ func (l *Log) writeSegment(file vfs.File, segment roundset.Range, records []Reco
 			return err
 		}
 	}
+	markAttachmentSynced()
 	l.mutex.Lock()
 	l.durable = l.durable.Union(written)
 	header := encodeHeader(l.directory, segment, l.durable)

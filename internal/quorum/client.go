@@ -1,0 +1,232 @@
+package quorum
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+const (
+	// CallTimeout is how long a paused keyper can delay one call to all.
+	CallTimeout = 2 * time.Second
+	// probeInterval separates the calls to a keyper that has timed out.
+	probeInterval = 100 * time.Millisecond
+)
+
+// ErrNoQuorum marks a call that too few keypers have answered. A write may have reached some of them.
+var ErrNoQuorum = errors.New("too few keypers are reachable")
+
+// mesh is the part of transport.Mesh that a Client uses.
+type mesh interface {
+	transport.Caller
+	GetWireLevel(peer network.Identity) int
+}
+
+// Client applies the quorum rule to one node's calls to the keypers. It is safe for concurrent use.
+type Client struct {
+	networkID network.Hash
+	key       ed25519.PrivateKey
+	mesh      mesh
+	topology  topology
+	isLifted  atomic.Bool
+	// timedOut has the network.Identity of each keyper whose last call has timed out as a key.
+	timedOut sync.Map
+}
+
+// NewClient may be called only during setup.
+func NewClient(runtime *node.Runtime, follower *registrysync.Follower) *Client {
+	c := &Client{networkID: runtime.Chain.ID, key: runtime.Keys.Identity, mesh: runtime.Mesh, topology: scheduleTopology{follower, runtime.Mesh}}
+	if runtime.Role != network.RoleKeyper { // A keyper only reads.
+		runtime.Go("keyper probes", c.runProbes)
+	}
+	return c
+}
+
+// SetLifted lets writes succeed with any number of holders. A restore of both groups can then go undetected.
+func (c *Client) SetLifted(isLifted bool) { c.isLifted.Store(isLifted) }
+
+// IsLifted returns the last argument of SetLifted.
+func (c *Client) IsLifted() bool { return c.isLifted.Load() }
+
+// GetServingCommittee returns the roster whose keypers take writes.
+func (c *Client) GetServingCommittee() (*network.Roster, error) {
+	return c.topology.GetServingCommittee()
+}
+
+// getMinimum returns the fewest keypers that share one with every threshold.
+func getMinimum(committee *network.Roster) int {
+	return len(committee.Keypers) - committee.Threshold + 1
+}
+
+func listKeypers(committee *network.Roster, isSelected func(network.Identity) bool) (keypers []network.Identity) {
+	for _, keyper := range committee.Keypers {
+		if isSelected(keyper.Identity) {
+			keypers = append(keypers, keyper.Identity)
+		}
+	}
+	return keypers
+}
+
+func (c *Client) isConnected(keyper network.Identity) bool { return c.mesh.GetWireLevel(keyper) > 0 }
+
+func (c *Client) isResponsive(keyper network.Identity) bool {
+	_, hasTimedOut := c.timedOut.Load(keyper)
+	return c.isConnected(keyper) && !hasTimedOut
+}
+
+// AreUpgraded reports whether a threshold of the serving committee is connected, and each connected keyper has registers.
+func (c *Client) AreUpgraded() bool {
+	committee, err := c.GetServingCommittee()
+	if err != nil {
+		return false
+	}
+	connected := listKeypers(committee, c.isConnected)
+	return len(connected) >= committee.Threshold && !slices.ContainsFunc(connected, func(keyper network.Identity) bool {
+		return !transport.KindRegister.IsKnownAt(c.mesh.GetWireLevel(keyper))
+	})
+}
+
+// CheckMinimum returns ErrNoQuorum if a write is bound to fail. It performs no I/O.
+func (c *Client) CheckMinimum() error {
+	if c.IsLifted() {
+		return nil
+	}
+	committee, err := c.GetServingCommittee()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, err)
+	}
+	return checkCount(committee, len(listKeypers(committee, c.isResponsive)), getMinimum(committee), nil)
+}
+
+// checkCount adds cause, which is one keyper's failure or nil, to its error.
+func checkCount(committee *network.Roster, count, expectedCount int, cause error) error {
+	if count >= expectedCount {
+		return nil
+	}
+	err := fmt.Errorf("%w: %d of %d, expected at least %d", ErrNoQuorum, count, len(committee.Keypers), expectedCount)
+	if cause != nil {
+		// A keyper chooses this text. Wrapping would also make its timeout look like the caller's.
+		return fmt.Errorf("%w; one failed with %.200q", err, cause.Error())
+	}
+	return err
+}
+
+// Confirm runs call for the keypers of committee. It returns nil once a threshold of the calls has succeeded, or
+// the minimum if all others have failed or timed out. It does not wait again for a keyper that has timed out, unless it needs that one.
+func (c *Client) Confirm(ctx context.Context, committee *network.Roster, call func(context.Context, network.Identity) error) error {
+	keypers := listKeypers(committee, c.isResponsive)
+	if len(keypers) < getMinimum(committee) && !c.IsLifted() {
+		keypers = listKeypers(committee, c.isConnected)
+	}
+	callContext, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	var cause error
+	holderCount := 0
+	for result := range transport.CallAll(callContext, keypers, func(ctx context.Context, keyper network.Identity) (struct{}, error) {
+		return struct{}{}, call(ctx, keyper)
+	}) {
+		if ctx.Err() != nil {
+			return ctx.Err() // The caller's deadline says nothing about a keyper.
+		}
+		c.recordResult(result.Peer, result.Err)
+		if result.Err != nil && !errors.Is(result.Err, transport.ErrUnsupportedKind) {
+			cause = result.Err
+		} else if holderCount++; holderCount == committee.Threshold {
+			break
+		}
+	}
+	if c.IsLifted() {
+		return nil
+	}
+	return checkCount(committee, holderCount, getMinimum(committee), cause)
+}
+
+func (c *Client) recordResult(keyper network.Identity, err error) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		c.timedOut.Store(keyper, true)
+	} else {
+		c.timedOut.Delete(keyper)
+	}
+}
+
+// runProbes calls the keypers that have timed out, so that writes reach them again once their links and disks work.
+func (c *Client) runProbes(ctx context.Context) error {
+	probe := transport.NewCall[peerpb.QuorumResponse](c.mesh, transport.KindRegister, &peerpb.QuorumRequest{AwaitsSync: true})
+	for wakeup.Sleep(ctx, probeInterval) {
+		var keypers []network.Identity
+		for keyper := range c.timedOut.Range {
+			keypers = append(keypers, keyper.(network.Identity))
+		}
+		callContext, cancel := context.WithTimeout(ctx, CallTimeout)
+		for result := range transport.CallAll(callContext, keypers, probe) {
+			c.recordResult(result.Peer, result.Err)
+		}
+		cancel()
+	}
+	return nil
+}
+
+// checkAnswer fails if the keyper knows of a takeover after serving, or, for a query, of members that this node would not trust.
+func (c *Client) checkAnswer(serving *network.Roster, request *peerpb.QuorumRequest, answer *peerpb.QuorumResponse) error {
+	if answer.GetCommitteeVersion() > serving.Version {
+		return fmt.Errorf("its serving committee is that of roster version %d, expected %d", answer.GetCommitteeVersion(), serving.Version)
+	}
+	if own := c.topology.GetRosterVersion(); request.GetQuery() != nil && answer.GetRosterVersion() > own {
+		return fmt.Errorf("it has roster version %d, expected %d", answer.GetRosterVersion(), own)
+	}
+	return nil
+}
+
+// fetchEntries sends request to committee, which is serving or precedes it. It returns the trusted entries of
+// all keypers that answer within CallTimeout, which must be a threshold.
+func (c *Client) fetchEntries(ctx context.Context, committee, serving *network.Roster, request *peerpb.QuorumRequest) ([]*entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	keypers := listKeypers(committee, c.isConnected)
+	if err := checkCount(committee, len(keypers), committee.Threshold, nil); err != nil {
+		return nil, err
+	}
+	var answers []*peerpb.QuorumResponse
+	var cause error
+	unreadableCount := 0
+	for result := range transport.CallAll(ctx, keypers, transport.NewCall[peerpb.QuorumResponse](c.mesh, transport.KindRegister, request)) {
+		err := result.Err
+		switch {
+		case errors.Is(err, transport.ErrUnsupportedKind):
+			err = nil
+		case err != nil:
+		case committee != serving && result.Value.GetCommitteeVersion() <= committee.Version:
+			// It could still confirm the write of a member that has missed the takeover too.
+			err = errors.New("it does not know of the takeover")
+		default:
+			err = c.checkAnswer(serving, request, result.Value)
+		}
+		// An unreadable keyper counts like a wiped one, but only as often as keypers may be faulty.
+		if err == nil && result.Value.GetIsUnreadable() {
+			if unreadableCount++; unreadableCount >= getMinimum(committee) {
+				err = errUnreadable
+			}
+		}
+		if err != nil {
+			cause = err
+		} else {
+			answers = append(answers, result.Value)
+		}
+	}
+	if err := checkCount(committee, len(answers), committee.Threshold, cause); err != nil {
+		return nil, err
+	}
+	return c.selectTrusted(committee, Group(request.GetQuery().GetGroup()), answers), nil
+}

@@ -1,0 +1,222 @@
+package quorum
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+func TestWriteNeedsTheMinimumAndATimeoutIsNoHolder(t *testing.T) {
+	for name, fail := range map[string]func(*testNetwork, []*testKeyper){"down": (*testNetwork).disconnectKeypers, "paused": (*testNetwork).pauseKeypers} {
+		t.Run(name, func(t *testing.T) {
+			runNetwork(t, 64, 43, func(n *testNetwork) {
+				writer := n.newMember()
+				fail(n, n.keypers[22:])
+				n.writeBits(writer, 1, Written)
+				startedAt := time.Now()
+				n.writeBits(writer, 2, Written)
+				require.Zero(n.t, time.Since(startedAt), "only the first write waits for a silent keyper")
+
+				fail(n, n.keypers[21:22])
+				require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+				require.EqualError(n.t, writer.client.CheckMinimum(), "too few keypers are reachable: 21 of 64, expected at least 22")
+				writer.client.SetLifted(true)
+				n.writeBits(writer, 2, Written)
+
+				// The reader's threshold shares one keyper with the holders.
+				n.connectKeypers(n.keypers)
+				fail(n, n.keypers[:21])
+				n.requireBits(3)
+				fail(n, n.keypers[21:22])
+				_, err := n.newMember().Fetch(n.t.Context())
+				require.ErrorIs(n.t, err, ErrNoQuorum)
+			})
+		})
+	}
+}
+
+func TestKeyperThatTimedOutGetsWritesAgainOnceItAnswers(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		writer := n.newMember()
+		n.startTasks(writer.client.runProbes)
+		n.pauseKeypers(n.keypers[2:])
+		n.writeBits(writer, 1, Written)
+		n.connectKeypers(n.keypers)
+		advanceTime(CallTimeout + 2*probeInterval)
+		n.writeBits(writer, 2, Written)
+		n.restartKeypers(n.keypers[:2], wipeDisk)
+		n.requireBits(3)
+	})
+}
+
+func TestOneCopyOutweighsWipedAndLyingKeypers(t *testing.T) {
+	runNetwork(t, 64, 43, func(n *testNetwork) {
+		writer := n.newMember()
+		n.writeBits(writer, 1, Written)
+		n.disconnectKeypers(n.keypers[43:])
+		n.writeBits(writer, 2, Written)
+		forged := proto.CloneOf(writer.signed)
+		forged.Version.Sequence, forged.Value = 1000, []byte{8, 4}
+
+		n.connectKeypers(n.keypers)
+		n.disconnectKeypers(n.keypers[:21])
+		n.restartKeypers(n.keypers[21:31], wipeDisk)
+		n.setHandler(n.keypers[31:42], func(context.Context, network.Identity, []byte) ([]byte, error) {
+			return proto.Marshal(&peerpb.QuorumResponse{Entries: []*entry{forged, forged, {}}})
+		})
+		n.requireBits(3)
+	})
+}
+
+func TestEntryOfARemovedMemberNeedsTheMinimumUntilItIsSignedAgain(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		removed := n.newMember()
+		n.writeBits(removed, 1, Written)
+		n.members.Delete(network.GetIdentity(removed.client.key))
+		require.ErrorContains(n.t, removed.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), "no member")
+		n.keypers[0].store.storage.addEntry(removed.signed, false)
+		n.requireBits(1)
+
+		_, err := n.newMember().Read(n.t.Context(), nil)
+		require.NoError(n.t, err)
+		n.restartKeypers(n.keypers[:3], wipeDisk)
+		n.requireBits(1)
+	})
+}
+
+func TestWriteThatAReadMissesReturnsItsFence(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		n.disconnectKeypers(n.keypers[:1])
+		_, err := n.newMember().Read(n.t.Context(), &bitSet{Value: 4})
+		require.NoError(n.t, err)
+		n.restartKeypers(n.keypers, losePower)
+		n.disconnectKeypers(n.keypers[2:])
+		merged, err := n.newMember().Write(n.t.Context(), &bitSet{Value: 1}, Written)
+		require.NoError(n.t, err)
+		require.EqualValues(n.t, 5, merged.GetValue())
+	})
+}
+
+func TestFullRegisterRefusesOneWriteAndLosesNoValue(t *testing.T) {
+	runNetwork(t, 1, 1, func(n *testNetwork) {
+		for index := range maxEntryCount {
+			n.writeBits(n.newMember(), 1<<(index%8), Written)
+		}
+		writer := n.newMember()
+		require.ErrorContains(n.t, writer.WriteBlind(n.t.Context(), nil, Written), "is full")
+		for range 2 {
+			_, err := writer.Write(n.t.Context(), &bitSet{Value: 256}, Written)
+			require.NoError(n.t, err)
+		}
+		require.Len(n.t, n.keypers[0].store.ListValues(testGroup, "bits"), 1)
+		n.requireBits(511)
+	})
+}
+
+func TestEachDurabilitySurvivesItsFault(t *testing.T) {
+	runNetwork(t, 1, 1, func(n *testNetwork) {
+		n.writeBits(n.newMember(), 1, Written)
+		n.restartKeypers(n.keypers, killProcess)
+		n.requireBits(1)
+		n.writeBits(n.newMember(), 2, Synced)
+		n.restartKeypers(n.keypers, losePower)
+		n.requireBits(3)
+		n.waitForRefills()
+		n.writeBits(n.newMember(), 4, Written)
+		advanceTime(maxSyncDelay)
+		n.restartKeypers(n.keypers, losePower)
+		n.requireBits(7)
+	})
+}
+
+func TestSyncOfAReleaseCoversTheRegisters(t *testing.T) {
+	runNetwork(t, 1, 1, func(n *testNetwork) {
+		keyper, writer := n.keypers[0], n.newMember()
+		rounds, err := roundlog.Open(keyper.directory)
+		require.NoError(n.t, err)
+		rounds.SetAttachmentSource(keyper.store.GetAttachment)
+		runRound := func(round network.Round) {
+			n.writeBits(writer, 1<<round, Written)
+			advanceTime(time.Second)
+			require.NoError(n.t, rounds.Put(roundlog.Record{Release: network.Release{Round: round}}))
+			require.NoError(n.t, rounds.Sync())
+			n.writeBits(writer, 1<<round, Synced)
+		}
+		n.writeBits(writer, 1, Synced)
+		runRound(1)
+		syncCount := keyper.directory.GetSyncCount()
+		for round := range network.Round(10) {
+			runRound(round + 2)
+		}
+		require.EqualValues(n.t, 10, keyper.directory.GetSyncCount()-syncCount)
+		n.restartKeypers(n.keypers, losePower)
+		n.requireBits(1<<12 - 1)
+	})
+}
+
+func TestValueSurvivesTheWipeOfEachKeyperInTurn(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		n.writeBits(n.newMember(), 1, Written)
+		for index := range n.keypers {
+			n.restartKeypers(n.keypers[index:index+1], wipeDisk)
+			n.waitForRefills()
+		}
+		n.requireBits(1)
+	})
+}
+
+// staleTopology has missed a takeover.
+type staleTopology struct {
+	*testNetwork
+	serving *network.Roster
+}
+
+func (t staleTopology) GetServingCommittee() (*network.Roster, error) { return t.serving, nil }
+
+func TestPredecessorIsReadUntilItsSuccessorHoldsEveryEntry(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		predecessor, writer := n.committees[0], n.newMember()
+		n.writeBits(writer, 1, Written)
+		n.disconnectKeypers(n.keypers[:2])
+		successors := n.addCommittee(4, 3)
+		n.waitForRefills()
+		_, err := n.newMember().Fetch(n.t.Context())
+		require.ErrorIs(n.t, err, ErrNoQuorum)
+		require.Error(n.t, successors[0].store.CheckHandover(predecessor))
+
+		n.connectKeypers(n.keypers)
+		n.requireBits(1)
+		n.waitForRefills()
+		writer.client.topology = staleTopology{n, predecessor}
+		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), &bitSet{Value: 2}, Written), ErrNoQuorum)
+		n.disconnectKeypers(n.keypers[:4])
+		n.restartKeypers(successors, losePower)
+		for _, successor := range successors {
+			require.NoError(n.t, successor.store.CheckHandover(predecessor))
+		}
+		n.mutex.Lock()
+		n.committees = n.committees[1:]
+		n.mutex.Unlock()
+		n.requireBits(1)
+	})
+}
+
+func TestKeypersWithoutRegistersCountOnlyWhileTheyAreConnected(t *testing.T) {
+	runNetwork(t, 4, 3, func(n *testNetwork) {
+		writer := n.newMember()
+		require.True(n.t, writer.client.AreUpgraded())
+		n.setHandler(n.keypers[1:], nil)
+		require.False(n.t, writer.client.AreUpgraded())
+		n.writeBits(writer, 1, Synced)
+		n.requireBits(1)
+		n.disconnectKeypers(n.keypers[1:])
+		require.ErrorIs(n.t, writer.WriteBlind(n.t.Context(), nil, Written), ErrNoQuorum)
+	})
+}

@@ -1,0 +1,216 @@
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/appendlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/roundlog"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+const (
+	// Subdirectory holds a keyper's registers.
+	Subdirectory = "registers"
+	// maxSyncDelay is how long a written entry waits for the fsync of a release before it gets its own.
+	// It exceeds the default period by the jitter of releases. See journal/keyper-witness.md.
+	maxSyncDelay = 1250 * time.Millisecond
+)
+
+// storage keeps a table on a keyper's disk. It is safe for concurrent use.
+type storage struct {
+	log               *appendlog.Log
+	writeDue, syncDue chan struct{}
+	progressed        wakeup.Broadcast
+
+	// mutex is never held during I/O.
+	mutex sync.Mutex
+	table table
+	// These count changes of table: those that the log has, those that it has synced, those that
+	// it or an attachment of the round log has synced, and those for whose sync a caller has asked.
+	writtenCount, logSyncedCount, syncedCount, requestedCount uint64
+}
+
+func parseEntry(payload []byte) (*entry, error) {
+	parsed := &entry{}
+	err := proto.Unmarshal(payload, parsed)
+	return parsed, cmp.Or(err, checkEntry(parsed))
+}
+
+func encodeEntries(entries []*entry) [][]byte {
+	return convert.Map(entries, func(e *entry) []byte {
+		encoded, _ := proto.Marshal(e) // It was decoded, so its name is valid UTF-8.
+		return encoded
+	})
+}
+
+// Verify returns the damage in a stopped keyper's registers.
+func Verify(directory *datadir.Directory) ([]datadir.Damage, error) {
+	return appendlog.Verify(directory, Subdirectory, func(payload []byte) error {
+		_, err := parseEntry(payload)
+		return err
+	})
+}
+
+func openStorage(directory *datadir.Directory) (s *storage, damage []datadir.Damage, err error) {
+	s = &storage{writeDue: make(chan struct{}, 1), syncDue: make(chan struct{}, 1), table: table{registers: map[Group]map[string][]heldEntry{}}}
+	if s.log, damage, err = appendlog.Open(directory, Subdirectory, s.loadEntry); err != nil {
+		return nil, nil, err
+	}
+	attachments, err := roundlog.ReadAttachments(directory)
+	for _, data := range attachments {
+		var attached peerpb.QuorumEntries
+		err = errors.Join(err, proto.Unmarshal(data, &attached))
+		for _, payload := range attached.GetEntries() {
+			err = errors.Join(err, s.loadEntry(payload))
+		}
+	}
+	return s, damage, err
+}
+
+// loadEntry counts the entry as unwritten, because a killed process may have left it only in the page cache.
+func (s *storage) loadEntry(payload []byte) error {
+	parsed, err := parseEntry(payload)
+	if err == nil {
+		s.addEntry(parsed, false)
+	}
+	return err
+}
+
+// addEntry is table.addEntry.
+func (s *storage) addEntry(added *entry, isBounded bool) (changeNumber uint64) {
+	defer wakeup.Signal(s.writeDue)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.addEntry(added, isBounded)
+}
+
+func (s *storage) findEntries(query *peerpb.QuorumQuery) []*entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.findEntries(query)
+}
+
+func (s *storage) getChangeCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.changeCount
+}
+
+// waitDurable returns once all changes through changeNumber have durability.
+func (s *storage) waitDurable(ctx context.Context, changeNumber uint64, durability Durability) error {
+	for {
+		s.mutex.Lock()
+		count, progressed := s.writtenCount, s.progressed.GetChannel()
+		if durability == Synced {
+			count, s.requestedCount = s.syncedCount, max(s.requestedCount, changeNumber)
+			wakeup.Signal(s.syncDue)
+		}
+		s.mutex.Unlock()
+		if count >= changeNumber {
+			return nil
+		}
+		select {
+		case <-progressed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// getAttachment is a roundlog.AttachmentSource. It returns every entry that the log has not synced.
+func (s *storage) getAttachment() (data []byte, markSynced func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// Until the log's first sync, the previous process's attachment may be the only durable copy of an entry.
+	if s.logSyncedCount == 0 {
+		return nil, nil
+	}
+	changeCount := s.table.changeCount
+	data, _ = proto.Marshal(&peerpb.QuorumEntries{Entries: encodeEntries(s.table.listChanges(s.logSyncedCount))}) // It has only bytes.
+	return data, func() { s.raiseCounts(changeCount, &s.syncedCount) }
+}
+
+func (s *storage) raiseCounts(changeCount uint64, counts ...*uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, count := range counts {
+		*count = max(*count, changeCount)
+	}
+	s.progressed.Notify()
+	wakeup.Signal(s.syncDue)
+}
+
+// run writes and syncs in two goroutines, so that a slow fsync delays no write. It syncs once more after ctx has ended.
+func (s *storage) run(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return s.runSyncs(ctx) })
+	tasks.Go(func() (err error) {
+		for err == nil && ctx.Err() == nil {
+			select {
+			case <-s.writeDue:
+			case <-ctx.Done():
+			}
+			err = s.writeChanges()
+		}
+		return err
+	})
+	if err := tasks.Wait(); err != nil {
+		return err
+	}
+	return s.log.Sync()
+}
+
+func (s *storage) writeChanges() error {
+	s.mutex.Lock()
+	changes, changeCount := s.table.listChanges(s.writtenCount), s.table.changeCount
+	s.mutex.Unlock()
+	if len(changes) == 0 {
+		return nil
+	}
+	err := s.log.Append(encodeEntries(changes), func() [][]byte {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return encodeEntries(s.table.listChanges(0))
+	})
+	if err == nil {
+		s.raiseCounts(changeCount, &s.writtenCount)
+	}
+	return err
+}
+
+func (s *storage) runSyncs(ctx context.Context) error {
+	// The changes through awaitedCount must be synced once overdue delivers.
+	var awaitedCount uint64
+	var overdue <-chan time.Time
+	for isOverdue := false; ; {
+		s.mutex.Lock()
+		writtenCount, syncedCount, requestedCount := s.writtenCount, s.syncedCount, s.requestedCount
+		s.mutex.Unlock()
+		switch {
+		case requestedCount > syncedCount && requestedCount <= writtenCount, isOverdue && awaitedCount > syncedCount, s.log.HasReplacedFiles():
+			if err := s.log.Sync(); err != nil {
+				return err
+			}
+			s.raiseCounts(writtenCount, &s.logSyncedCount, &s.syncedCount)
+		case awaitedCount <= syncedCount && writtenCount > syncedCount:
+			awaitedCount, overdue, isOverdue = writtenCount, time.After(maxSyncDelay), false
+		}
+		select {
+		case <-s.syncDue:
+		case <-overdue:
+			isOverdue = true
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}

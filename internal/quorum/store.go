@@ -1,0 +1,99 @@
+package quorum
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// Store is a keyper's side of all registers.
+type Store struct {
+	client  *Client
+	storage *storage
+	budget  *founding.CopyBudget
+	log     *slog.Logger
+}
+
+// OpenStore loads the registers and serves them on runtime's mesh. It may be called only during setup.
+func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, error) {
+	opened, damage, err := openStorage(runtime.Data)
+	if err != nil {
+		return nil, fmt.Errorf("open the registers: %w", err)
+	}
+	runtime.LogDamage("the registers are damaged; refilling them from peers", damage...)
+	s := &Store{client: NewClient(runtime, follower), storage: opened, budget: founding.NewCopyBudget(), log: runtime.Log}
+	runtime.Mesh.HandleCall(transport.KindRegister, s.serveCall)
+	runtime.Go("register writes", opened.run)
+	runtime.Go("register refill", s.runRefill)
+	changes := follower.Subscribe()
+	runtime.Go("register handovers", func(ctx context.Context) error { return s.runHandovers(ctx, changes) })
+	return s, nil
+}
+
+// GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
+func (s *Store) GetAttachment() (data []byte, markSynced func()) { return s.storage.getAttachment() }
+
+// ListValues returns the encoded values that this keyper holds for a register.
+func (s *Store) ListValues(group Group, name string) (values [][]byte) {
+	for _, e := range s.storage.findEntries(&peerpb.QuorumQuery{Group: group[:], Name: name}) {
+		values = append(values, e.GetValue())
+	}
+	return values
+}
+
+// checkRequest checks no signature: the mesh has authenticated caller, and a false one harms only its own group.
+func (s *Store) checkRequest(caller network.Identity, request *peerpb.QuorumRequest) error {
+	if e := request.GetEntry(); e != nil {
+		if err := checkEntry(e); err != nil {
+			return err
+		}
+		if network.Identity(e.GetSigner()) != caller || !s.client.topology.IsMember(Group(e.GetGroup()), caller) {
+			return fmt.Errorf("%s is not the entry's signer, or no member of group %x", caller, e.GetGroup())
+		}
+	}
+	if group := request.GetQuery().GetGroup(); request.GetQuery() != nil && (len(group) != len(Group{}) || !s.client.topology.MayRead(Group(group), caller)) {
+		return fmt.Errorf("%s may not read the registers of group %.32x", caller, group)
+	}
+	return nil
+}
+
+func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload []byte) ([]byte, error) {
+	request := &peerpb.QuorumRequest{}
+	// Unknown fields would be stored, and escape the bounds.
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, request); err != nil {
+		return nil, err
+	}
+	if err := s.checkRequest(caller, request); err != nil {
+		return nil, err
+	}
+	response, query := &peerpb.QuorumResponse{IsUnreadable: s.storage.log.HasUnreadableFile()}, request.GetQuery()
+	var changeNumber uint64
+	durability := Written
+	if request.GetAwaitsSync() {
+		changeNumber, durability = s.storage.getChangeCount(), Synced
+	}
+	if e := request.GetEntry(); e != nil {
+		response.SpacingMicroseconds = uint64(s.budget.ChargeCall(caller).Microseconds())
+		if changeNumber = s.storage.addEntry(e, true); changeNumber == 0 {
+			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
+		}
+	}
+	// The versions follow the write and the query. So a handover that misses the entry precedes them, and they show the takeover.
+	response.Entries, response.RosterVersion = s.storage.findEntries(query), s.client.topology.GetRosterVersion()
+	if serving, err := s.client.GetServingCommittee(); err == nil {
+		response.CommitteeVersion = serving.Version
+	}
+	if err := s.storage.waitDurable(ctx, changeNumber, durability); err != nil {
+		return nil, err
+	}
+	return proto.Marshal(response)
+}

@@ -1,0 +1,78 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+// These bounds keep the entries of one group within one response, and one market from filling the keypers' memory.
+const (
+	maxRegisterCount = 4
+	maxEntryCount    = 2 * maxVersionCount
+	maxRegisterSize  = 2 * MaxValueSize
+)
+
+// heldEntry is an entry with the number of the change that added it.
+type heldEntry struct {
+	*entry
+	changeNumber uint64
+}
+
+// table is a keyper's entries, none of which includes another. It performs no I/O, and is not safe for concurrent use.
+type table struct {
+	registers   map[Group]map[string][]heldEntry
+	changeCount uint64
+}
+
+// addEntry returns the number of the change from which the table includes added, or 0 if its register is full.
+func (t *table) addEntry(added *entry, isBounded bool) (changeNumber uint64) {
+	group, name := Group(added.GetGroup()), added.GetName()
+	var kept []heldEntry
+	size := len(added.GetValue())
+	for _, held := range t.registers[group][name] {
+		if includesEntry(held.entry, added) {
+			return held.changeNumber
+		} else if !includesEntry(added, held.entry) {
+			kept, size = append(kept, held), size+len(held.GetValue())
+		}
+	}
+	exceedsRegisterCount := t.registers[group][name] == nil && len(t.registers[group]) >= maxRegisterCount
+	if isBounded && (exceedsRegisterCount || len(kept) >= maxEntryCount || size > maxRegisterSize) {
+		return 0
+	}
+	if t.registers[group] == nil {
+		t.registers[group] = map[string][]heldEntry{}
+	}
+	t.changeCount++
+	t.registers[group][name] = append(kept, heldEntry{added, t.changeCount})
+	return t.changeCount
+}
+
+func (t *table) findEntries(query *peerpb.QuorumQuery) (entries []*entry) {
+	if len(query.GetGroup()) != len(Group{}) {
+		return nil
+	}
+	for name, register := range t.registers[Group(query.GetGroup())] {
+		for _, held := range register {
+			if slices.Contains([]string{"", name}, query.GetName()) && !includesVersion(query.GetKnownVersions(), held.GetVersion()) {
+				entries = append(entries, held.entry)
+			}
+		}
+	}
+	return entries
+}
+
+// listChanges returns the entries that were added after the change with previousNumber.
+func (t *table) listChanges(previousNumber uint64) (entries []*entry) {
+	for _, registers := range t.registers {
+		for _, register := range registers {
+			for _, held := range register {
+				if held.changeNumber > previousNumber {
+					entries = append(entries, held.entry)
+				}
+			}
+		}
+	}
+	return entries
+}
