@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -45,7 +47,8 @@ func IssueCredential(
 }
 
 // IssueMarketCredential returns a new key to which rootKey delegates scopes in one market, for at most 366 days.
-// It contacts no node, so the root key can stay on an offline machine.
+// It contacts no node, and its grant names no generation. So the key works only in a market whose gateways were never recovered.
+// Prefer Client.IssueCredential or IssueCredentialForGeneration.
 func IssueMarketCredential(
 	genesis *network.Genesis, marketID network.Hash, rootKey ed25519.PrivateKey,
 	name string, lifetime time.Duration, scopes ...Scope,
@@ -54,6 +57,46 @@ func IssueMarketCredential(
 		return Credential{}, err
 	}
 	return credential.Issue(rootKey, genesis.ComputeID(), marketID, name, lifetime, scopes...)
+}
+
+// IssueCredentialForGeneration is IssueMarketCredential for the result of Client.GetGeneration. The key works until the next recovery of
+// the gateways. It contacts no node, so the root key can stay on an offline machine.
+func IssueCredentialForGeneration(
+	genesis *network.Genesis, marketID network.Hash, generation uint64, rootKey ed25519.PrivateKey,
+	name string, lifetime time.Duration, scopes ...Scope,
+) (Credential, error) {
+	if err := checkKey(rootKey); err != nil {
+		return Credential{}, err
+	}
+	return credential.IssueForGeneration(rootKey, genesis.ComputeID(), marketID, &generation, name, lifetime, scopes...)
+}
+
+// GetGeneration returns the market's current generation. It is 0 at first, and each recovery of the gateways raises it.
+func (c *Client) GetGeneration(ctx context.Context) (uint64, error) {
+	plan := callPlan{listNodes: c.nodes.listGateways}
+	generation, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (uint64, error) {
+		response, err := gateway.generations.GetGeneration(ctx, connect.NewRequest(&tuvalov1.GetGenerationRequest{}))
+		if err != nil {
+			return 0, err
+		}
+		return response.Msg.GetGeneration(), nil
+	})
+	if err != nil {
+		return 0, fmt.Errorf("get the market's generation: %w", err)
+	}
+	return generation, nil
+}
+
+// IssueCredential is IssueCredentialForGeneration for the client's market and its current generation.
+func (c *Client) IssueCredential(
+	ctx context.Context, rootKey ed25519.PrivateKey, name string, lifetime time.Duration, scopes ...Scope,
+) (Credential, error) {
+	generation, err := c.GetGeneration(ctx)
+	if err != nil {
+		return Credential{}, err
+	}
+	chain := c.GetChain()
+	return IssueCredentialForGeneration(chain.Genesis, chain.MarketID, generation, rootKey, name, lifetime, scopes...)
 }
 
 // SaveCredential writes the result of IssueCredential to a new file with mode 0600.

@@ -42,6 +42,7 @@ type endpoint struct {
 	opener      tuvalov1connect.OpenerServiceClient
 	rosters     tuvalov1connect.RosterServiceClient
 	credentials tuvalov1connect.CredentialServiceClient
+	generations tuvalov1connect.GenerationServiceClient
 	transport   *schemeTransport
 	// failedAt is the Unix time in nanoseconds of the last failure, or 0 while healthy.
 	failedAt atomic.Int64
@@ -118,6 +119,7 @@ func (p *endpointPool) getEndpoint(member network.Member) *endpoint {
 		opening:     tuvalov1connect.NewOpeningServiceClient(p.httpClient, member.URL, options),
 		opener:      tuvalov1connect.NewOpenerServiceClient(p.httpClient, member.URL, options),
 		credentials: tuvalov1connect.NewCredentialServiceClient(p.httpClient, member.URL, options),
+		generations: tuvalov1connect.NewGenerationServiceClient(p.httpClient, member.URL, options),
 		rosters:     tuvalov1connect.NewRosterServiceClient(p.httpClient, member.URL, options),
 	}
 	p.endpoints[member] = node

@@ -7,86 +7,16 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-const defaultCredentialLifetime = 90 * 24 * time.Hour
-
 func newCredentialCommand() *cobra.Command {
 	return newGroup("credential", "Delegate, revoke and rotate the exchange's access",
-		newCredentialIssueCommand(), newCredentialShowCommand(), newCredentialRevokeCommand(), newRotateRootCommand())
-}
-
-func newCredentialIssueCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "issue NAME",
-		Short:   "Write a credential that --key accepts in place of the root key; works offline",
-		Args:    cobra.ExactArgs(1),
-		Example: "  tuvalo credential issue settlement --scope read-bids --key exchange.key --network network.json -o settlement.credential",
-	}
-	loadChain := addChainFlags(command)
-	keyPath := command.Flags().String("key", "", "the exchange's root key `FILE`")
-	scopeNames := command.Flags().StringSlice("scope", nil, fmt.Sprintf("a `SCOPE` of %s; may be repeated", credential.Scopes))
-	lifetime := command.Flags().Duration("lifetime", defaultCredentialLifetime, "how long the credential is valid, at most 8784h")
-	outputPath := command.Flags().StringP("output", "o", "", "the credential's new `FILE`")
-	requireFlags(command, "key", "scope", "output")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		chain, err := loadChain()
-		if err != nil {
-			return err
-		}
-		rootKey, err := client.LoadKey(*keyPath)
-		if err != nil {
-			return err
-		}
-		marketID, err := findMarketID(command, chain)
-		if err != nil {
-			return err
-		}
-		scopes := convert.Map(
-			*scopeNames,
-			func(name string) client.Scope { return client.Scope(strings.ToLower(strings.TrimSpace(name))) },
-		)
-		issued, err := client.IssueMarketCredential(chain.Genesis, marketID, rootKey, arguments[0], *lifetime, scopes...)
-		if err == nil {
-			err = client.SaveCredential(*outputPath, issued)
-		}
-		if err != nil {
-			return err
-		}
-		if root := network.GetIdentity(rootKey); root != chain.Genesis.Exchange {
-			printNote(
-				command,
-				"%s is not the network's first root key; the credential works only while it is the current one",
-				root,
-			)
-		}
-		return markChanged(printCredential(command, issued))
-	}
-	return command
-}
-
-// findMarketID resolves --market. Only a name needs the network, because it may have been reused.
-func findMarketID(command *cobra.Command, chain *network.Chain) (marketID network.Hash, err error) {
-	market, _ := command.Flags().GetString("market")
-	if chain.IsDefaultMarket() || marketID.UnmarshalText([]byte(market)) == nil {
-		return chain.MarketID, nil
-	}
-	ctx, cancel := withTimeout(command.Context(), defaultTimeout)
-	defer cancel()
-	connection, err := client.Connect(ctx, chain.Genesis, client.Options{Market: market})
-	if err != nil {
-		return marketID, fmt.Errorf(`%w; offline, give --market the ID that "tuvalo market list" prints`, err)
-	}
-	defer connection.Close()
-	return connection.GetChain().MarketID, nil
+		newCredentialIssueCommand(), newCredentialGenerationCommand(), newCredentialShowCommand(), newCredentialRevokeCommand(), newRotateRootCommand())
 }
 
 func printCredential(command *cobra.Command, holder client.Credential) error {
@@ -97,13 +27,17 @@ func printCredential(command *cobra.Command, holder client.Credential) error {
 	if grant.IsRoot() {
 		return errors.New(`the file holds a plain key, not a delegated credential; see "tuvalo key show"`)
 	}
-	return printResult(command, grant, "name     %s\nID       %s\nscopes   %s\nexpires  %s\nissuer   %s\nmarket   %s",
-		grant.Name, grant.ID, strings.Trim(fmt.Sprint(grant.Scopes), "[]"), formatTime(grant.ExpiresAt), grant.Issuer, grant.MarketID)
+	generation := "none"
+	if grant.Generation != nil {
+		generation = fmt.Sprint(*grant.Generation)
+	}
+	return printResult(command, grant, "name     %s\nID       %s\nscopes   %s\nexpires  %s\nissuer   %s\nmarket   %s\ngeneration %s",
+		grant.Name, grant.ID, strings.Trim(fmt.Sprint(grant.Scopes), "[]"), formatTime(grant.ExpiresAt), grant.Issuer, grant.MarketID, generation)
 }
 
 func newCredentialShowCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "show FILE", Short: "Print a credential's name, ID, scopes, expiry and market", Args: cobra.ExactArgs(1),
+		Use: "show FILE", Short: "Print a credential's name, ID, scopes, expiry, market and generation", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			holder, err := client.LoadCredential(arguments[0])
 			if err != nil {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"path"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -104,10 +103,15 @@ func (g *gateway) authenticateRequest(request *http.Request) (*caller, error) {
 		g.audit.logUnverifiedRefusal(source, err)
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	// A recovery's time may precede this IssuedAt. The registry's copy takes effect only with a recovery, which then ends it by its ID.
-	if source.IssuedAt.After(now) {
-		if err := g.copyFutureCredential(request.Context(), source.ID, source.IssuedAt); err != nil {
-			return nil, convertError(fmt.Errorf("record credential %q, whose time of issue is in the future: %w", source.Name, err))
+	if source.Generation != nil && *source.Generation > g.group.GetGeneration().Number {
+		// The grant may follow a recovery of which this gateway has not learnt yet.
+		current, err := g.confirmGeneration(request.Context())
+		if err != nil {
+			return nil, err
+		}
+		if *source.Generation > current {
+			return nil, g.audit.logRefusal(source, connect.NewError(connect.CodeUnauthenticated, fmt.Errorf(
+				"credential %q names generation %d, but the market has generation %d; issue a new one", source.Name, *source.Generation, current)))
 		}
 	}
 	return source, nil
@@ -137,19 +141,15 @@ func (g *gateway) checkInForce(source *caller) error {
 // checkNotEnded reads only local state. So its result nil authorizes nothing without a confirmation before it.
 func (g *gateway) checkNotEnded(source *caller) error {
 	now, err := g.cutoff.getTime()
-	switch recoveredAt := g.log.GetRecoveryTime(source.Issuer); {
+	switch recoveryErr := g.checkNoLaterRecovery(source.Grant); {
 	case err != nil:
 		return convertError(err)
 	case source.Issuer != g.follower.GetChain().GetExchange():
 		err = fmt.Errorf("the exchange's key %s has been replaced", source.Issuer)
-	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt) && recoveredAt.After(now.Add(credential.MaxStaleness)):
-		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery has ended all up to %s, because an issuer's clock was fast; "+
-			"issue a new one after that time, or with a new root key", source.Name, source.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
-	case !source.IsRoot() && !source.IssuedAt.After(recoveredAt):
-		err = fmt.Errorf("credential %q was issued at %s, and the gateways' recovery at %s may have lost its revocation; issue a new one",
-			source.Name, source.IssuedAt.Format(time.RFC3339), recoveredAt.Format(time.RFC3339))
 	case !source.IsRoot() && g.log.IsCredentialRevoked(source.ID):
-		err = fmt.Errorf("credential %q with ID %s is revoked", source.Name, source.ID)
+		err = fmt.Errorf("credential %q with ID %s is revoked; issue a new one", source.Name, source.ID)
+	case recoveryErr != nil:
+		err = recoveryErr
 	case !source.IsRoot() && now.After(source.ExpiresAt):
 		err = fmt.Errorf("credential %q has expired", source.Name)
 	case now.After(source.TokenExpiresAt.Add(credential.MaxClockSkew)):

@@ -131,6 +131,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewExchangeServiceHandler(exchangeService{g}, node.BulkHandlerOptions, strict, guard)))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewCredentialServiceHandler(credentialService{g}, node.HandlerOptions, strict, guard)))
 	nodeRuntime.Public.Handle(g.requireToken(tuvalov1connect.NewOpeningServiceHandler(openingService{g}, node.HandlerOptions, guard)))
+	nodeRuntime.Public.Handle(tuvalov1connect.NewGenerationServiceHandler(grantService{g}, node.HandlerOptions))
 	nodeRuntime.Public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{g}, node.HandlerOptions))
 	if config.ServeDrand {
 		buildIndex := drandapi.Register(nodeRuntime.Public, drandapi.Config{

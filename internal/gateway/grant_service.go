@@ -5,6 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
@@ -27,4 +28,13 @@ func (s grantService) CheckGrant(_ context.Context, request *connect.Request[pee
 		return nil, err
 	}
 	return connect.NewResponse(&peerpb.CheckGrantResponse{}), nil
+}
+
+func (s grantService) GetGeneration(ctx context.Context, _ *connect.Request[tuvalov1.GetGenerationRequest],
+) (*connect.Response[tuvalov1.GetGenerationResponse], error) {
+	generation, err := s.confirmGeneration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&tuvalov1.GetGenerationResponse{Generation: generation}), nil
 }

@@ -32,10 +32,9 @@ type rebuilder struct {
 
 func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.Log) {
 	g.witness = witness.NewClient(g.runtime, g.follower, g.group, witness.Log{
-		GetClosedRound:        func() network.Round { return g.log.GetProgress().ClosedThrough },
-		ListRoundsAtRisk:      g.log.ListRoundsAtRisk,
-		ListRevocations:       g.listRevocations,
-		ListCopiedCredentials: g.listCopiedCredentials,
+		GetClosedRound:   func() network.Round { return g.log.GetProgress().ClosedThrough },
+		ListRoundsAtRisk: g.log.ListRoundsAtRisk,
+		ListRevocations:  g.listRevocations,
 	})
 	g.runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
 		// Only a recovery asks the removed gateways, which may have these rounds.
@@ -99,14 +98,10 @@ func (g rebuilder) PrepareRebuild(
 	if err != nil {
 		return nil, err
 	}
-	// The IDs of these credentials may be lost, so they end by their time of issue.
-	if round := grant.GetLastEvictedCredentialRound(); round > 0 {
-		mark.UnixMillis = max(mark.UnixMillis, g.runtime.Chain.Genesis.GetTriggerTime(round).Add(-network.MaxCutoffMargin).UnixMilli())
-	}
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: mark,
 		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds), Segments: lost,
-		RevokedCredentials: slices.DeleteFunc(grant.ListRevokedCredentials(), g.log.IsCredentialRevoked),
+		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), unboundGrantsID), g.log.IsCredentialRevoked),
 	}
 	var traderChanges [][]byte
 	err = g.group.View(func(state pebble.Reader) error {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"maps"
-	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
@@ -32,25 +31,6 @@ func (g *gateway) listNewRevocations(ctx context.Context, traders []bidlog.Trade
 		revisions[trader.Identity] = max(revisions[trader.Identity], revision)
 	}
 	return witness.Revocations{Traders: revisions, PreviousRevision: previous}, nil
-}
-
-func (g *gateway) listCopiedCredentials() (ids []credential.ID) {
-	for id := range g.copiedCredentials.Range {
-		ids = append(ids, id.(credential.ID))
-	}
-	return ids
-}
-
-// copyFutureCredential makes any recovery before issuedAt end the credential with id.
-func (g *gateway) copyFutureCredential(ctx context.Context, id credential.ID, issuedAt time.Time) error {
-	if _, isCopied := g.copiedCredentials.Load(id); isCopied {
-		return nil
-	}
-	lastRound := g.runtime.Chain.Genesis.GetDueRound(issuedAt.Add(network.MaxCutoffMargin)) + 1
-	if err := g.witness.RecordFutureCredential(ctx, id, lastRound); err != nil {
-		return err
-	}
-	return g.copyCredentialRevocation(ctx, id)
 }
 
 // copyCredentialRevocation sends nothing for a repeated revocation, which a revoked credential can request.

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +21,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -103,20 +101,6 @@ func TestLateEnrolmentUndoesNoRevocationAcrossARecovery(t *testing.T) {
 	require.NoError(t, n.exchange.EnrollTraders(n.ctx, client.Trader{Identity: revokedBefore}))
 }
 
-func TestRecoveryAtAGatewayWithAFastClockEndsNoLaterCredential(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, time.Hour)
-	restartWithClockOffset(n.gateways[0], 30*24*time.Hour)
-	earlierToken, _ := n.issueCredential("earlier", credential.ScopeManageTraders)
-	n.recoverFromEmptyDisks()
-	member, trader := n.gateways[1], network.GetIdentity(n.TraderKey)
-	require.NoError(t, wait.Poll(refusalTimeout, func() error {
-		laterToken, _ := n.issueCredential("later", credential.ScopeManageTraders)
-		return n.enrollTrader(member, laterToken, trader)
-	}))
-	require.ErrorContains(t, n.enrollTrader(member, earlierToken, trader), "issue a new one")
-}
-
 func TestChangeWithAMisspeltFieldIsRefused(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, time.Hour)
@@ -132,41 +116,6 @@ func TestChangeWithAMisspeltFieldIsRefused(t *testing.T) {
 		return status != http.StatusServiceUnavailable
 	}))
 	require.Equal(t, http.StatusBadRequest, status)
-}
-
-// issueFutureToken returns a token of a new credential whose time of issue is an hour ahead.
-func (n *fixture) issueFutureToken() string {
-	key, issuedAt := generateKey(n.t), time.Now().Add(time.Hour)
-	grant := requireValue(jwt.NewWithClaims(jwt.SigningMethodEdDSA, jwt.MapClaims{
-		"iss": network.GetIdentity(n.ExchangeKey).String(), "sub": network.GetIdentity(key).String(),
-		"aud": "tuvalo/grant/v1/" + n.client.GetChain().ID.String(), "exp": issuedAt.Add(time.Hour).Unix(), "iat_ms": issuedAt.UnixMilli(),
-		"name": "desk", "scopes": []credential.Scope{credential.ScopeManageTraders},
-	}).SignedString(n.ExchangeKey))(n.t)
-	return credential.Credential{Key: key, SignedGrant: grant}.AttachGrant(n.issueToken(key, time.Hour))
-}
-
-func (n *fixture) enrollWithToken(token string) (err error) {
-	wait.Until(n.t, wait.NewCheck("a verdict", func() bool {
-		err = n.enrollTrader(n.gateways[0], token, network.GetIdentity(n.TraderKey))
-		return connect.CodeOf(err) != connect.CodeUnavailable
-	}))
-	return err
-}
-
-func TestRecoveryEndsACredentialOfAnIssuerWithAFastClock(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, time.Hour)
-	issueToken, enroll := n.issueFutureToken, n.enrollWithToken
-	usedToken, unusedToken := issueToken(), issueToken()
-	require.NoError(t, enroll(usedToken))
-
-	n.recoverFromEmptyDisks()
-	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(enroll(usedToken)))
-	require.NoError(t, enroll(issueToken()))
-	err := enroll(unusedToken)
-	knownbug.ExpectFailure(t, "a credential that no gateway has seen outlasts the recovery", func(t require.TestingT) {
-		require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
-	})
 }
 
 // The guards know revisions of the lost log that are far beyond its last revocation.

@@ -49,6 +49,7 @@ var serviceRules = map[string]routeRule{
 	"BidService":           {anyone, []network.Role{network.RoleGateway}},
 	"HandoverService":      {anyone, []network.Role{network.RoleGateway}},
 	"VoterService":         {anyone, []network.Role{network.RoleGateway}},
+	"GenerationService":    {anyone, []network.Role{network.RoleGateway}},
 	"GrantService":         {anyone, []network.Role{network.RoleGateway}},
 	"ProofService":         {anyone, []network.Role{network.RoleGateway}},
 	"ExchangeService":      {exchangeOnly, []network.Role{network.RoleGateway}},

@@ -104,6 +104,87 @@ func (*RevokeCredentialResponse) Descriptor() ([]byte, []int) {
 	return file_tuvalo_v1_credential_proto_rawDescGZIP(), []int{1}
 }
 
+type GetGenerationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGenerationRequest) Reset() {
+	*x = GetGenerationRequest{}
+	mi := &file_tuvalo_v1_credential_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGenerationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGenerationRequest) ProtoMessage() {}
+
+func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_credential_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
+func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_credential_proto_rawDescGZIP(), []int{2}
+}
+
+type GetGenerationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 until the first recovery of the market's gateways. Each recovery raises it, by any amount.
+	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGenerationResponse) Reset() {
+	*x = GetGenerationResponse{}
+	mi := &file_tuvalo_v1_credential_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGenerationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGenerationResponse) ProtoMessage() {}
+
+func (x *GetGenerationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_credential_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGenerationResponse.ProtoReflect.Descriptor instead.
+func (*GetGenerationResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_credential_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetGenerationResponse) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 var File_tuvalo_v1_credential_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_credential_proto_rawDesc = "" +
@@ -111,9 +192,16 @@ const file_tuvalo_v1_credential_proto_rawDesc = "" +
 	"\x1atuvalo/v1/credential.proto\x12\ttuvalo.v1\")\n" +
 	"\x17RevokeCredentialRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x1a\n" +
-	"\x18RevokeCredentialResponse2p\n" +
+	"\x18RevokeCredentialResponse\"\x16\n" +
+	"\x14GetGenerationRequest\"7\n" +
+	"\x15GetGenerationResponse\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation2p\n" +
 	"\x11CredentialService\x12[\n" +
-	"\x10RevokeCredential\x12\".tuvalo.v1.RevokeCredentialRequest\x1a#.tuvalo.v1.RevokeCredentialResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
+	"\x10RevokeCredential\x12\".tuvalo.v1.RevokeCredentialRequest\x1a#.tuvalo.v1.RevokeCredentialResponse2g\n" +
+	"\x11GenerationService\x12R\n" +
+	"\rGetGeneration\x12\x1f.tuvalo.v1.GetGenerationRequest\x1a .tuvalo.v1.GetGenerationResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
 	file_tuvalo_v1_credential_proto_rawDescOnce sync.Once
@@ -127,16 +215,20 @@ func file_tuvalo_v1_credential_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_credential_proto_rawDescData
 }
 
-var file_tuvalo_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tuvalo_v1_credential_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tuvalo_v1_credential_proto_goTypes = []any{
 	(*RevokeCredentialRequest)(nil),  // 0: tuvalo.v1.RevokeCredentialRequest
 	(*RevokeCredentialResponse)(nil), // 1: tuvalo.v1.RevokeCredentialResponse
+	(*GetGenerationRequest)(nil),     // 2: tuvalo.v1.GetGenerationRequest
+	(*GetGenerationResponse)(nil),    // 3: tuvalo.v1.GetGenerationResponse
 }
 var file_tuvalo_v1_credential_proto_depIdxs = []int32{
 	0, // 0: tuvalo.v1.CredentialService.RevokeCredential:input_type -> tuvalo.v1.RevokeCredentialRequest
-	1, // 1: tuvalo.v1.CredentialService.RevokeCredential:output_type -> tuvalo.v1.RevokeCredentialResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 1: tuvalo.v1.GenerationService.GetGeneration:input_type -> tuvalo.v1.GetGenerationRequest
+	1, // 2: tuvalo.v1.CredentialService.RevokeCredential:output_type -> tuvalo.v1.RevokeCredentialResponse
+	3, // 3: tuvalo.v1.GenerationService.GetGeneration:output_type -> tuvalo.v1.GetGenerationResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -153,9 +245,9 @@ func file_tuvalo_v1_credential_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_credential_proto_rawDesc), len(file_tuvalo_v1_credential_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_tuvalo_v1_credential_proto_goTypes,
 		DependencyIndexes: file_tuvalo_v1_credential_proto_depIdxs,

@@ -28,8 +28,7 @@ type Loss struct {
 	Mark       RecoveryMark
 	// UncertainRounds holds the rounds for which the lost log may have acknowledged bids.
 	UncertainRounds roundset.Set
-	// RevokedTraders and RevokedCredentials hold what the lost log has revoked. Mark
-	// alone would miss a credential whose issuer's clock was ahead.
+	// RevokedTraders and RevokedCredentials hold what the lost log has revoked.
 	RevokedTraders     []network.Identity
 	RevokedCredentials []credential.ID
 	// Segments holds those that no gateway has.

@@ -24,8 +24,8 @@ const (
 	prefixRecoveryTime      byte = 'T'
 )
 
-// RecoveryMark ends the credentials that RootKey issued before a recovery, because the lost log may have revoked
-// any of them. It names the key so that a rotation undoes a mark that a fast clock has put in the future.
+// RecoveryMark is the time of a recovery under RootKey. It is all that a recovery by wire level 4 has recorded to end the
+// earlier credentials, and all that a gateway of that level reads.
 type RecoveryMark struct {
 	RootKey    network.Identity
 	UnixMillis int64

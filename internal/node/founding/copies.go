@@ -157,7 +157,7 @@ func mergeGatewayCopy(encodedTable []byte, market string, request []byte) ([]byt
 	listValues := func(r *peerpb.GenerationRecord) []uint64 {
 		return []uint64{
 			r.GetNumber(), r.GetGroupId(), r.GetTerm(), r.GetIndex(), r.GetTraderRevision(), r.GetRevocationRevision(),
-			r.GetClosedRound(), uint64(len(r.GetFullRounds())), uint64(len(r.GetFutureCredentials())),
+			r.GetClosedRound(), uint64(len(r.GetFullRounds())),
 		}
 	}
 	if slices.Compare(listValues(&sent), listValues(table.GetRecords()[market])) < 0 {

@@ -41,8 +41,6 @@ func TestRecordWithFullListsIsValid(t *testing.T) {
 		Starts:     slices.Repeat([]*peerpb.GenerationStart{{Number: highest, FirstRound: highest}}, maxStartCount),
 		TermStarts: slices.Repeat([]*peerpb.TermStart{{Number: highest, GroupId: highest, Term: highest, Index: highest}}, maxTermStartCount),
 		FullRounds: slices.Repeat([]uint64{highest}, maxFullRoundCount),
-
-		FutureCredentials: slices.Repeat([]*peerpb.FutureCredential{{Id: make([]byte, 32), LastRound: highest}}, maxFutureCredentialCount),
 	}
 	for index := range network.MaxGateways {
 		full.Synced[network.Identity{byte(index)}.String()] = &peerpb.LogPosition{Term: highest, Index: highest}

@@ -195,16 +195,11 @@ func (g Grant) getHighestCopiedRevision() (revision uint64) {
 	return revision
 }
 
-// ListRevokedCredentials returns the credentials that any earlier generation has revoked, or has accepted before their time of issue.
+// ListRevokedCredentials returns the credentials that any earlier generation has revoked.
 func (g Grant) ListRevokedCredentials() (ids []credential.ID) {
 	for _, copied := range g.revocations {
 		if copied.GetIsCredential() {
 			ids = append(ids, credential.ID(copied.GetSubject()))
-		}
-	}
-	for _, entry := range g.known.GetFutureCredentials() {
-		if id := credential.ID(entry.GetId()); !slices.Contains(ids, id) {
-			ids = append(ids, id)
 		}
 	}
 	return ids

@@ -15,7 +15,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -38,8 +37,6 @@ type Log struct {
 	// ListRoundsAtRisk returns the rounds that a recovery from an older replica would have to mark, besides the closed ones.
 	ListRoundsAtRisk func() (roundset.Set, error)
 	ListRevocations  func() (Revocations, error)
-	// ListCopiedCredentials returns those that this gateway has passed to CopyRevocations.
-	ListCopiedCredentials func() []credential.ID
 }
 
 // Client is a gateway's side. It passes the registry's record to the group, and the group's progress to the registry.
@@ -50,11 +47,10 @@ type Client struct {
 	log      Log
 	reserver *reserver
 	// fullReportDue is signalled when a registry node may lack what was reported before its start.
-	fullReportDue     chan struct{}
-	confirmationDue   chan struct{}
-	credentialCopyDue chan struct{}
-	hasHeardMajority  atomic.Bool
-	witnessedRound    prometheus.Gauge
+	fullReportDue    chan struct{}
+	confirmationDue  chan struct{}
+	hasHeardMajority atomic.Bool
+	witnessedRound   prometheus.Gauge
 	// timedOutKeypers has the network.Identity of each keyper whose last call has timed out as a key.
 	timedOutKeypers sync.Map
 	keyperPacer     *keyperPacer
@@ -77,7 +73,7 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	c := &Client{
 		runtime: runtime, follower: follower, group: group, log: log,
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
-		confirmationDue: make(chan struct{}, 1), credentialCopyDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(),
+		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(),
 	}
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
@@ -86,7 +82,6 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	handleConnectionChange := func(peer network.Identity) {
 		if isRegistryNode(follower, peer) {
 			c.reserver.forgetConfirmations()
-			wakeup.Signal(c.credentialCopyDue)
 		}
 	}
 	runtime.Mesh.HandleConnect(handleConnectionChange)
@@ -110,7 +105,6 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		return nil
 	})
 	runtime.Go("full generation reports", c.runFullReports)
-	runtime.Go("credential copies", c.runCredentialCopies)
 	runtime.Go("commit confirmations", c.runConfirmations)
 	runtime.Go("keyper calls", c.runKeyperCalls)
 	runtime.Go("keyper retries", c.runKeyperRetries)

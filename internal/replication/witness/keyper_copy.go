@@ -169,7 +169,7 @@ func selectSupportedValues(records []*record, supporterCount int) *record {
 		Number: newest.GetNumber(), GroupId: newest.GetGroupId(), Term: newest.GetTerm(), Index: newest.GetIndex(),
 		ClosedRound: selectValue((*record).GetClosedRound), FenceTerm: selectValue((*record).GetFenceTerm),
 		TraderRevision: selectValue((*record).GetTraderRevision), RevocationRevision: selectValue((*record).GetRevocationRevision),
-		FullRounds: selectSupportedFullRounds(records, supporterCount), FutureCredentials: selectSupportedCredentials(records, supporterCount),
+		FullRounds: selectSupportedFullRounds(records, supporterCount),
 		TermStarts: selectSupportedTermStarts(records, supporterCount),
 	}
 	holderCounts := map[[2]uint64]int{}

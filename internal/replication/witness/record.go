@@ -108,7 +108,6 @@ func mergeRecords(own, other *record) *record {
 	merged.TraderRevision, merged.OmitsRevocations = max(own.GetTraderRevision(), other.GetTraderRevision()), false
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
-	merged.FutureCredentials = mergeFutureCredentials(merged.GetClosedRound(), own.GetFutureCredentials(), other.GetFutureCredentials())
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
 		// Only a leader knows the voters, but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -184,18 +183,6 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 
 // GetRevocationRevision returns a revision through which a registry majority has stored every revocation of a trader.
 func (c *Client) GetRevocationRevision() uint64 { return c.getRecord().GetRevocationRevision() }
-
-// runCredentialCopies repeats this gateway's copies of credentials for a registry node that may have been restored.
-// A full report lacks those that are not revoked before a recovery, because the log does not have them.
-func (c *Client) runCredentialCopies(ctx context.Context) error {
-	for interval := fullReportInterval; wakeup.Wait(ctx, c.credentialCopyDue, interval) && wakeup.Sleep(ctx, fullReportSpacing); {
-		err := c.CopyRevocations(ctx, func() (Revocations, error) { return Revocations{Credentials: c.log.ListCopiedCredentials()}, nil })
-		if interval = fullReportInterval; err != nil {
-			interval = reportInterval
-		}
-	}
-	return nil
-}
 
 // RecordTraderRevision makes the next confirmation store revision, which a recovery then does not use again.
 func (c *Client) RecordTraderRevision(revision uint64) {

@@ -92,8 +92,7 @@ func (r *run) enrollNewTrader() ed25519.PrivateKey {
 }
 
 func (r *run) issueCredential() client.Credential {
-	issued, err := client.IssueMarketCredential(r.Genesis, r.client.GetChain().MarketID, r.ExchangeKey,
-		"delegate", time.Hour, client.ScopeManageTraders)
+	issued, err := r.client.IssueCredential(r.ctx, r.ExchangeKey, "delegate", time.Hour, client.ScopeManageTraders)
 	require.NoError(r, err)
 	return issued
 }
@@ -109,9 +108,7 @@ func (r *run) grantAccess() (revoke func()) {
 	trader, issued := r.enrollNewTrader(), r.issueCredential()
 	_, err := r.submitBid(r.ctx, trader, 100)
 	require.NoError(r, err)
-	// A credential's time of issue is rounded down, possibly to before the last recovery.
 	wait.Until(r, func() error {
-		issued = r.issueCredential()
 		_, err := r.newDelegate(issued).ListTraders(r.ctx)
 		return err
 	})

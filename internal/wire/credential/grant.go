@@ -58,6 +58,9 @@ type Grant struct {
 	Issuer network.Identity `json:"issuer"`
 	// MarketID is that of the only market in which the credential is valid, and zero for the root key.
 	MarketID network.Hash `json:"market_id"`
+	// Generation is the only generation of the market in which the credential is valid. Each recovery of the gateways starts a new one.
+	// If it is nil, any recovery ends the credential, also one before IssuedAt.
+	Generation *uint64 `json:"generation"`
 }
 
 // IsRoot reports whether the holder is the root key itself.
@@ -78,10 +81,10 @@ func (g Grant) validate() error {
 
 type grantClaims struct {
 	jwt.RegisteredClaims
-	Name   string  `json:"name"`
-	Scopes []Scope `json:"scopes"`
-	// IssuedAtMillis is finer than the claim "iat", so a credential can be issued right after a recovery.
-	IssuedAtMillis int64 `json:"iat_ms"`
+	Name           string  `json:"name"`
+	Scopes         []Scope `json:"scopes"`
+	IssuedAtMillis int64   `json:"iat_ms"`
+	Generation     *uint64 `json:"generation,omitempty"`
 	// NetworkID is set for a named market, whose ID in the audience does not show its network.
 	NetworkID network.Hash `json:"network_id,omitzero"`
 }
@@ -93,7 +96,15 @@ func (c *grantClaims) readGrant() (Grant, error) {
 	if len(c.Audience) != 1 || !strings.HasPrefix(c.Audience[0], grantAudiencePrefix) {
 		return Grant{}, errors.New("the audience is not that of a grant")
 	}
-	grant := Grant{Name: c.Name, Scopes: c.Scopes, IssuedAt: time.UnixMilli(c.IssuedAtMillis).UTC(), ExpiresAt: c.ExpiresAt.UTC()}
+	grant := Grant{
+		Name: c.Name, Scopes: c.Scopes, IssuedAt: time.UnixMilli(c.IssuedAtMillis).UTC(), ExpiresAt: c.ExpiresAt.UTC(), Generation: c.Generation,
+	}
+	// Gateways forward a grant as JSON, whose times have four digits for the year.
+	for _, year := range []int{grant.IssuedAt.Year(), grant.ExpiresAt.Year()} {
+		if year < 0 || year > 9999 {
+			return Grant{}, fmt.Errorf("the grant has a time in the year %d, expected 0 to 9999", year)
+		}
+	}
 	err := errors.Join(
 		(*network.Identity)(&grant.ID).UnmarshalText([]byte(c.Subject)),
 		grant.Issuer.UnmarshalText([]byte(c.Issuer)),
@@ -150,7 +161,7 @@ func verifyGrant(signed string, root network.Identity, audience string, now time
 // Bearer is what a verified bearer token shows.
 type Bearer struct {
 	Grant
-	// TokenExpiresAt does not include MaxClockSkew.
+	// TokenExpiresAt does not include MaxClockSkew, and is not after a delegate's ExpiresAt.
 	TokenExpiresAt time.Time
 }
 
@@ -169,6 +180,9 @@ func Authenticate(
 			return Bearer{}, err
 		}
 		expiry, err := verifyToken(token, network.Identity(grant.ID), marketID, gateway, now)
+		if expiry.After(grant.ExpiresAt) {
+			expiry = grant.ExpiresAt
+		}
 		return Bearer{grant, expiry}, err
 	}
 	expiry, err := verifyToken(bearer, root, marketID, gateway, now)
@@ -216,23 +230,34 @@ type Credential struct {
 	SignedGrant string
 }
 
-// Issue returns a new key with root's grant of scopes. It contacts no node.
-func Issue(
+// ValidateTerms returns the error with which Issue would refuse these arguments.
+func ValidateTerms(name string, lifetime time.Duration, scopes []Scope) error {
+	if lifetime < time.Second || lifetime > MaxGrantLifetime {
+		return fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
+	}
+	return Grant{Name: name, Scopes: scopes}.validate()
+}
+
+// Issue is IssueForGeneration without a generation.
+func Issue(root ed25519.PrivateKey, networkID, marketID network.Hash, name string, lifetime time.Duration, scopes ...Scope) (Credential, error) {
+	return IssueForGeneration(root, networkID, marketID, nil, name, lifetime, scopes...)
+}
+
+// IssueForGeneration returns a new key with root's grant of scopes; see Grant.Generation. It contacts no node.
+func IssueForGeneration(
 	root ed25519.PrivateKey,
 	networkID, marketID network.Hash,
+	generation *uint64,
 	name string,
 	lifetime time.Duration,
 	scopes ...Scope,
 ) (Credential, error) {
-	if lifetime < time.Second || lifetime > MaxGrantLifetime {
-		return Credential{}, fmt.Errorf("lifetime is %s, expected 1s to %s", lifetime, MaxGrantLifetime)
-	}
 	_, key, err := ed25519.GenerateKey(nil)
-	if err = errors.Join(err, Grant{Name: name, Scopes: scopes}.validate()); err != nil {
+	if err = errors.Join(err, ValidateTerms(name, lifetime, scopes)); err != nil {
 		return Credential{}, err
 	}
 	now := time.Now()
-	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli()}
+	claims := grantClaims{Name: name, Scopes: scopes, IssuedAtMillis: now.UnixMilli(), Generation: generation}
 	if marketID != networkID {
 		claims.NetworkID = networkID
 	}

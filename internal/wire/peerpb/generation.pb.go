@@ -48,8 +48,6 @@ type GenerationRecord struct {
 	TermStarts []*TermStart `protobuf:"bytes,12,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// The rounds after `closed_round` for which any generation has refused a bid as ROUND_FULL, in ascending order.
 	FullRounds []uint64 `protobuf:"varint,13,rep,packed,name=full_rounds,json=fullRounds,proto3" json:"full_rounds,omitempty"`
-	// The latest first.
-	FutureCredentials []*FutureCredential `protobuf:"bytes,14,rep,name=future_credentials,json=futureCredentials,proto3" json:"future_credentials,omitempty"`
 	// The last index that each non-voting or removed gateway is known to have synced. The keys are the first 8 bytes of identities.
 	NonVoterIndexes map[uint64]uint64 `protobuf:"bytes,15,rep,name=non_voter_indexes,json=nonVoterIndexes,proto3" json:"non_voter_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
@@ -177,71 +175,11 @@ func (x *GenerationRecord) GetFullRounds() []uint64 {
 	return nil
 }
 
-func (x *GenerationRecord) GetFutureCredentials() []*FutureCredential {
-	if x != nil {
-		return x.FutureCredentials
-	}
-	return nil
-}
-
 func (x *GenerationRecord) GetNonVoterIndexes() map[uint64]uint64 {
 	if x != nil {
 		return x.NonVoterIndexes
 	}
 	return nil
-}
-
-// A credential that a gateway has accepted before its time of issue. That time has passed once `last_round` is closed.
-type FutureCredential struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	LastRound     uint64                 `protobuf:"varint,2,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FutureCredential) Reset() {
-	*x = FutureCredential{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FutureCredential) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FutureCredential) ProtoMessage() {}
-
-func (x *FutureCredential) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FutureCredential.ProtoReflect.Descriptor instead.
-func (*FutureCredential) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *FutureCredential) GetId() []byte {
-	if x != nil {
-		return x.Id
-	}
-	return nil
-}
-
-func (x *FutureCredential) GetLastRound() uint64 {
-	if x != nil {
-		return x.LastRound
-	}
-	return 0
 }
 
 // The first entry of a term that the generation with `number` and `group_id` has committed.
@@ -257,7 +195,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +207,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +220,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *TermStart) GetNumber() uint64 {
@@ -324,7 +262,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +274,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +287,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -377,7 +315,7 @@ type GenerationStart struct {
 
 func (x *GenerationStart) Reset() {
 	*x = GenerationStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +327,7 @@ func (x *GenerationStart) String() string {
 func (*GenerationStart) ProtoMessage() {}
 
 func (x *GenerationStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +340,7 @@ func (x *GenerationStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStart.ProtoReflect.Descriptor instead.
 func (*GenerationStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GenerationStart) GetNumber() uint64 {
@@ -438,7 +376,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +388,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +401,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenerationRequest) GetRecord() *GenerationRecord {
@@ -530,7 +468,7 @@ type GenerationResponse struct {
 
 func (x *GenerationResponse) Reset() {
 	*x = GenerationResponse{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +480,7 @@ func (x *GenerationResponse) String() string {
 func (*GenerationResponse) ProtoMessage() {}
 
 func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +493,7 @@ func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationResponse.ProtoReflect.Descriptor instead.
 func (*GenerationResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GenerationResponse) GetRecord() *GenerationRecord {
@@ -630,7 +568,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +580,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +593,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revocation) GetSubject() []byte {
@@ -703,7 +641,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +653,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +666,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Revocations) GetRevocations() []*Revocation {
@@ -757,7 +695,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +707,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +720,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -831,7 +769,7 @@ type GenerationCopies struct {
 
 func (x *GenerationCopies) Reset() {
 	*x = GenerationCopies{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +781,7 @@ func (x *GenerationCopies) String() string {
 func (*GenerationCopies) ProtoMessage() {}
 
 func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +794,7 @@ func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
 func (*GenerationCopies) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GenerationCopies) GetTables() map[string][]byte {
@@ -870,7 +808,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xe4\x06\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x99\x06\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -888,19 +826,14 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\vterm_starts\x18\f \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
 	"termStarts\x12\x1f\n" +
 	"\vfull_rounds\x18\r \x03(\x04R\n" +
-	"fullRounds\x12O\n" +
-	"\x12future_credentials\x18\x0e \x03(\v2 .tuvalo.peer.v1.FutureCredentialR\x11futureCredentials\x12a\n" +
+	"fullRounds\x12a\n" +
 	"\x11non_voter_indexes\x18\x0f \x03(\v25.tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntryR\x0fnonVoterIndexes\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\x1aB\n" +
 	"\x14NonVoterIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
-	"\x10FutureCredential\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
-	"\n" +
-	"last_round\x18\x02 \x01(\x04R\tlastRound\"h\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"h\n" +
 	"\tTermStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -971,47 +904,45 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
-	(*FutureCredential)(nil),   // 1: tuvalo.peer.v1.FutureCredential
-	(*TermStart)(nil),          // 2: tuvalo.peer.v1.TermStart
-	(*LogPosition)(nil),        // 3: tuvalo.peer.v1.LogPosition
-	(*GenerationStart)(nil),    // 4: tuvalo.peer.v1.GenerationStart
-	(*GenerationRequest)(nil),  // 5: tuvalo.peer.v1.GenerationRequest
-	(*GenerationResponse)(nil), // 6: tuvalo.peer.v1.GenerationResponse
-	(*Revocation)(nil),         // 7: tuvalo.peer.v1.Revocation
-	(*Revocations)(nil),        // 8: tuvalo.peer.v1.Revocations
-	(*GenerationTable)(nil),    // 9: tuvalo.peer.v1.GenerationTable
-	(*GenerationCopies)(nil),   // 10: tuvalo.peer.v1.GenerationCopies
-	nil,                        // 11: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
-	nil,                        // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	nil,                        // 15: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	(*TermStart)(nil),          // 1: tuvalo.peer.v1.TermStart
+	(*LogPosition)(nil),        // 2: tuvalo.peer.v1.LogPosition
+	(*GenerationStart)(nil),    // 3: tuvalo.peer.v1.GenerationStart
+	(*GenerationRequest)(nil),  // 4: tuvalo.peer.v1.GenerationRequest
+	(*GenerationResponse)(nil), // 5: tuvalo.peer.v1.GenerationResponse
+	(*Revocation)(nil),         // 6: tuvalo.peer.v1.Revocation
+	(*Revocations)(nil),        // 7: tuvalo.peer.v1.Revocations
+	(*GenerationTable)(nil),    // 8: tuvalo.peer.v1.GenerationTable
+	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 11: tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
+	nil,                        // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	nil,                        // 14: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	4,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	11, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	2,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
-	1,  // 3: tuvalo.peer.v1.GenerationRecord.future_credentials:type_name -> tuvalo.peer.v1.FutureCredential
-	12, // 4: tuvalo.peer.v1.GenerationRecord.non_voter_indexes:type_name -> tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
-	0,  // 5: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	0,  // 6: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	7,  // 7: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	7,  // 8: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	13, // 9: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	9,  // 10: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	14, // 11: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	15, // 12: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	3,  // 13: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
-	0,  // 14: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	6,  // 15: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	10, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	1,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
+	11, // 3: tuvalo.peer.v1.GenerationRecord.non_voter_indexes:type_name -> tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
+	0,  // 4: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	0,  // 5: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
+	6,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	6,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	12, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	8,  // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	13, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	14, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	2,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	0,  // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
+	5,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_generation_proto_init() }
@@ -1025,7 +956,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
