@@ -34,7 +34,6 @@ func (g *gateway) connectPeerLookups() {
 			}
 			return peers
 		},
-		AcceptsRounds: func(peer network.Identity) bool { return mesh.GetWireLevel(peer) >= peerlookup.RoundsWireLevel },
 		Call: func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error) {
 			return mesh.Call(ctx, peer, transport.KindFindBids, request)
 		},

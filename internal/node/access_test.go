@@ -156,7 +156,7 @@ func checkPeerListener(t *testing.T, n *fixture, server *devnet.Node) {
 	for name, key := range map[string]ed25519.PrivateKey{"keyper": n.peer.Keys.Identity, "exchange": n.ExchangeKey, "trader": n.TraderKey} {
 		certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key)
 		require.NoError(t, err)
-		for _, protocols := range [][]string{nil, {"http/1.1"}, {"h2"}, {fmt.Sprintf("tuvalo/2/%s/1", n.peer.Chain.ID)}} {
+		for _, protocols := range [][]string{nil, {"http/1.1"}, {"h2"}, {fmt.Sprintf("tuvalo/4/%s/1", n.peer.Chain.ID)}} {
 			client := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{
 				Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}}, NextProtos: protocols, InsecureSkipVerify: true,
 			}}}

@@ -26,7 +26,6 @@ const (
 // pendingCopy is a countersignature that no majority has acknowledged.
 type pendingCopy struct {
 	addedAt time.Time
-	// holders is false for a node of the previous version, which counts without a copy.
 	holders map[network.Identity]bool
 }
 
@@ -50,7 +49,7 @@ func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, m
 	r.pending, r.latest = map[anchor.Countersignature]pendingCopy{}, map[copyKey]anchor.Countersignature{}
 	r.store = newCopyStore(runtime, follower, func(copied anchor.Copy) {
 		if copied.Signer == runtime.Self {
-			r.recordHolder(runtime.Self, copied.Countersignature, true)
+			r.recordHolder(runtime.Self, copied.Countersignature)
 		} else {
 			runtime.Mesh.Send(copied.Signer, transport.KindCountersignatureSynced, anchor.EncodeMessage(copied.Countersignature))
 		}
@@ -62,7 +61,7 @@ func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, m
 	})
 	runtime.Mesh.Handle(transport.KindCountersignatureSynced, func(from network.Identity, payload []byte) {
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](payload); err == nil {
-			r.recordHolder(from, signed, true)
+			r.recordHolder(from, signed)
 		}
 	})
 	runtime.Go("countersignature copy retries", r.runRetries)
@@ -85,21 +84,14 @@ func (r *copyReplicator) addPending(signed anchor.Countersignature) {
 func (r *copyReplicator) sendCopies(signed anchor.Countersignature) {
 	encoded := anchor.EncodeMessage(signed)
 	for _, peer := range r.follower.ListPeers(network.RoleRegistry) {
-		if level := r.runtime.Mesh.GetWireLevel(peer); level > 0 && !transport.KindCountersignatureCopy.IsKnownAt(level) {
-			r.recordHolder(peer, signed, false) // The previous version keeps no copies, and an upgrade must cost no anchors.
-		} else {
-			r.runtime.Mesh.Send(peer, transport.KindCountersignatureCopy, encoded)
-		}
+		r.runtime.Mesh.Send(peer, transport.KindCountersignatureCopy, encoded)
 	}
 	r.store.addCopy(anchor.Copy{Signer: r.runtime.Self, Countersignature: signed})
 }
 
-func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Countersignature, hasCopy bool) {
-	isReplicated, isSynced := r.addHolder(holder, signed, hasCopy)
-	if isSynced {
+func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Countersignature) {
+	if r.addHolder(holder, signed) {
 		r.markSaved(signed) // It must precede the return of waitUntilReplicated.
-	}
-	if isReplicated {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		delete(r.pending, signed)
@@ -107,28 +99,22 @@ func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Cou
 	}
 }
 
-// addHolder reports whether the holders of signed are a majority, and whether those with a copy are.
-func (r *copyReplicator) addHolder(holder network.Identity, signed anchor.Countersignature, hasCopy bool) (isReplicated, isSynced bool) {
+// addHolder reports whether the holders of signed are a majority.
+func (r *copyReplicator) addHolder(holder network.Identity, signed anchor.Countersignature) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	pending, isPending := r.pending[signed]
 	if !isPending {
-		return false, false
+		return false
 	}
 	entry, err := r.follower.GetEntry(signed.Offer.Round)
 	if err != nil {
-		return false, false // The retry is acknowledged again.
+		return false // The retry is acknowledged again.
 	}
 	if _, isMember := entry.Epoch.Roster.FindMember(network.RoleRegistry, holder); isMember {
-		pending.holders[holder] = hasCopy
+		pending.holders[holder] = true
 	}
-	copyCount, majority := 0, entry.Epoch.Roster.GetRegistryMajority()
-	for _, isCopied := range pending.holders {
-		if isCopied {
-			copyCount++
-		}
-	}
-	return len(pending.holders) >= majority, copyCount >= majority
+	return len(pending.holders) >= entry.Epoch.Roster.GetRegistryMajority()
 }
 
 func (r *copyReplicator) runRetries(ctx context.Context) error {

@@ -58,7 +58,6 @@ func registerAnchorService(c *clock, generations *witness.Server) {
 	if err := s.loadLatest(); err != nil && !errors.Is(err, datadir.ErrNotFound) {
 		c.runtime.Log.Warn("ignoring the saved countersignatures", "error", err)
 	}
-	c.runtime.Mesh.Handle(transport.KindBidSet, s.handleOffer)
 	c.runtime.Mesh.Handle(transport.KindPositionedBidSet, func(from network.Identity, payload []byte) {
 		if offer, err := generations.MergePrefix(from, payload); err != nil {
 			c.runtime.Log.Debug("bid set not countersigned", "peer", from, "error", err)
@@ -228,12 +227,9 @@ func (s *anchorService) serveFetch(_ context.Context, from network.Identity, pay
 		}
 	})
 	response.Countersignatures = convert.Map(found, anchor.EncodeMessage)
-	// The caller's wire level is unknown until this node has dialled it, so the request decides.
-	if request.GetIncludeCopies() {
-		for _, round := range request.GetRounds() {
-			copies := s.replicator.store.listCopies(market.MarketID, network.Round(round))
-			response.Copies = append(response.Copies, convert.Map(copies, anchor.EncodeMessage)...)
-		}
+	for _, round := range request.GetRounds() {
+		copies := s.replicator.store.listCopies(market.MarketID, network.Round(round))
+		response.Copies = append(response.Copies, convert.Map(copies, anchor.EncodeMessage)...)
 	}
 	return proto.Marshal(response)
 }

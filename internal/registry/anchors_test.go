@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness/witnesstest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -71,7 +72,7 @@ func startSigner(t *testing.T, c *fixture) (received chan network.Round, fetchOf
 	return received, fetchOffer, func() network.Round {
 		round := c.Genesis.GetDueRound(time.Now().Add(anchor.OfferLead))
 		offer := proof.SignBidSet(proof.BidSet{Round: round}, gateway.keys.Identity, gateway.runtime.MarketID, 0)
-		gateway.runtime.Mesh.Send(signer.Identity, transport.KindBidSet, anchor.EncodeMessage(offer))
+		gateway.runtime.Mesh.Send(signer.Identity, transport.KindPositionedBidSet, witnesstest.PrependFirstPosition(0, anchor.EncodeMessage(offer)))
 		return round
 	}
 }

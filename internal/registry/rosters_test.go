@@ -141,28 +141,6 @@ func TestRegistryMajorityIsReplacedWhileAKeyperIsAway(t *testing.T) {
 	c.waitForShares(c.waitForEpochAfter(c.gateways[0].getLastEntry().Assignment.Epoch), away)
 }
 
-func TestFirstMarketWaitsForTheKeypersThatStillServe(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
-	c.startAll()
-	c.waitForSecondEpoch()
-	serving, added := c.keypers, c.addNodes(network.RoleKeyper, 4)
-	startNodes(added...)
-	c.changeRoster(c.registries[0], added, c.registries)
-	roster := c.buildRoster(added, c.registries)
-	roster.Markets = []network.Market{{Name: "closing", CreatedVersion: roster.Version, Gateways: listMembers(c.addNodes(network.RoleGateway, 1))}}
-	c.WaitUntil("the proposal is accepted", func() bool { return c.proposeRoster(added[0], roster) == nil })
-
-	stopNodes(serving[2:]...)
-	for _, n := range serving[2:] {
-		c.WaitUntil("a disconnection", func() bool { return !c.registries[0].runtime.Mesh.IsConnected(n.Identity) })
-	}
-	hash := roster.ComputeHash()
-	_, err := c.registries[0].newRosterClient().ApproveRoster(t.Context(),
-		connect.NewRequest(&tuvalov1.ApproveRosterRequest{RosterHash: hash[:], Approval: c.signRoster(added[1].keys, &roster)}))
-	require.ErrorContains(t, err, "needs 3 upgraded keypers of roster version 0, but 2 are connected")
-}
-
 func TestRegistryNodesChangeAgainOnlyOnceTheOldMajorityKnows(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 3, 4, hourRounds)

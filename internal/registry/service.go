@@ -89,9 +89,8 @@ func (s *server) waitForLastChange(ctx context.Context, current *network.Roster)
 }
 
 // checkProposal is no rule of the state machine, whose log may hold proposals from before this check.
-// It runs for every approval, because nodes can be downgraded between the first and the last.
 func (s *server) checkProposal(current, next *network.Roster) error {
-	return cmp.Or(descriptor.CheckAddresses(current, next), s.checkMarketSupport(current, next))
+	return cmp.Or(descriptor.CheckAddresses(current, next), s.checkMarketFormat(current, next))
 }
 
 func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuvalov1.RosterProposal, error) {

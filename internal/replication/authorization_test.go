@@ -11,7 +11,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 )
 
-func TestProposalKeepsItsAuthorizationIfTheLeaderConnectsMeanwhile(t *testing.T) {
+func TestForwardedProposalKeepsItsAuthorization(t *testing.T) {
 	runCluster(t, 3, func(c *cluster) {
 		follower := c.listOthers(c.waitHealthy())[0]
 		var forwardedKind atomic.Int32
@@ -24,7 +24,6 @@ func TestProposalKeepsItsAuthorizationIfTheLeaderConnectsMeanwhile(t *testing.T)
 		})
 		ctx, cancel := context.WithTimeout(WithAuthorization(c.t.Context(), []byte("token")), time.Second)
 		defer cancel()
-		c.network.connectsLate.Store(true)
 		_, err := c.getGroup(follower).Propose(ctx, []byte("command"))
 		require.ErrorIs(c.t, err, ErrUnknownOutcome)
 		require.Equal(c.t, transport.KindProposeAuthorized, transport.Kind(forwardedKind.Load()))

@@ -8,9 +8,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
-// committedWireLevel is the first at which a leader's response to a proposal names a committed entry.
-const committedWireLevel = 4
-
 // committedEntry holds the newest entry that this node knows to be committed.
 type committedEntry struct {
 	mutex      sync.Mutex

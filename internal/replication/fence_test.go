@@ -18,8 +18,6 @@ type fenceRecorder struct {
 	mutex     sync.Mutex
 	fenceTerm uint64
 	isDown    bool
-	// discardsFences is set before the first replica starts.
-	discardsFences bool
 }
 
 func (f *fenceRecorder) serve(ctx context.Context, group *Group) {
@@ -33,7 +31,7 @@ func (f *fenceRecorder) serve(ctx context.Context, group *Group) {
 		f.mutex.Lock()
 		if !f.isDown {
 			f.fenceTerm = max(f.fenceTerm, own.FenceTerm)
-			group.SetRecordedFence(own.FenceTerm, !f.discardsFences)
+			group.SetRecordedFence(own.FenceTerm)
 		}
 		f.mutex.Unlock()
 	}

@@ -90,7 +90,6 @@ type witnessState struct {
 	Checkpoint
 	isPending         bool
 	recordedFenceTerm uint64
-	keepsFences       bool
 }
 
 // sharedWitnessState passes the state from the witness's client to the replica.
@@ -99,15 +98,14 @@ type sharedWitnessState struct {
 	// fenceReached is nil for a group without a witness.
 	fenceReached       chan struct{}
 	recordedFenceTerm  atomic.Uint64
-	keepsFences        atomic.Bool
 	committed, applied committedEntry
 }
 
 func (s *sharedWitnessState) get() witnessState {
 	// This order makes the checkpoint at least as new as the fence.
-	recordedFenceTerm, keepsFences := s.recordedFenceTerm.Load(), s.keepsFences.Load()
+	recordedFenceTerm := s.recordedFenceTerm.Load()
 	state := *cmp.Or(s.Load(), &witnessState{})
-	state.recordedFenceTerm, state.keepsFences = recordedFenceTerm, keepsFences
+	state.recordedFenceTerm = recordedFenceTerm
 	return state
 }
 
@@ -120,9 +118,7 @@ func (g *Group) RequireWitness() (fenceReached <-chan struct{}) {
 }
 
 // SetRecordedFence states that the witness has term, and that SetWitnessed has all that the witness took before it.
-// isKept is false for a witness of an older version, which discards the term.
-func (g *Group) SetRecordedFence(term uint64, isKept bool) {
-	g.witnessed.keepsFences.Store(isKept)
+func (g *Group) SetRecordedFence(term uint64) {
 	g.witnessed.recordedFenceTerm.Store(term)
 }
 
@@ -208,7 +204,7 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 	}
 	return &recovery.ExternalWitness{
 		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
-		KeepsFences: r.witnessed.keepsFences, CoversEveryAnswer: getFormat(r.getNewestMembership()) >= confirmingFormat,
+		CoversEveryAnswer: getFormat(r.getNewestMembership()) >= confirmingFormat,
 		JoiningVoterCount: r.countJoiningVoters(),
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -31,8 +30,6 @@ type testNetwork struct {
 	timePerCommand time.Duration
 	// stalledSenders are the nodes whose Raft lanes their peers report as stalled.
 	stalledSenders []int
-	// connectsLate makes the next GetWireLevel precede its connection.
-	connectsLate atomic.Bool
 	// filter decides on each message when it arrives.
 	filter func(from, to int, kind transport.Kind, payload []byte) verdict
 	// changed is closed when held messages should be offered to filter again.
@@ -187,13 +184,6 @@ func (m *testMesh) IsRaftLaneStalled(peer network.Identity) bool {
 	m.network.mutex.Lock()
 	defer m.network.mutex.Unlock()
 	return slices.Contains(m.network.stalledSenders, int(peer[0]))
-}
-
-func (m *testMesh) GetWireLevel(network.Identity) int {
-	if m.network.connectsLate.Swap(false) {
-		return 0
-	}
-	return transport.WireLevel
 }
 
 func (m *testMesh) Handle(kind transport.Kind, handler func(network.Identity, []byte)) {

@@ -24,8 +24,6 @@ const (
 	// After its log has lagged for maxRelayedLagDuration, a follower takes no relayed commands until it is current.
 	// They would expire before their appends arrive, and fill the links that it needs for the older ones.
 	maxRelayedLagDuration = 2 * time.Second
-	// fetchWireLevel is the first wire level that understands a reference without a proposer.
-	fetchWireLevel = 4
 )
 
 // lockedAssembler is shared by the connections' read goroutines, which hash in parallel.
@@ -55,10 +53,9 @@ func (g *Group) registerRelayHandlers() {
 }
 
 // selectForwardedKind replaces kind if command is relayed only because commits are slow.
-func (g *Group) selectForwardedKind(leader network.Identity, kind transport.Kind, command []byte) transport.Kind {
+func (g *Group) selectForwardedKind(kind transport.Kind, command []byte) transport.Kind {
 	slowCommitAt := g.slowCommitAt.Load()
-	if len(command) > transport.MaxControlCommandSize && slowCommitAt != nil && time.Since(*slowCommitAt) < slowCommitDuration &&
-		transport.KindProposeRelayed.IsKnownAt(g.config.Mesh.GetWireLevel(leader)) {
+	if len(command) > transport.MaxControlCommandSize && slowCommitAt != nil && time.Since(*slowCommitAt) < slowCommitDuration {
 		return transport.KindProposeRelayed
 	}
 	return kind
@@ -114,11 +111,9 @@ func (r *replica) sendRequestedCommand(follower network.Identity, index uint64) 
 func (r *replica) sendAppend(p *peertable.Peer, message *raftpb.Message) bool {
 	mesh := r.group.config.Mesh
 	r.trimRepeatedProbe(p.Identity, message)
-	var lastFetchedIndex uint64
+	lastFetchedIndex := r.commitIndex // A current follower gets an entry before its commit.
 	if p.Status.GetIsFetchingCommands() {
 		lastFetchedIndex = math.MaxUint64
-	} else if mesh.GetWireLevel(p.Identity) >= fetchWireLevel {
-		lastFetchedIndex = r.commitIndex // A current follower gets an entry before its commit.
 	}
 	if compact := r.compactor.CompactForFetching(time.Now(), message, lastFetchedIndex); compact != nil {
 		return mesh.Send(p.Identity, transport.KindCompactAppend, marshalMessage(compact))

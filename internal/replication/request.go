@@ -159,17 +159,17 @@ func (g *Group) callLeader(ctx context.Context, kind transport.Kind, queue chan<
 				return nil, err
 			}
 		}
-		reply, level := response{outcome: outcomeNotLeader}, g.config.Mesh.GetWireLevel(target.leader)
+		reply := response{outcome: outcomeNotLeader}
 		switch {
 		case target.ctx == nil:
 		case target.leader == g.config.Self:
 			reply = g.submitRequest(ctx, queue, &request{command: command})
-		case level == 0: // Not connected. If it connected just now, the leader would get a request for an earlier version.
-		case len(authorization) > 0 && len(command) > 0 && transport.KindProposeAuthorized.IsKnownAt(level):
+		case !g.config.Mesh.IsConnected(target.leader): // A command that is relayed now could expire before its append.
+		case len(authorization) > 0 && len(command) > 0:
 			payload := slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(authorization))), authorization, command)
 			reply = g.forwardRequest(ctx, target, transport.KindProposeAuthorized, payload)
 		default:
-			forwardedKind := g.selectForwardedKind(target.leader, kind, command)
+			forwardedKind := g.selectForwardedKind(kind, command)
 			if !hasRelayed && g.isRelayed(forwardedKind, command) {
 				g.relayCommand(target.leader, command)
 				hasRelayed = true
@@ -246,9 +246,7 @@ func (g *Group) newRequestHandler(kind transport.Kind, queue chan *request) func
 			pending.reference = new(relay.NewReference(from, command))
 		}
 		reply := g.submitRequest(ctx, queue, pending)
-		// The level is 0 while only the peer's connection is up. An earlier version then takes the outcome for unknown.
-		level := g.config.Mesh.GetWireLevel(from)
-		if reply.outcome == outcomeDone && len(command) > 0 && (level == 0 || level >= committedWireLevel) {
+		if reply.outcome == outcomeDone && len(command) > 0 {
 			return slices.Concat([]byte{byte(outcomeCommitted)}, g.witnessed.committed.encode(), reply.result), nil
 		}
 		return slices.Concat([]byte{byte(reply.outcome)}, reply.result), nil

@@ -37,12 +37,12 @@ func (c *cluster) startWitnessed(checkpoint Checkpoint, indexes ...int) {
 }
 
 // runWitnessedCluster runs test on five voters that have activated format and have an external witness.
-func runWitnessedCluster(t *testing.T, format uint32, discardsFences bool, test func(*cluster)) {
+func runWitnessedCluster(t *testing.T, format uint32, test func(*cluster)) {
 	runCluster(t, 5, func(c *cluster) {
 		c.checkConverged()
 		c.kill(0, 1, 2, 3, 4)
 		c.configure = func(_ int, config *Config) { config.MaxFormat = format }
-		c.recordFences().discardsFences = discardsFences
+		c.recordFences()
 		c.startWitnessed(Checkpoint{}, 0, 1, 2, 3, 4)
 		for index := range 5 {
 			c.WaitUntil("the activation", func() bool { return c.getStatus(index).ActiveFormat == format })
@@ -55,7 +55,7 @@ func runWitnessedCluster(t *testing.T, format uint32, discardsFences bool, test 
 func TestWitnessedGroupResumesWhileTwoVotersAreDown(t *testing.T) {
 	for name, restarted := range map[string][]int{"one restart": {0}, "three restarts": {0, 1, 2}} {
 		t.Run(name, func(t *testing.T) {
-			runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+			runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 				c.kill(3, 4)
 				leader := c.waitLeader(0, 1, 2)
 				c.propose(leader, 5)
@@ -72,7 +72,7 @@ func TestWitnessedGroupResumesWhileTwoVotersAreDown(t *testing.T) {
 }
 
 func TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 		c.kill(3, 4)
 		leader := c.waitLeader(0, 1, 2)
 		c.propose(leader, 5)
@@ -88,7 +88,7 @@ func TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced(t *testin
 }
 
 func TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 		c.kill(0, 1, 2, 3, 4)
 		c.setMembers(listMembers(0, 1, 3, 4, 5))
 		c.startWitnessed(Checkpoint{}, 0, 1, 2)
@@ -101,7 +101,7 @@ func TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
 
 // Node 0 forgets a replacement that the witness never recorded, and that only the absent nodes know.
 func TestForgottenReplacementElectsNoSecondLeader(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 		checkpoint := c.getGroup(c.waitHealthy()).GetCommitted()
 		c.kill(1, 2)
 		c.waitLeader(0, 3, 4)
@@ -126,7 +126,7 @@ func TestForgottenReplacementElectsNoSecondLeader(t *testing.T) {
 }
 
 func TestBareMajorityThatLacksAWitnessedCommandElectsNobody(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 		c.kill(0, 1, 2)
 		backup := c.backUp(0)
 		c.startWitnessed(Checkpoint{}, 0)
@@ -153,14 +153,14 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 		c.waitLeader(0, 1, 2, 3)
 	}
 	t.Run("an absent member may be of an older version", func(t *testing.T) {
-		runWitnessedCluster(t, confirmingFormat-1, false, restartWhileTwoAreDown)
+		runWitnessedCluster(t, confirmingFormat-1, restartWhileTwoAreDown)
 	})
 	// The absent voters and the joining ones could be a majority of a membership that a restored disk has forgotten.
 	for name, desired := range map[string][]int{
 		"a running voter is being replaced": {1, 2, 3, 4, 5}, "two absent voters are being replaced": {0, 1, 2, 5, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+			runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 				c.kill(0, 1, 2, 3, 4)
 				c.setMembers(listMembers(desired...))
 				c.startWitnessed(Checkpoint{}, 0, 1, 2)
@@ -170,14 +170,11 @@ func TestBareMajorityWaitsUnlessEveryAnswerIsWitnessed(t *testing.T) {
 			})
 		})
 	}
-	t.Run("the witness is of an older version", func(t *testing.T) {
-		runWitnessedCluster(t, CurrentFormat, true, restartWhileTwoAreDown)
-	})
 }
 
 // The restarted voter sees the longest log, whose holder reaches nobody else and so cannot be elected.
 func TestBareMajorityDoesNotWaitForALogThatCannotLead(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, false, func(c *cluster) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
 		leader := c.waitHealthy()
 		others := c.listOthers(leader)
 		restarted, checkpoint := others[0], c.getGroup(leader).GetCommitted()

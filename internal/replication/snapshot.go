@@ -32,7 +32,7 @@ func getCursor(applied *peerpb.ReplicationAppliedState) *snapshotCursor {
 	}
 	return &snapshotCursor{
 		GroupId: applied.GetMembership().GetGroupId(), HasAllKeys: true,
-		ChangeIndex: applied.GetIndex(), SourceIndex: applied.GetIndex(), SourceTerm: applied.GetTerm(),
+		SourceIndex: applied.GetIndex(), SourceTerm: applied.GetTerm(),
 	}
 }
 

@@ -141,7 +141,6 @@ func (s *Service) addCountersignature(collector *roundCollector, from network.Id
 	if collector.GetAnchor() != nil {
 		return nil
 	}
-	collector.hasOldSigner = collector.hasOldSigner || s.isPreviousVersion(from)
 	if err := collector.AddCountersignature(from, signed); err != nil || collector.GetAnchor() == nil {
 		return err
 	}

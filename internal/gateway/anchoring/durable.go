@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -28,10 +27,8 @@ type roundCollector struct {
 	*anchor.Collector
 	roster *network.Roster
 	// syncedSets holds the bid set whose anchor each node of roster has synced.
-	syncedSets map[network.Identity]proof.BidSet
-	// hasOldSigner is set if a signer runs the previous version, which sends the other registry nodes no copy.
-	hasOldSigner bool
-	completedAt  time.Time
+	syncedSets  map[network.Identity]proof.BidSet
+	completedAt time.Time
 }
 
 // isReplicated requires a complete anchor.
@@ -42,12 +39,7 @@ func (c *roundCollector) isReplicated() bool {
 			holderCount++
 		}
 	}
-	return c.hasOldSigner || holderCount >= c.roster.GetRegistryMajority()
-}
-
-func (s *Service) isPreviousVersion(registry network.Identity) bool {
-	level := s.runtime.Mesh.GetWireLevel(registry)
-	return level > 0 && !transport.KindAnchorSynced.IsKnownAt(level)
+	return holderCount >= c.roster.GetRegistryMajority()
 }
 
 func (s *Service) handleAnchorSynced(from network.Identity, payload []byte) {

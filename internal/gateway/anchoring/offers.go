@@ -16,9 +16,6 @@ import (
 // offerInterval gives a round with a long margin about ten offers, so a short outage of a registry node costs no anchor.
 const offerInterval = anchor.OfferLead / 10
 
-// positionWireLevel is the first with transport.KindPositionedBidSet.
-const positionWireLevel = 4
-
 // pendingOffers holds the closed rounds that can still get an anchor, in ascending order.
 type pendingOffers struct {
 	mutex  sync.Mutex
@@ -108,13 +105,9 @@ func (s *Service) sendOffer(set positionedSet) {
 		return
 	}
 	signed := proof.SignBidSet(set.BidSet, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)
-	offer := anchor.EncodeMessage(signed)
+	offer := set.position.Prepend(anchor.EncodeMessage(signed))
 	// The peers include a removed registry node for as long as an epoch names it.
 	for _, peer := range s.follower.ListPeers(network.RoleRegistry) {
-		if level := s.runtime.Mesh.GetWireLevel(peer); level > 0 && level < positionWireLevel {
-			s.runtime.Mesh.Send(peer, transport.KindBidSet, offer)
-		} else {
-			s.runtime.Mesh.Send(peer, transport.KindPositionedBidSet, set.position.Prepend(offer))
-		}
+		s.runtime.Mesh.Send(peer, transport.KindPositionedBidSet, offer)
 	}
 }

@@ -1,11 +1,8 @@
 // Package peerlookup lets a gateway whose ID index is incomplete look bid IDs up at
 // another gateway, so that it admits bids during a backfill of any length.
 //
-//	request:  minimum sequence (8) | (trader (32) | bid ID (16))...
-//	     or:  minimum sequence (8) | 1 (1) | (trader (32) | bid ID (16) | preferred round (8))...
+//	request:  minimum sequence (8) | version (1) | (trader (32) | bid ID (16) | preferred round (8))...
 //	response: sequence (8) | expired round (8) | (round (8) | epoch (8) | bid hash (32))...
-//
-// Only the second request has an odd size. It requires RoundsWireLevel.
 package peerlookup
 
 import (
@@ -24,14 +21,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// RoundsWireLevel is the lowest wire level at which a peer accepts a request with preferred rounds.
-const RoundsWireLevel = 4
-
 const (
-	roundsTag  = 1
-	traderSize = len(network.Identity{})
-	nameSize   = traderSize + len(bid.ID{})
-	recordSize = 8 + 8 + len(network.Hash{})
+	requestVersion = 1
+	headerSize     = 8 + 1
+	traderSize     = len(network.Identity{})
+	nameSize       = traderSize + len(bid.ID{})
+	itemSize       = nameSize + 8
+	recordSize     = 8 + 8 + len(network.Hash{})
 	// callTimeout exceeds a round trip between any two regions, and bounds the delay that a paused peer causes.
 	callTimeout = 500 * time.Millisecond
 )
@@ -40,8 +36,6 @@ const (
 type Client struct {
 	// ListPeers returns the other gateways.
 	ListPeers func() []network.Identity
-	// AcceptsRounds reports whether peer has RoundsWireLevel. If it is nil, no peer does.
-	AcceptsRounds func(peer network.Identity) bool
 	// Call returns the result of Answer at peer.
 	Call func(ctx context.Context, peer network.Identity, request []byte) ([]byte, error)
 
@@ -54,7 +48,7 @@ func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequ
 	callPeer := func(ctx context.Context, peer network.Identity) (bidstore.Findings, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence, c.AcceptsRounds != nil && c.AcceptsRounds(peer)))
+		response, err := c.Call(ctx, peer, encodeRequest(names, minSequence))
 		if err != nil {
 			return bidstore.Findings{}, err
 		}
@@ -79,34 +73,26 @@ func (c *Client) FindBids(ctx context.Context, names []bidstore.BidName, minSequ
 	return bidstore.Findings{}, err
 }
 
-func encodeRequest(names []bidstore.BidName, minSequence uint64, hasRounds bool) []byte {
-	request := binary.BigEndian.AppendUint64(make([]byte, 0, 8+1+len(names)*(nameSize+8)), minSequence)
-	if hasRounds {
-		request = append(request, roundsTag)
-	}
+func encodeRequest(names []bidstore.BidName, minSequence uint64) []byte {
+	request := binary.BigEndian.AppendUint64(make([]byte, 0, headerSize+len(names)*itemSize), minSequence)
+	request = append(request, requestVersion)
 	for _, name := range names {
-		if request = append(append(request, name.Trader[:]...), name.ID[:]...); hasRounds {
-			request = binary.BigEndian.AppendUint64(request, uint64(name.PreferredRound))
-		}
+		request = append(append(request, name.Trader[:]...), name.ID[:]...)
+		request = binary.BigEndian.AppendUint64(request, uint64(name.PreferredRound))
 	}
 	return request
 }
 
 func parseRequest(request []byte) (names []bidstore.BidName, minSequence uint64, err error) {
-	headerSize, itemSize := 8, nameSize
-	hasRounds := len(request) > headerSize && len(request)%2 == 1 && request[headerSize] == roundsTag
-	if hasRounds {
-		headerSize, itemSize = headerSize+1, itemSize+8
-	}
 	if len(request)%itemSize != headerSize {
 		return nil, 0, fmt.Errorf("lookup request has %d bytes, expected %d plus a multiple of %d", len(request), headerSize, itemSize)
 	}
+	if version := request[headerSize-1]; version != requestVersion {
+		return nil, 0, fmt.Errorf("lookup request has version %d, expected %d", version, requestVersion)
+	}
 	for item := range slices.Chunk(request[headerSize:], itemSize) {
-		name := bidstore.BidName{Trader: network.Identity(item), ID: bid.ID(item[traderSize:])}
-		if hasRounds {
-			name.PreferredRound = network.Round(binary.BigEndian.Uint64(item[nameSize:]))
-		}
-		names = append(names, name)
+		round := network.Round(binary.BigEndian.Uint64(item[nameSize:]))
+		names = append(names, bidstore.BidName{Trader: network.Identity(item), ID: bid.ID(item[traderSize:]), PreferredRound: round})
 	}
 	return names, binary.BigEndian.Uint64(request), nil
 }

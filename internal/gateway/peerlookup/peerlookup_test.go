@@ -67,8 +67,7 @@ func TestPeerSelectsTheBidOfTheSubmittedRoundAmongTwoWithOneID(t *testing.T) {
 		incomplete := cluster.AddReplica()
 		incomplete.InstallSnapshot(cluster.Leader)
 		client := &Client{
-			ListPeers:     func() []network.Identity { return []network.Identity{{0}} },
-			AcceptsRounds: func(network.Identity) bool { return true },
+			ListPeers: func() []network.Identity { return []network.Identity{{0}} },
 			Call: func(ctx context.Context, _ network.Identity, request []byte) ([]byte, error) {
 				return Answer(ctx, cluster.Leader.Log, request)
 			},
@@ -89,7 +88,7 @@ func newTimeoutContext(t *testing.T) context.Context {
 func FuzzMessages(f *testing.F) {
 	cluster := bidlogtest.NewCluster(f)
 	f.Add(make([]byte, 8+2*nameSize))
-	f.Add(encodeRequest(make([]bidstore.BidName, 2), 0, true))
+	f.Add(encodeRequest(make([]bidstore.BidName, 2), 0))
 	f.Add(make([]byte, 16+recordSize))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if findings, err := parseResponse(message, 1); err == nil {

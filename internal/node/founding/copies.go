@@ -90,15 +90,11 @@ func ServeGenerationCopies(
 		wakeup.Signal(writeDue)
 		return proto.Marshal(durationpb.New(budget.ChargeCall(gateway)))
 	})
-	mesh.HandleCall(transport.KindFetchGenerationCopy, func(ctx context.Context, registry network.Identity, _ []byte) ([]byte, error) {
+	mesh.HandleCall(transport.KindFetchGenerationCopy, func(_ context.Context, registry network.Identity, _ []byte) ([]byte, error) {
 		if isUnreadable.Load() {
 			return nil, ErrUnreadableCopies
 		}
 		answer := slices.Clone(getCopy(registry))
-		// The previous version counts only answers with equal bytes.
-		if !transport.KindGatewayRecordCopy.IsKnownAt(transport.GetCallerWireLevel(ctx)) {
-			return answer, nil
-		}
 		var gatewayCopies peerpb.GenerationTable
 		for _, gateway := range listPeers(network.RoleGateway) {
 			table := &peerpb.GenerationTable{}

@@ -26,7 +26,7 @@ func TestHandshakeRefusesExpensiveInput(t *testing.T) {
 		dialer := tls.Dialer{Config: &tls.Config{
 			InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{curve},
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-			NextProtos:   []string{fmt.Sprintf("tuvalo/2/%s/1", network.Hash{})},
+			NextProtos:   []string{fmt.Sprintf("tuvalo/%d/%s/1", transport.WireLevel, network.Hash{})},
 		}}
 		conn, err := dialer.DialContext(t.Context(), "tcp", cluster.Peers[0].Address)
 		if err != nil {

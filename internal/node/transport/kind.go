@@ -91,7 +91,7 @@ const (
 	KindBoardFetch
 	KindBoardPost
 	KindClockRequest
-	KindBidSet
+	_
 	KindCountersignature
 )
 
@@ -126,7 +126,7 @@ const KindAnchorSynced Kind = 56
 // KindFetchArchivedCopies asks a registry node for the copies of countersignatures that only its disk holds.
 const KindFetchArchivedCopies Kind = 57
 
-// KindPositionedBidSet is KindBidSet after the log position behind the set.
+// KindPositionedBidSet offers a signed bid set to a registry node, after the log position behind the set.
 const KindPositionedBidSet Kind = 54
 
 // KindConnectedKeypers asks a registry node for the keypers that are connected to it.
@@ -142,8 +142,6 @@ const (
 const (
 	KindRegistryFounding Kind = 58 + iota
 	KindGatewayFounding
-	// KindClosedRound has no handler. A gateway of wire level 2 still sends it, and accepts an error.
-	KindClosedRound
 )
 
 // Releases and range sync: 64 to 95.
@@ -164,53 +162,52 @@ const KindFindBids Kind = 106
 // kindSpecs lists every kind.
 var kindSpecs = [256]kindSpec{
 	// Replication.
-	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 2},
-	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 2},
-	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 2},
-	KindProposeRelayed: {"propose relayed", Raft, replicas, MaxMessageSize, 3},
-	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 2},
-	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 2},
-	KindCommandRequest: {"command request", Raft, replicas, 8, 2},
-	KindReadIndex:      {"read index", Raft, replicas, 0, 2},
-	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 2},
+	KindRaftMessage:    {"raft message", Raft, replicas, MaxMessageSize, 4},
+	KindReplicaStatus:  {"replica status", Raft, replicas, 64 << 10, 4},
+	KindPropose:        {"propose", Raft, replicas, MaxMessageSize, 4},
+	KindProposeRelayed: {"propose relayed", Raft, replicas, MaxMessageSize, 4},
+	KindCommand:        {"command", Raft, replicas, MaxMessageSize, 4},
+	KindCompactAppend:  {"compact append", Raft, replicas, MaxMessageSize, 4},
+	KindCommandRequest: {"command request", Raft, replicas, 8, 4},
+	KindReadIndex:      {"read index", Raft, replicas, 0, 4},
+	KindSnapshotChunk:  {"snapshot chunk", Bulk, replicas, MaxMessageSize, 4},
 
 	KindProposeAuthorized: {"propose authorized", Raft, gateways, MaxMessageSize, 4},
 
 	// The repair of a replica.
-	KindPinState:     {"pin state", Bulk, replicas, 64, 2},
-	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 2},
-	KindFetchValues:  {"fetch values", Bulk, replicas, MaxMessageSize, 3},
-	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 2},
+	KindPinState:     {"pin state", Bulk, replicas, 64, 4},
+	KindFetchRange:   {"fetch range", Bulk, replicas, MaxMessageSize, 4},
+	KindFetchValues:  {"fetch values", Bulk, replicas, MaxMessageSize, 4},
+	KindFetchEntries: {"fetch entries", Bulk, replicas, MaxMessageSize, 4},
 
 	// The backfill of a gateway's history.
-	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 2},
-	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 2},
-	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 3},
+	KindFetchInventory: {"fetch inventory", Bulk, gateways, MaxMessageSize, 4},
+	KindFetchHistory:   {"fetch history", Bulk, gateways, MaxMessageSize, 4},
+	KindFetchExpiry:    {"fetch expiry", Bulk, gateways, 0, 4},
 	KindApplyCommitted: {"apply committed", Bulk, gateways, MaxMessageSize, 4},
 
 	// Triggers, the schedule and the DKG board.
-	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 2},
-	KindProbe:         {"probe", Live, anyRole, 64, 2},
-	KindProbeAnswer:   {"probe answer", Live, registries, 64, 2},
-	KindClockSample:   {"clock sample", Live, registries, 0, 2},
-	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 2},
-	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 2},
-	KindBoardHead:     {"board head", Live, registries, 64 << 10, 2},
-	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 2},
-	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 2},
+	KindTicks:         {"ticks", Live, anyRole, 2 << 10, 4},
+	KindProbe:         {"probe", Live, anyRole, 64, 4},
+	KindProbeAnswer:   {"probe answer", Live, registries, 64, 4},
+	KindClockSample:   {"clock sample", Live, registries, 0, 4},
+	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 4},
+	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 4},
+	KindBoardHead:     {"board head", Live, registries, 64 << 10, 4},
+	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 4},
+	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 4},
 
 	KindConnectedKeypers: {"connected keypers", Live, registries, 0, 4},
 	KindBoardCopyHash:    {"board copy hash", Bulk, registries, 64, 4},
 	KindBoardCopyFetch:   {"board copy fetch", Bulk, registries, 64, 4},
 
 	// Opening times, cutoffs and anchors.
-	KindClockRequest:     {"clock request", Live, anyRole, 0, 2},
-	KindBidSet:           {"bid set", Live, gateways, 512, 2},
-	KindCountersignature: {"countersignature", Live, registries, 512, 2},
+	KindClockRequest:     {"clock request", Live, anyRole, 0, 4},
+	KindCountersignature: {"countersignature", Live, registries, 512, 4},
 	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 4},
 
 	// The restoration of lost anchors.
-	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 3},
+	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 4},
 	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
 	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
 	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},
@@ -219,30 +216,29 @@ var kindSpecs = [256]kindSpec{
 	KindRegister: {"register", Live, anyRole, 4 << 20, 5},
 
 	// The gateways' generations.
-	KindGeneration:          {"generation", Live, gateways, 16 << 10, 3},
-	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 3},
-	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 3},
-	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 3},
-	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 3},
-	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 3},
+	KindGeneration:          {"generation", Live, gateways, 16 << 10, 4},
+	KindGenerationClaim:     {"generation claim", Bulk, gateways, 8 << 20, 4},
+	KindRevocations:         {"revocations", Bulk, gateways, 8 << 20, 4},
+	KindPullGenerations:     {"pull generations", Bulk, registries, 8 << 20, 4},
+	KindGenerationCopy:      {"generation copy", Live, registries, 1 << 20, 4},
+	KindFetchGenerationCopy: {"fetch generation copy", Live, registries, 1 << 20, 4},
 	KindGatewayRecordCopy:   {"gateway record copy", Live, gateways, 4 << 10, 4},
 
 	// The groups' founding.
-	KindRegistryFounding: {"registry founding", Live, registries, 8, 2},
-	KindGatewayFounding:  {"gateway founding", Live, gateways, 8, 2},
-	KindClosedRound:      {"closed round", Live, gateways, 8, 2},
+	KindRegistryFounding: {"registry founding", Live, registries, 8, 4},
+	KindGatewayFounding:  {"gateway founding", Live, gateways, 8, 4},
 
 	// Releases and range sync.
-	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 2},
-	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 2},
-	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 2},
-	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 2},
-	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 2},
+	KindRelease:           {"release", Live, []network.Role{network.RoleKeyper, network.RoleGateway}, 256 << 10, 4},
+	KindFetchReleases:     {"fetch releases", Bulk, []network.Role{network.RoleKeyper, network.RoleGateway}, 64, 4},
+	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 4},
+	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 4},
+	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 4},
 
 	KindVoterReport: {"voter report", Live, gateways, 16 << 10, 4},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
-	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 2},
+	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 4},
 }
 
 func (k Kind) String() string {

@@ -12,9 +12,9 @@ import (
 // TLS handshake, so a network can be upgraded one node at a time.
 const (
 	// WireLevel is the level of this version.
-	WireLevel = 4
-	// minWireLevel is the level of the second version. An older node fails the handshake.
-	minWireLevel = 2
+	WireLevel = 5
+	// minWireLevel is the level of the previous version. An older node fails the handshake.
+	minWireLevel = 4
 )
 
 // ErrUnsupportedKind means that the peer runs a version that does not know the kind. The request was not sent.

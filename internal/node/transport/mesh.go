@@ -235,7 +235,7 @@ func (m *Mesh) IsConnected(identity network.Identity) bool { return m.getSession
 // Send queues a message without blocking and reports whether it did. The caller
 // must not modify payload afterwards.
 func (m *Mesh) Send(to network.Identity, kind Kind, payload []byte) bool {
-	return m.sendOnLane(to, kind.selectLane(len(payload), m.GetWireLevel(to)), kind, payload)
+	return m.sendOnLane(to, kind.selectLane(len(payload)), kind, payload)
 }
 
 // SendUrgent is Send for a small message that may overtake earlier ones of its kind.
@@ -272,7 +272,7 @@ func (m *Mesh) Call(ctx context.Context, to network.Identity, kind Kind, request
 	if current := m.getSession(to); current != nil && !kind.IsKnownAt(current.level) {
 		err = ErrUnsupportedKind
 	} else if current != nil {
-		response, err = current.getLink(kind.selectLane(len(request), current.level)).call(ctx, kind, request)
+		response, err = current.getLink(kind.selectLane(len(request))).call(ctx, kind, request)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("call %s on peer %.8s: %w", kind, to, err)

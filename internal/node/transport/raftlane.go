@@ -15,8 +15,6 @@ const (
 	MaxControlCommandSize = 128
 	// maxControlAuthorizedSize leaves room for a control command and its authorization, so that a revocation does not wait for bids.
 	maxControlAuthorizedSize = 1024
-	// controlWireLevel is the first wire level that accepts all control messages on the live lane, and pings the Raft lane.
-	controlWireLevel = 3
 
 	// These count monitor intervals. raftLaneStallAfter covers two retransmissions of one packet between regions.
 	raftLaneStallAfter = 3
@@ -36,9 +34,9 @@ func (k Kind) isControl(size int) bool {
 	return false
 }
 
-// selectLane returns the lane for size bytes to a peer of a wire level.
-func (k Kind) selectLane(size, level int) Lane {
-	if level >= controlWireLevel && k.isControl(size) {
+// selectLane returns the lane for size bytes.
+func (k Kind) selectLane(size int) Lane {
+	if k.isControl(size) {
 		return Live
 	}
 	return kindSpecs[k].lane
@@ -60,7 +58,7 @@ func (m *Mesh) IsRaftLaneStalled(identity network.Identity) bool {
 // checkRaftLane runs in every monitor interval for each replica of the node's group.
 func (p *peer) checkRaftLane() {
 	silentIntervals, current := p.raftLaneSilentIntervals.Add(1), p.session.Load()
-	if current == nil || current.level < controlWireLevel {
+	if current == nil {
 		return
 	}
 	// The ping also keeps the lane connected, so a new leader's first append needs no handshake.

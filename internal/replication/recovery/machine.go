@@ -165,9 +165,6 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	if m.reachedFenceTerm = m.fenceTerm; view.External != nil && view.External.RecordedFenceTerm != m.fenceTerm {
 		return 0
 	}
-	if !needsNoExternal(fenced) && !view.External.KeepsFences {
-		return 0
-	}
 	// The floor is recomputed until the replica is verified, because the only holder of an
 	// uncommitted tail may fail, and nobody could then reach the old floor.
 	m.floor = raftlog.Position{}
@@ -178,7 +175,7 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	}
 	// So does one that reaches too few voters, which only time shows. The external witness has every entry that matters.
 	m.floorDeadline = cmp.Or(m.floorDeadline, view.Uptime+floorTimeout)
-	if mayRelyOnExternal(fenced) && view.External.KeepsFences && view.Uptime >= m.floorDeadline {
+	if mayRelyOnExternal(fenced) && view.Uptime >= m.floorDeadline {
 		witnesses = nil
 	}
 	for _, witness := range witnesses {

@@ -33,10 +33,8 @@ type View struct {
 type ExternalWitness struct {
 	// Term is the highest of a recorded entry or fence.
 	Term uint64
-	// RecordedFenceTerm is the last result of GetReachedFenceTerm that it has recorded.
+	// RecordedFenceTerm is the last result of GetReachedFenceTerm that it has recorded. It confirms no entry below that fence.
 	RecordedFenceTerm uint64
-	// KeepsFences is true if it refuses to confirm an entry below that fence.
-	KeepsFences bool
 	// CoversEveryAnswer is true if no member of the group shows an entry's effect before the witness has that entry.
 	CoversEveryAnswer bool
 	// JoiningVoterCount is the number of the roster's voters that have no vote in the newest applied membership.

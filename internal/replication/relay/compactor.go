@@ -99,7 +99,7 @@ func (c *Compactor) selectReference(raftID uint64, entry *raftpb.Entry, mayFetch
 }
 
 // RecordRequest reports whether follower should be sent the command at index, which it has requested.
-// A follower of wire level 2 repeats its request while the first copy is still on a slow link.
+// The first copy may still be on a slow link.
 func (c *Compactor) RecordRequest(follower network.Identity, index uint64) bool {
 	position, isRelayed := slices.BinarySearchFunc(c.entries, index, compareIndex)
 	if !isRelayed {

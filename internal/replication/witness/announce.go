@@ -53,7 +53,7 @@ func (c *Client) Announce(ctx context.Context, position Position) error {
 		return err
 	}
 	c.learnRecord(position.record)
-	if _, err := c.callMajority(ctx, transport.KindGeneration, &peerpb.GenerationRequest{Record: c.getRecord()}, true); err != nil {
+	if _, err := c.callMajority(ctx, transport.KindGeneration, &peerpb.GenerationRequest{Record: c.getRecord()}); err != nil {
 		return err
 	}
 	return position.check(c.getRecord())

@@ -26,7 +26,6 @@ const (
 
 type response = peerpb.GenerationResponse
 
-// registryAnswer has a nil response if the node does not know the call.
 type registryAnswer struct {
 	*response
 	registry network.Identity
@@ -137,10 +136,8 @@ func (s *Server) serveRevocations(_ context.Context, from caller, request *peerp
 }
 
 // callRegistry sends request to the registry nodes of roster, learns their records and yields the responses that count
-// toward a majority. With countsPreviousVersion, a node that does not know kind yields a nil response.
-func (c *Client) callRegistry(
-	ctx context.Context, roster *network.Roster, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
-) iter.Seq[registryAnswer] {
+// toward a majority.
+func (c *Client) callRegistry(ctx context.Context, roster *network.Roster, kind transport.Kind, request proto.Message) iter.Seq[registryAnswer] {
 	return func(yield func(registryAnswer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, getCallTimeout(proto.Size(request)))
 		defer cancel()
@@ -148,8 +145,7 @@ func (c *Client) callRegistry(
 		for result := range transport.CallAll(ctx, registries, transport.NewCall[response](c.runtime.Mesh, kind, request)) {
 			c.learnRecord(result.Value.GetRecord())
 			// A majority of roster need not intersect one of a later version.
-			counts := result.Err == nil && result.Value.GetRosterVersion() <= roster.Version ||
-				countsPreviousVersion && errors.Is(result.Err, transport.ErrUnsupportedKind)
+			counts := result.Err == nil && result.Value.GetRosterVersion() <= roster.Version
 			if counts && !yield(registryAnswer{result.Value, result.Peer}) {
 				return
 			}
@@ -158,15 +154,13 @@ func (c *Client) callRegistry(
 }
 
 // callMajority returns the first responses of a registry majority.
-func (c *Client) callMajority(
-	ctx context.Context, kind transport.Kind, request proto.Message, countsPreviousVersion bool,
-) (responses []registryAnswer, err error) {
+func (c *Client) callMajority(ctx context.Context, kind transport.Kind, request proto.Message) (responses []registryAnswer, err error) {
 	roster := c.follower.GetChain().GetLatestRoster()
-	for next := range c.callRegistry(ctx, roster, kind, request, countsPreviousVersion) {
+	for next := range c.callRegistry(ctx, roster, kind, request) {
 		if responses = append(responses, next); len(responses) == roster.GetRegistryMajority() {
 			return responses, nil
 		}
 	}
-	return nil, fmt.Errorf("store the %s: %d upgraded registry nodes answered, expected %d",
+	return nil, fmt.Errorf("store the %s: %d registry nodes answered, expected %d",
 		kind, len(responses), roster.GetRegistryMajority())
 }

@@ -67,9 +67,7 @@ func (s *Server) pullFrom(ctx context.Context, peer network.Identity) (*peerpb.G
 	tableContext, cancel := context.WithTimeout(ctx, pullInterval)
 	defer cancel()
 	data, err := s.runtime.Mesh.Call(tableContext, peer, transport.KindPullGenerations, nil)
-	if errors.Is(err, transport.ErrUnsupportedKind) {
-		return &peerpb.GenerationTable{HasMergedPeers: true}, nil // The previous version keeps no records.
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	table, err := s.mergeTable(data)

@@ -57,7 +57,7 @@ func (c *Client) newClaimRequest(claimed *record) *record {
 // PrepareClaim returns a claim above every generation that a registry majority knows, and changes nothing.
 // firstOpen is the first round whose close the replica does not know to be committed.
 func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Claim, error) {
-	if _, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(nil), false); err != nil {
+	if _, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(nil)); err != nil {
 		return Claim{}, err
 	}
 	applied, err := c.group.GetCheckpoint(ctx)
@@ -97,7 +97,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	}
 	grant.revocations, grant.known = slices.DeleteFunc(slices.Clone(gathered.revocations), isSpan), c.getRecord()
 	grant.lastGapRevision = findLastGap(gathered.revocations, grant.known.GetRevocationRevision())
-	// Registry nodes of wire level 3 keep no spans.
+	// Revocation files of format 3 have no spans.
 	if !slices.ContainsFunc(gathered.revocations, isSpan) && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
 		grant.lastGapRevision = 0
 	}
@@ -108,7 +108,7 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 		// The fastest majority includes a restarted node, but another majority may not.
 		ctx, cancel := context.WithTimeout(ctx, reservationsTimeout)
 		defer cancel()
-		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil), false)
+		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil))
 		reserved, isKnown = uniteReservations(all, roster.GetRegistryMajority())
 	}
 	if isKnown {
@@ -139,7 +139,7 @@ func (c *Client) ConfirmClaim(ctx context.Context, claim Claim) error {
 }
 
 func (c *Client) sendClaim(ctx context.Context, claim Claim) ([]registryAnswer, error) {
-	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(claim.newRecord()), false)
+	responses, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(claim.newRecord()))
 	if err == nil && c.isSuperseded(claim.Generation) {
 		return nil, ErrSuperseded
 	}

@@ -194,8 +194,8 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 	}
 	roster := c.follower.GetChain().GetLatestRoster()
 	answerCount, caughtUpCount, majority, isFenceKept := 0, 0, roster.GetRegistryMajority(), true
-	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request, true) {
-		if answer.response != nil && !answer.GetHasAllReservations() {
+	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request) {
+		if !answer.GetHasAllReservations() {
 			wakeup.Signal(c.fullReportDue)
 		}
 		if answerCount++; answerCount == majority && !c.isSuperseded(generation) {
@@ -208,8 +208,8 @@ func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull boo
 		if caughtUpCount++; caughtUpCount == majority {
 			c.hasHeardMajority.Store(true)
 			c.learnRecord(nil)
-			if fenceTerm != 0 {
-				c.group.SetRecordedFence(fenceTerm, isFenceKept)
+			if fenceTerm != 0 && isFenceKept {
+				c.group.SetRecordedFence(fenceTerm)
 			}
 			c.witnessedRound.Set(float64(request.GetRecord().GetClosedRound()))
 		}

@@ -107,5 +107,5 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	c.learnRecord(c.newOwnRecord(sent.committed, uint64(closedRound)))
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	sent.keyperCopy = c.keyperPacer.requestCopy()
-	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request, true)
+	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request)
 }

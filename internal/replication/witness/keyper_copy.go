@@ -78,7 +78,7 @@ func (s *Server) mergeKeyperCopy(
 	silent := slices.DeleteFunc(s.follower.ListPeers(network.RoleKeyper), func(keyper network.Identity) bool { return copies[keyper] != nil })
 	fetch := transport.NewCall[peerpb.GenerationTable](s.runtime.Mesh, transport.KindFetchGenerationCopy, &peerpb.GenerationTable{})
 	for result := range transport.CallAll(ctx, silent, fetch) {
-		if result.Err == nil || errors.Is(result.Err, transport.ErrUnsupportedKind) {
+		if result.Err == nil {
 			copies[result.Peer] = mergeGatewayCopies(result.Value)
 		} else if errors.Is(result.Err, founding.ErrUnreadableCopies) && unreadableSince[result.Peer].IsZero() {
 			s.runtime.Log.Warn("a keyper cannot read its copy of the generations", "keyper", result.Peer.String(), "error", result.Err)
@@ -92,7 +92,7 @@ func (s *Server) mergeKeyperCopy(
 	return hasThreshold
 }
 
-// mergeGatewayCopies returns one record for each market in a keyper's answer, which may be nil.
+// mergeGatewayCopies returns one record for each market in a keyper's answer.
 func mergeGatewayCopies(answer *peerpb.GenerationTable) *peerpb.GenerationTable {
 	records := map[string]*record{}
 	maps.Copy(records, answer.GetRecords())

@@ -170,8 +170,7 @@ func (c *Client) CopyRevocations(ctx context.Context, list func() (Revocations, 
 	}
 	span := &revocation{PreviousRevision: listed.PreviousRevision, Revision: highestRevision}
 	request := &peerpb.Revocations{Revocations: mergeRevocations(append(copies, span))}
-	// A registry node of the previous version keeps no copy, which must not stop revocations during an upgrade.
-	if _, err := c.callMajority(ctx, transport.KindRevocations, request, true); err != nil {
+	if _, err := c.callMajority(ctx, transport.KindRevocations, request); err != nil {
 		return err
 	}
 	if c.isSuperseded(before.Generation) {
@@ -202,7 +201,7 @@ func (c *Client) GatherRevocations(ctx context.Context, ignoreUnreachable bool) 
 	roster := c.follower.GetChain().GetLatestRoster()
 	var answers []registryAnswer
 	intactCount := 0
-	for answer := range c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil), false) {
+	for answer := range c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil)) {
 		answers = append(answers, answer)
 		if answer.GetHasAllReservations() && !answer.GetHasLostRevocations() {
 			intactCount++
@@ -222,17 +221,14 @@ func (c *Client) GatherRevocations(ctx context.Context, ignoreUnreachable bool) 
 func (c *Client) fetchRevocations(ctx context.Context, answers []registryAnswer, gathered *gatheredRevocations) error {
 	fetch := transport.NewCall[response](c.runtime.Mesh, transport.KindGenerationClaim, c.getRecord())
 	for _, answer := range answers {
-		// A node of wire level 3 sends its list in each response, and no hash.
-		if hash := string(answer.GetRevocationsHash()); hash != "" && !slices.Contains(gathered.hashes, hash) {
+		if hash := string(answer.GetRevocationsHash()); !slices.Contains(gathered.hashes, hash) {
 			ctx, cancel := context.WithTimeout(ctx, getCallTimeout(maxRevocationsSize))
 			fetched, err := fetch(ctx, answer.registry)
 			if cancel(); err != nil {
 				return fmt.Errorf("fetch the revocations: %w", err)
 			}
-			answer.response, gathered.hashes = fetched, append(gathered.hashes, string(fetched.GetRevocationsHash()))
-		}
-		if len(answer.GetRevocations()) > 0 {
-			gathered.revocations = mergeRevocations(gathered.revocations, answer.GetRevocations())
+			gathered.hashes = append(gathered.hashes, string(fetched.GetRevocationsHash()))
+			gathered.revocations = mergeRevocations(gathered.revocations, fetched.GetRevocations())
 		}
 	}
 	return nil

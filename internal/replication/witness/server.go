@@ -25,8 +25,6 @@ const (
 	// Subdirectory holds a registry node's records, in the format that datadir.VerifyFiles checks.
 	Subdirectory = "generations"
 	fileName     = Subdirectory + "/records"
-	// announcingWireLevel is the first at which a gateway says which generation it has.
-	announcingWireLevel = 3
 )
 
 // Server is a registry node's side. Only a claim, a revocation and a confirmation wait for the disk.
@@ -139,10 +137,6 @@ func (s *Server) IsFenced(peer network.Identity) bool {
 	s.mutex.Lock()
 	current, announced := s.table.GetRecords()[market], s.announced[peer]
 	s.mutex.Unlock()
-	// A generation without starts may be one that the previous version has created, and still runs.
-	if len(current.GetStarts()) == 0 && s.runtime.Mesh.GetWireLevel(peer) < announcingWireLevel {
-		return false
-	}
 	return announced.Compare(getGeneration(current)) < 0
 }
 

@@ -21,11 +21,11 @@ func TestOffersOfAnOlderGenerationAreNotCountersigned(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
 	connection, _ := connectAfterFirstProof(t, cluster)
-	mesh, offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
+	gateway := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
 	errUnanchored := errors.New("the round is unanchored")
 	anchorNextSet := func() error {
 		set := proof.BidSet{Round: cluster.Genesis.GetDueRound(time.Now().Add(time.Second)), BidCount: 1}
-		offerBidSet(set)
+		gateway.offerBidSet(set)
 		_, err := connection.GetRelease(ctx, set.Round)
 		require.NoError(t, err)
 		if fetched, err := connection.FetchAnchor(ctx, set.Round); fetched != nil || err != nil {
@@ -34,7 +34,7 @@ func TestOffersOfAnOlderGenerationAreNotCountersigned(t *testing.T) {
 		return errUnanchored
 	}
 	callRegistry := func(kind transport.Kind, request proto.Message) {
-		call := transport.NewCall[peerpb.GenerationResponse](mesh, kind, request)
+		call := transport.NewCall[peerpb.GenerationResponse](gateway.Mesh, kind, request)
 		_, err := call(ctx, cluster.Genesis.Roster.Registries[0].Identity)
 		require.NoError(t, err)
 	}
@@ -42,6 +42,8 @@ func TestOffersOfAnOlderGenerationAreNotCountersigned(t *testing.T) {
 
 	callRegistry(transport.KindGenerationClaim, &peerpb.GenerationRecord{Number: 1, GroupId: 1})
 	require.ErrorIs(t, anchorNextSet(), errUnanchored)
+	gateway.generationNumber = 1
+	require.ErrorIs(t, anchorNextSet(), errUnanchored, "the gateway has not announced the generation")
 
 	callRegistry(transport.KindGeneration, &peerpb.GenerationRequest{ReplicaNumber: 1, ReplicaGroupId: 1})
 	wait.Until(t, anchorNextSet)

@@ -18,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness/witnesstest"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -25,19 +26,26 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// startLyingGateway replaces the process of gateway. offerBidSet offers any bid set to the devnet's registry nodes.
-func startLyingGateway(t *testing.T, gateway *devnet.Node) (_ *transport.Mesh, offerBidSet func(proof.BidSet)) {
+// lyingGateway offers any bid set to the devnet's registry nodes.
+type lyingGateway struct {
+	*node.Runtime
+	generationNumber uint64
+}
+
+// startLyingGateway replaces the process of gateway.
+func startLyingGateway(t *testing.T, gateway *devnet.Node) *lyingGateway {
 	gateway.Stop()
 	setup := func(runtime *node.Runtime) error {
 		_, err := registrysync.New(registrysync.NewConfig(runtime))
 		return err
 	}
-	runtime := devnettest.RequireServer(t, network.RoleGateway, gateway.Config, node.NewEnvironment(), setup).Runtime
-	return runtime.Mesh, func(set proof.BidSet) {
-		offer := anchor.EncodeMessage(proof.SignBidSet(set, runtime.Keys.Identity, runtime.Chain.ID, 0))
-		for _, member := range runtime.Chain.Genesis.Roster.Registries {
-			runtime.Mesh.Send(member.Identity, transport.KindBidSet, offer)
-		}
+	return &lyingGateway{Runtime: devnettest.RequireServer(t, network.RoleGateway, gateway.Config, node.NewEnvironment(), setup).Runtime}
+}
+
+func (g *lyingGateway) offerBidSet(set proof.BidSet) {
+	offer := anchor.EncodeMessage(proof.SignBidSet(set, g.Keys.Identity, g.Chain.ID, 0))
+	for _, member := range g.Chain.Genesis.Roster.Registries {
+		g.Mesh.Send(member.Identity, transport.KindPositionedBidSet, witnesstest.PrependFirstPosition(g.generationNumber, offer))
 	}
 }
 
@@ -45,7 +53,7 @@ func TestLyingGatewayGetsOneSetAnchoredAndNoneAfterTheKey(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{GatewayCount: 1})
 	connection, _ := connectAfterFirstProof(t, cluster)
-	_, offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0])
+	offerBidSet := startLyingGateway(t, cluster.GetNodes(network.RoleGateway)[0]).offerBidSet
 	// anchorNextSet offers two sets for a coming round. Its result also shows that all earlier offers were handled.
 	anchorNextSet := func() (first proof.BidSet) {
 		wait.Until(t, func() error {
@@ -105,7 +113,7 @@ func TestRecoveryMarksAClosedRoundWhoseAnchorIsOfOtherBids(t *testing.T) {
 	survivor.Stop()
 	t.Run("the other set", func(t *testing.T) {
 		lost.Kill()
-		_, offerBidSet := startLyingGateway(t, lost)
+		offerBidSet := startLyingGateway(t, lost).offerBidSet
 		wait.Until(t, wait.NewCheck("the trigger time", func() bool {
 			offerBidSet(proof.ComputeBidSet(round-1, nil))
 			offerBidSet(proof.BidSet{Round: round, BidCount: 1})

@@ -27,7 +27,7 @@ type CountersignatureRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256 rounds of the caller's market.
 	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
-	// Set from wire level 4 on. The copies could exceed an earlier version's limit for a response.
+	// Always set. A node of wire level 4 returns no copies without it.
 	IncludeCopies bool `protobuf:"varint,2,opt,name=include_copies,json=includeCopies,proto3" json:"include_copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

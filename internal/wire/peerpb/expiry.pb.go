@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// The answer to KindFetchExpiry. It extends google.protobuf.UInt64Value, which earlier versions send and read.
+// The answer to KindFetchExpiry.
 type BidExpiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last round whose bids have expired in the gateway's applied state.

@@ -458,7 +458,7 @@ type GenerationResponse struct {
 	Revocations    []*Revocation `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty"`
 	// The node may lack records that it once had. Only the response to a GenerationRequest has this.
 	IsCatchingUp bool `protobuf:"varint,6,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	// The SHA-256 hash of the node's Revocations. Only the response to a claim has these two, from wire level 4 on.
+	// The SHA-256 hash of the node's Revocations. Only the response to a claim has these two.
 	RevocationsHash []byte `protobuf:"bytes,7,opt,name=revocations_hash,json=revocationsHash,proto3" json:"revocations_hash,omitempty"`
 	// The node has found that file damaged since the last request with `has_all_reservations`.
 	HasLostRevocations bool `protobuf:"varint,8,opt,name=has_lost_revocations,json=hasLostRevocations,proto3" json:"has_lost_revocations,omitempty"`

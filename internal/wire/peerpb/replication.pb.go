@@ -208,7 +208,7 @@ type ReplicationAppliedState struct {
 	Membership *ReplicationMembership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Set, instead of the fields above, in a partly received snapshot.
 	Cursor *ReplicationSnapshotCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// The applied entries before and after each recent fence, oldest first. An older version drops them.
+	// The applied entries before and after each recent fence, oldest first.
 	FenceBoundaries []*ReplicationPosition `protobuf:"bytes,5,rep,name=fence_boundaries,json=fenceBoundaries,proto3" json:"fence_boundaries,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -351,7 +351,7 @@ type ReplicationStatus struct {
 	LastTerm  uint64 `protobuf:"varint,9,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LeaderId  uint64 `protobuf:"varint,11,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
-	// The last entry that the sender has applied. Older releases send 0.
+	// The last entry that the sender has applied.
 	AppliedTerm  uint64 `protobuf:"varint,90,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	AppliedIndex uint64 `protobuf:"varint,91,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Set only by a leader that has applied an entry of its own term.
@@ -711,8 +711,6 @@ type ReplicationSnapshotCursor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the receiver holds nothing.
 	GroupId uint64 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// Equals source_index. A peer of wire level 2 compares it.
-	ChangeIndex uint64 `protobuf:"varint,2,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	// The receiver has the keys below copy_key, or all keys if has_all_keys is set.
 	CopyKey    []byte `protobuf:"bytes,4,opt,name=copy_key,json=copyKey,proto3" json:"copy_key,omitempty"`
 	HasAllKeys bool   `protobuf:"varint,5,opt,name=has_all_keys,json=hasAllKeys,proto3" json:"has_all_keys,omitempty"`
@@ -763,13 +761,6 @@ func (*ReplicationSnapshotCursor) Descriptor() ([]byte, []int) {
 func (x *ReplicationSnapshotCursor) GetGroupId() uint64 {
 	if x != nil {
 		return x.GroupId
-	}
-	return 0
-}
-
-func (x *ReplicationSnapshotCursor) GetChangeIndex() uint64 {
-	if x != nil {
-		return x.ChangeIndex
 	}
 	return 0
 }
@@ -1017,10 +1008,9 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\x0elossy_raft_ids\x18H \x03(\x04R\flossyRaftIds\x12#\n" +
 	"\rmean_lateness\x18I \x01(\x03R\fmeanLateness\x12\x1b\n" +
 	"\tgap_count\x18J \x01(\x01R\bgapCount\x120\n" +
-	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\"\xc1\x02\n" +
+	"\x14is_fetching_commands\x18K \x01(\bR\x12isFetchingCommands\"\xa4\x02\n" +
 	"\x19ReplicationSnapshotCursor\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
-	"\fchange_index\x18\x02 \x01(\x04R\vchangeIndex\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x19\n" +
 	"\bcopy_key\x18\x04 \x01(\fR\acopyKey\x12 \n" +
 	"\fhas_all_keys\x18\x05 \x01(\bR\n" +
 	"hasAllKeys\x12!\n" +
@@ -1030,7 +1020,7 @@ const file_tuvalo_peer_v1_replication_proto_rawDesc = "" +
 	"\adigests\x18F \x01(\fR\adigests\x12&\n" +
 	"\x0fdigests_end_key\x18G \x01(\fR\rdigestsEndKey\x12\x1d\n" +
 	"\n" +
-	"digests_id\x18H \x01(\x04R\tdigestsIdJ\x04\b\x03\x10\x04\"\xe3\x02\n" +
+	"digests_id\x18H \x01(\x04R\tdigestsIdJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\xe3\x02\n" +
 	"\x18ReplicationSnapshotChunk\x12\x18\n" +
 	"\amessage\x18\x05 \x01(\fR\amessage\x12\x1f\n" +
 	"\vleader_term\x18\x06 \x01(\x04R\n" +
