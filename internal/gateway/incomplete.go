@@ -52,28 +52,10 @@ func (g *gateway) registerRecovery(history *backfill.Service, survivor *bidlog.L
 func (g rebuilder) PrepareRebuild(
 	ctx context.Context, request *tuvalov1.RecoverGroupRequest, claimGeneration replicaadmin.ClaimFunc,
 ) ([][]byte, error) {
-	g.history.AddExtraSources(ctx, g.group.ListRecoverySources(), request.GetIgnoreUnreachable())
+	g.history.AddExtraSources(g.group.ListRecoverySources())
 	defer g.history.RemoveExtraSources()
 	g.anchors.ScrubLastAnchors(g.survivor)
-	findLost := g.history.FindLost
-	if request.GetDiscardLostRounds() {
-		findLost = g.history.FindLostOrUnreadable
-	}
-	lost, err := findLost(ctx, request.GetIgnoreUnreachable())
-	if backfill.IsSourceUnreachable(err) {
-		return nil, fmt.Errorf("%w; start them, or pass --ignore-unreachable", err)
-	} else if err != nil {
-		return nil, err
-	}
-	if rounds := lost.Bids.Union(lost.Archive); len(rounds) > 0 && !request.GetDiscardLostRounds() {
-		return nil, fmt.Errorf(
-			"no reachable gateway has a whole copy of %d rounds between %d and %d; pass --discard-lost-rounds to give up their bids",
-			rounds.Count(),
-			rounds[0].First,
-			rounds.GetHighest(),
-		)
-	}
-	attestations, err := g.fetchUnappliedAttestations(ctx, lost.Archive)
+	repaired, err := g.repairHistory(ctx, request)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +82,8 @@ func (g rebuilder) PrepareRebuild(
 	}
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: mark,
-		UncertainRounds: grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds), Segments: lost,
+		UncertainRounds:    grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds).Union(repaired.unverifiedProofs),
+		Segments:           repaired.lost,
 		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), unboundGrantsID), g.log.IsCredentialRevoked),
 	}
 	var traderChanges [][]byte
@@ -128,33 +111,7 @@ func (g rebuilder) PrepareRebuild(
 	// A bid that the lost log has refused as too late must not be admitted now.
 	closing, closeErr := bidlog.EncodeClose(g.witness.GetClosedRound())
 	fullRounds := bidlog.EncodeFullRounds(grant.ListFullRounds())
-	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, attestations), errors.Join(startErr, err, closeErr)
-}
-
-// fetchUnappliedAttestations returns commands that repeat the attestations of lost and salvaged rounds from the other survivors' last log entries.
-// A survivor may have served proofs from those before its restart. An uncommitted attestation is as valid, and changes no complete proof.
-func (g rebuilder) fetchUnappliedAttestations(ctx context.Context, lost roundset.Set) ([][]byte, error) {
-	rounds := lost.Union(g.survivor.GetSalvagedRounds())
-	if len(rounds) == 0 || !g.runtime.Chain.IsDefaultMarket() {
-		return nil, nil
-	}
-	commands, err := g.group.FetchUnappliedCommands(ctx)
-	if err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, replicationTimeout)
-	defer cancel()
-	insertions, err := g.survivor.EncodeInsertions(ctx, commands, rounds.Subtract(lost), func(round network.Round) (int, error) {
-		entry, err := g.follower.FetchEntry(ctx, round)
-		if err != nil {
-			return 0, err
-		}
-		return entry.Epoch.Roster.Threshold, nil
-	})
-	if err != nil { // A failure would leave the market stopped.
-		g.runtime.Log.Warn("cannot restore the order of repeated attestations; a proof may get other signers", "error", err)
-	}
-	return append(insertions, bidlog.SelectAttestations(commands, rounds)...), nil
+	return slices.Concat([][]byte{start, restoration, closing, fullRounds}, traderChanges, repaired.attestations), errors.Join(startErr, err, closeErr)
 }
 
 // fetchScheduledRange does not ask the registry alone, because that may have been lost with the gateways.

@@ -35,10 +35,14 @@ The entry may be uncommitted. Always putting it first would change a proof that 
 `backfill.TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged`, `TestSalvageRestoresAnUnappliedRecordByItsChecksum`, `TestRepeatedAttestationsPrecedeALaterOneThatMakesNoProof` and
 `TestUncommittedAttestationChangesNoProof` test the parts.
 
-**Still open.** The proof gets other signers if the record's checksum is lost, the segment has also lost a record that nobody can supply, and the round's remaining attestations make a proof.
-`backfill.TestRepeatedAttestationsPrecedeALaterOneThatMakesAProof` is an expected failure. Take a run in which the entry was replaced, those attestations were the proof, and the gap held other rounds.
+**Where no hash decides.** The proof gets other signers if the record's checksum is lost, the segment has also lost a record that nobody can supply, and the round's remaining attestations make a proof.
+Take a run in which the entry was replaced, those attestations were the proof, and the gap held other rounds.
 Its disks differ only in the running hash, which cannot be checked without the lost records, so either order is wrong in one of the runs.
 By reading, a later attestation that lies between two gaps also stays ahead of the insertion. Inserting at the first gap would instead reorder a proof behind the gap of an earlier salvage.
+
+So the recovery computes the proof for each gap that may have held the attestations. If one differs from the proof that it would serve, or it cannot compute them, it needs `--discard-lost-rounds`
+and marks the round. The mark is the existing one, because released verifiers refuse a new field. **Cost:** reading that round's bids, which are all kept, needs `--accept-incomplete`.
+The mark is in the default market only. `backfill.TestProofWhoseSignersNoHashVerifiesIsMarked` replaces the expected failure, and `TestProofWithAttestationsOfAnUnknownGapIsMarked` has two gaps.
 
 The [salvage](repair-gives-up-intact-data.md) that changed a proof is fixed.
 

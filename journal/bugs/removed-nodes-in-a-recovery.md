@@ -29,7 +29,7 @@ A wiped gateway cannot tell it from one that was retired long ago. `gateway.Test
 
 **Tests.** `internal/replication/removed_survey_test.go`, `internal/replication/pending_promotion_test.go` and `internal/gateway/removed_source_test.go`.
 
-## Open: a removed gateway of the previous release
+## A removed gateway whose read fails
 
 **Found by** a model that tested these fixes. The bug predates them.
 
@@ -40,12 +40,13 @@ If the removed gateway is upgraded before that, the recovery copies them.
 **Cause.** An automatic salvage has given up the settlements. `AddExtraSources` repeats it with raw reads, which the previous release refuses, and only logs that failure.
 Without their settlements, the rounds then count as having no copy.
 
-**No fix was attempted.** The first thing to try: if a gateway refuses a raw read, let the salvage read its intact records with plain chunk requests.
-The recovery should also fail with that gateway's name if the salvage cannot be repeated.
+Any transient failure of a current gateway had the same effect.
 
-**Test.** `upgradetest.TestRecoveryCopiesHistoryFromARemovedGatewayOfThePreviousVersion` is an expected failure, with the old binary.
+**Fix.** `FindLost` itself repeats the salvages, and fails with the gateway's name if it cannot.
 
-## Open: rounds of a superseded generation
+**Test.** `backfill.TestRecoveryReportsNoLossAfterATransientFailureOfARemovedGateway`.
+
+## Rounds of a superseded generation
 
 **Found by** a model that tested these fixes. Reading from removed gateways caused it.
 
@@ -56,9 +57,8 @@ have the bid sets from before the first recovery. They stay marked. Without the 
 **Cause.** A salvage omits the copies of another generation, but a repair asks every source. `fillSegment` writes the removed gateway's archive records into the hole
 before the running hash can refute them, and they stay when the repair fails. The forced salvage then trusts them as its own disk's, and its hash mask makes them verify.
 
-**No fix was attempted.** The first thing to try: apply `isOfGeneration` to the extra sources before a repair of an archive segment.
-That alone would also give up the rounds that both generations share, so the records from before the fork must still be accepted.
+**Fix.** A repair writes no archive record before the running hash has matched. See [verified repair](../verified-repair.md).
 
-**Test.** `backfill.TestSecondRecoveryCopiesNoRoundOfASupersededGeneration` is an expected failure.
+**Test.** `backfill.TestSecondRecoveryCopiesNoRoundOfASupersededGeneration`.
 A version with whole nodes was dropped: on overloaded cores, its second recovery twice did not return within three minutes. In shorter runs it was waiting in `repairSegment`
 behind other repairs of the same archive segment. That delay is not explained further.

@@ -26,7 +26,7 @@ Marking every measured round as incomplete was rejected, because it marks intact
 ## Cost and limits
 
 The previous version refuses the request for unverified bytes, so it counts as unreachable for a salvage. An unanchored round costs one scan of the ID index's runs that cover it.
-A cut file still passes if the settlement, every longer copy and the ID index are all lost, and the round has no anchor. A round that the previous version has already salvaged as empty is
+A cut file still passed without an anchor or an ID index, until [verified repair](../verified-repair.md). A round that the previous version has already salvaged as empty is
 corrected by the next repetition, but a root that was signed meanwhile stays wrong.
 
 A substitute has no room for the round's root, which was therefore lost when the bids expired. It now comes from the round's anchor. For an unanchored round, each gateway

@@ -28,6 +28,8 @@ type noCopyError struct {
 	// unreachable holds the members that have not answered that they lack it.
 	unreachable []network.Identity
 	lastCause   error
+	// offset is that of the record.
+	offset uint64
 }
 
 func (e *noCopyError) Error() string {
@@ -39,6 +41,17 @@ func (e *noCopyError) Error() string {
 
 func (e *noCopyError) Is(target error) bool {
 	return target == bidstore.ErrNoCopy && len(e.unreachable) == 0
+}
+
+// merge adds the failure of another attempt. It returns err if that says nothing about the peers' copies.
+func (e *noCopyError) merge(err error) error {
+	if other, isNoCopy := errors.AsType[*noCopyError](err); isNoCopy {
+		e.unreachable, e.lastCause = append(e.unreachable, other.unreachable...), cmp.Or(other.lastCause, e.lastCause)
+		e.offset = max(e.offset, other.offset)
+	} else if !errors.Is(err, bidstore.ErrHashMismatch) {
+		return err
+	}
+	return nil
 }
 
 // IsSourceUnreachable reports whether err names a gateway that may have a copy but has not answered.
@@ -62,12 +75,16 @@ type chunkRequest struct {
 	MaxBytes uint32
 }
 
-// A marker follows a chunkRequest that is answered with the result of Store.ReadRaw, Store.ReadKeptSet or Store.ReadRawStrictly.
-// Earlier versions refuse such a request.
+// A marker follows a chunkRequest to select another answer.
 const (
+	// rawMarker selects Store.ReadRaw. The gateway refuses a range that its unapplied log entries may write.
 	rawMarker = iota + 1
+	// keptSetMarker selects Store.ReadKeptSet.
 	keptSetMarker
+	// strictMarker is rawMarker for Store.ReadRawStrictly.
 	strictMarker
+	// appliedMarker is rawMarker without the refusal. A gateway below wire level 5 refuses it as malformed.
+	appliedMarker
 )
 
 func (s *Service) handleCall(kind transport.Kind, serve func(request []byte) ([]byte, error)) {
@@ -89,17 +106,15 @@ func (s *Service) serveInventory([]byte) ([]byte, error) {
 func (s *Service) serveChunk(data []byte) ([]byte, error) {
 	var request chunkRequest
 	var marker byte
-	if size := binary.Size(request); len(data) == size+1 && rawMarker <= data[size] && data[size] <= strictMarker {
+	if size := binary.Size(request); len(data) == size+1 && rawMarker <= data[size] && data[size] <= appliedMarker {
 		data, marker = data[:size], data[size]
 	}
 	if size, err := binary.Decode(data, binary.BigEndian, &request); err != nil || size != len(data) {
 		return nil, fmt.Errorf("chunk request has %d bytes, expected %d", len(data), binary.Size(request))
 	}
 	switch marker {
-	case rawMarker:
-		return s.serveRaw(request, s.store.ReadRaw)
-	case strictMarker:
-		return s.serveRaw(request, s.store.ReadRawStrictly)
+	case rawMarker, strictMarker, appliedMarker:
+		return s.serveRaw(request, marker)
 	case keptSetMarker:
 		return s.store.ReadKeptSet(context.Background(), request.ID.Round)
 	}
@@ -141,19 +156,8 @@ func (s *Service) newFetch(id bidstore.SegmentID) bidstore.Fetch {
 }
 
 // AddExtraSources makes repairs and salvages also read from sources, until RemoveExtraSources. Their copies never count as a member's,
-// so FindLost fetches them. It repeats the earlier salvages, because no bids can be fetched for a round without its settlement.
-func (s *Service) AddExtraSources(ctx context.Context, sources []network.Identity, ignoreUnreachable bool) {
-	if len(sources) == 0 {
-		return
-	}
-	s.extraSources.Store(&sources)
-	for id := range (bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}).All() {
-		// FindLost reports the gateways that do not answer.
-		if err := s.salvageSegment(ctx, id, salvageOptions{ignoreUnreachable: ignoreUnreachable}); err != nil {
-			s.config.Log.Debug("the salvage with extra sources has restored nothing", "segment", id.String(), "error", err)
-		}
-	}
-}
+// so FindLost fetches them.
+func (s *Service) AddExtraSources(sources []network.Identity) { s.extraSources.Store(&sources) }
 
 // RemoveExtraSources reverts AddExtraSources.
 func (s *Service) RemoveExtraSources() { s.extraSources.Store(nil) }
@@ -171,21 +175,24 @@ func (s *Service) listPeers() []network.Identity {
 }
 
 // runRepair repeats a repair with each peer alone, if some peer may have supplied the records of another generation.
+// A peer whose records do not match the running hash has no copy.
 func (s *Service) runRepair(id bidstore.SegmentID, fetch bidstore.Fetch, repair func(bidstore.Fetch) error) error {
 	err := repair(fetch)
 	if !errors.Is(err, bidstore.ErrNotReplaced) {
 		return err
 	}
-	noCopy, hasNoCopy := errors.AsType[*noCopyError](err)
+	failure := &noCopyError{}
+	otherErr := failure.merge(err)
 	for _, peer := range s.listPeers() {
-		if hasNoCopy && slices.Contains(noCopy.unreachable, peer) {
+		if slices.Contains(failure.unreachable, peer) {
 			continue
 		}
-		if repair(s.newFetchFrom(id, func() []network.Identity { return []network.Identity{peer} })) == nil {
+		if err = repair(s.newFetchFrom(id, func() []network.Identity { return []network.Identity{peer} })); err == nil {
 			return nil
 		}
+		otherErr = cmp.Or(otherErr, failure.merge(err))
 	}
-	return err
+	return cmp.Or(otherErr, fmt.Errorf("repair %s: %w", id, failure))
 }
 
 func (s *Service) newFetchFrom(id bidstore.SegmentID, listSources func() []network.Identity) bidstore.Fetch {
@@ -204,7 +211,7 @@ func (s *Service) newFetchFrom(id bidstore.SegmentID, listSources func() []netwo
 
 // fetchChunk asks one member after another. A member need not hold the whole segment.
 func (s *Service) fetchChunk(ctx context.Context, candidates []network.Identity, request chunkRequest) ([]byte, error) {
-	failure := &noCopyError{}
+	failure := &noCopyError{offset: request.Offset}
 	var damaged []bidstore.RawReader
 	for len(candidates) > 0 && ctx.Err() == nil {
 		source, chunkSize := s.sources.acquire(candidates)

@@ -4,18 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func (s *Service) serveRaw(request chunkRequest, read bidstore.RawReader) ([]byte, error) {
+func (s *Service) serveRaw(request chunkRequest, marker byte) ([]byte, error) {
 	if request.MaxBytes == 0 || request.MaxBytes > bidstore.MaxChunkSize {
 		return nil, fmt.Errorf("raw request has MaxBytes %d, expected 1 to %d", request.MaxBytes, bidstore.MaxChunkSize)
 	}
-	if last := request.Offset + uint64(request.MaxBytes) - 1; !s.store.IsApplied(request.ID, last) && s.group.HasUnappliedEntries() {
+	if last := request.Offset + uint64(request.MaxBytes) - 1; marker != appliedMarker && !s.store.IsApplied(request.ID, last) && s.group.HasUnappliedEntries() {
 		return nil, fmt.Errorf("%s: offset %d may be in log entries that are not applied yet", request.ID, last)
+	}
+	read := s.store.ReadRaw
+	if marker == strictMarker {
+		read = s.store.ReadRawStrictly
 	}
 	return read(context.Background(), request.ID, request.Offset, int(request.MaxBytes))
 }
@@ -31,21 +36,44 @@ func (s *Service) newStrictReader(peer network.Identity) bidstore.RawReader {
 func (s *Service) newMarkedReader(peer network.Identity, marker byte) bidstore.RawReader {
 	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
 		data, err := s.callSource(ctx, peer, chunkRequest{id, offset, uint32(maxBytes)}, marker)
-		if err != nil {
+		if _, isRefusal := errors.AsType[transport.RemoteError](err); isRefusal {
 			return nil, fmt.Errorf("read %s at the gateway %s: %w", id, peer, err)
+		} else if err != nil {
+			return nil, newUnreachableError(peer, err)
 		}
 		return data, nil
 	}
 }
 
-// ignoreRefusals takes a peer's refusal for the end of its copy. Entries that nobody knows to be committed stay unapplied for good.
-func ignoreRefusals(read bidstore.RawReader) bidstore.RawReader {
-	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
-		data, err := read(ctx, id, offset, maxBytes)
-		if _, isRefusal := errors.AsType[transport.RemoteError](err); isRefusal {
-			return nil, nil
+func newUnreachableError(peer network.Identity, cause error) error {
+	if IsSourceUnreachable(cause) {
+		return cause
+	}
+	return &noCopyError{unreachable: []network.Identity{peer}, lastCause: cause}
+}
+
+// checkReadable fails if a read error, here or at a gateway that has answered, may hide the record that failure is about.
+func (s *Service) checkReadable(ctx context.Context, id bidstore.SegmentID, failure *noCopyError) error {
+	_, err := s.store.ReadRawStrictly(ctx, id, failure.offset, damagedRangeSize)
+	for _, peer := range s.listPeers() {
+		if err == nil && !slices.Contains(failure.unreachable, peer) {
+			_, err = s.newStrictReader(peer)(ctx, id, failure.offset, damagedRangeSize)
 		}
-		return data, err
+	}
+	return err
+}
+
+// newAppliedReader reads what peer has applied if it refuses a read. Entries that nobody knows to be committed stay unapplied for good.
+func (s *Service) newAppliedReader(peer network.Identity) bidstore.RawReader {
+	return func(ctx context.Context, id bidstore.SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+		data, err := s.newRawReader(peer)(ctx, id, offset, maxBytes)
+		if _, isRefusal := errors.AsType[transport.RemoteError](err); !isRefusal {
+			return data, err
+		}
+		if data, appliedErr := s.newMarkedReader(peer, appliedMarker)(ctx, id, offset, maxBytes); appliedErr == nil {
+			return data, nil
+		}
+		return nil, fmt.Errorf("%w; stop that gateway to go on without it", err)
 	}
 }
 
@@ -53,11 +81,11 @@ func ignoreRefusals(read bidstore.RawReader) bidstore.RawReader {
 func (s *Service) listCopies(ctx context.Context, id bidstore.SegmentID, ignoreUnreachable bool) (copies []bidstore.Copy, err error) {
 	fetchCopy := func(ctx context.Context, peer network.Identity) (source bidstore.Copy, err error) {
 		source.Read, source.ReadStrictly = s.newRawReader(peer), s.newStrictReader(peer)
+		if ignoreUnreachable {
+			source.Read = s.newAppliedReader(peer)
+		}
 		if _, err := source.Read(ctx, id, 0, 1); err != nil {
 			return source, err
-		}
-		if ignoreUnreachable {
-			source.Read = ignoreRefusals(source.Read)
 		}
 		data, err := s.config.Mesh.Call(ctx, peer, transport.KindFetchInventory, nil)
 		if err == nil {
@@ -71,7 +99,7 @@ func (s *Service) listCopies(ctx context.Context, id bidstore.SegmentID, ignoreU
 		if result.Err == nil {
 			copies = append(copies, result.Value)
 		} else if !ignoreUnreachable {
-			return nil, &noCopyError{[]network.Identity{result.Peer}, result.Err}
+			return nil, newUnreachableError(result.Peer, result.Err)
 		}
 	}
 	return copies, nil

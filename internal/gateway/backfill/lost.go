@@ -42,18 +42,18 @@ func (s *Service) indexLostRounds(ctx context.Context) {
 // It tries to repair each one that nobody claims: an inventory may omit what its disk holds, and damaged copies add up.
 // A damaged archive segment is salvaged, so that only the rounds whose settlement may be lost count.
 // Unless ignoreUnreachable is set, it fails if a member does not answer for such a segment.
-// It also fails if a read error may hide an archive record that the salvage would give up.
+// It also fails if a read error may hide a record that it would give up or report as lost.
 func (s *Service) FindLost(ctx context.Context, ignoreUnreachable bool) (bidstore.Rounds, error) {
-	return s.findLost(ctx, salvageOptions{isForced: true, ignoreUnreachable: ignoreUnreachable})
+	return s.findLost(ctx, salvageOptions{ignoreUnreachable: ignoreUnreachable})
 }
 
-// FindLostOrUnreadable is FindLost for an operator who accepts the loss of data whose reads fail.
+// FindLostOrUnreadable is FindLost for an operator who accepts the loss of data that cannot be read or verified.
 func (s *Service) FindLostOrUnreadable(ctx context.Context, ignoreUnreachable bool) (bidstore.Rounds, error) {
-	return s.findLost(ctx, salvageOptions{isForced: true, ignoreUnreachable: ignoreUnreachable, ignoreReadErrors: true})
+	return s.findLost(ctx, salvageOptions{ignoreUnreachable: ignoreUnreachable, acceptsLoss: true})
 }
 
 // salvageOptions is zero for a salvage without an operator.
-type salvageOptions struct{ isForced, ignoreUnreachable, ignoreReadErrors bool }
+type salvageOptions struct{ ignoreUnreachable, acceptsLoss bool }
 
 func (s *Service) findLost(ctx context.Context, options salvageOptions) (lost bidstore.Rounds, err error) {
 	// After a rebuild, no member could repair damage that is found in these rounds.
@@ -62,19 +62,28 @@ func (s *Service) findLost(ctx context.Context, options salvageOptions) (lost bi
 	}
 	scrubContext, cancel := context.WithTimeout(ctx, historyScrubTimeout)
 	defer cancel()
-	s.store.ScrubHistory(scrubContext)
+	if err := s.store.ScrubHistory(scrubContext); err != nil {
+		// As with the segments that the scrub has not reached, the recovery gives up no copy.
+		s.config.Log.Warn("segment not scrubbed", "error", err)
+	}
 	var view bidstore.View
 	err = s.group.View(func(state pebble.Reader) (err error) {
 		view, err = bidlog.ReadView(state)
 		return err
 	})
-	missing := s.store.GetMissing()
-	if err != nil || missing.IsEmpty() {
+	if err != nil || s.store.GetMissing().IsEmpty() && len(s.store.GetSalvagedRounds()) == 0 {
 		return lost, err
 	}
 	if err := s.group.ApplyCommittedAtPeers(ctx); err != nil {
 		return lost, err
 	}
+	// An earlier salvage may have lacked a gateway, and no bids can be fetched for a round without its settlement.
+	for id := range s.listSalvagedSegments().All() {
+		if err := s.salvageSegment(ctx, id, options); err != nil && !errors.Is(err, bidstore.ErrNotSalvaged) {
+			return lost, err
+		}
+	}
+	missing := s.store.GetMissing()
 	unclaimed := s.findScarce(ctx, view, missing, s.group.ListReplicas()[1:], 1)
 	lost.Archive, err = s.findIrreparable(ctx, bidstore.Rounds{Archive: unclaimed.Archive}, options)
 	if err != nil {
@@ -108,6 +117,13 @@ func (s *Service) findIrreparable(
 			defer s.keepBidSets(ctx, id)
 			if err := s.salvageSegment(ctx, id, options); !errors.Is(err, bidstore.ErrNotSalvaged) {
 				return err
+			} else if !s.store.GetMissing().Contains(id) { // The backfill has completed it meanwhile.
+				return nil
+			}
+			if id.Kind == bidstore.KindBids && !options.acceptsLoss {
+				if err := s.checkReadable(ctx, id, noCopy); err != nil {
+					return options.addDiscardAdvice(id, err)
+				}
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -134,35 +150,45 @@ func (s *Service) salvageSegment(ctx context.Context, id bidstore.SegmentID, opt
 	if id.Kind != bidstore.KindArchive {
 		return bidstore.ErrNotSalvaged
 	}
+	wasMissing := s.store.GetMissing().Contains(id)
 	peers, err := s.listCopies(ctx, id, options.ignoreUnreachable)
 	if err != nil {
 		return err
 	}
-	var logged []bidstore.LoggedRecord
+	input := bidstore.SalvageInput{Peers: peers, AcceptsLoss: options.acceptsLoss}
 	if options.ignoreUnreachable { // Otherwise a peer whose unapplied entries may hold a lost record fails the salvage.
 		commands, err := s.group.FetchUnappliedCommands(ctx)
 		if err != nil {
 			return err
 		}
-		logged = bidlog.ListArchiveRecords(commands, roundset.Set{id.GetRounds()})
+		input.LoggedRecords = bidlog.ListArchiveRecords(commands, roundset.Set{id.GetRounds()})
 	}
 	s.salvageMutex.Lock()
-	if options.ignoreReadErrors {
-		err = s.store.SalvageUnreadable(ctx, id, peers, logged...)
-	} else if err = s.store.Salvage(ctx, id, peers, options.isForced, logged...); err != nil && !errors.Is(err, bidstore.ErrNotSalvaged) {
-		err = fmt.Errorf("salvage %s: %w; if a disk's read errors are permanent, pass --discard-lost-rounds", id, err)
-	}
+	err = s.store.Salvage(ctx, id, input)
 	s.salvageMutex.Unlock()
-	// Another salvage may have been first.
-	if repairErr := s.repairSegment(ctx, id, s.newFetch(id)); err == nil || repairErr == nil {
+	// Another salvage may have been first to complete a missing segment.
+	if repairErr := s.repairSegment(ctx, id, s.newFetch(id)); err == nil || wasMissing && repairErr == nil {
 		return repairErr
 	}
-	return err
+	return options.addDiscardAdvice(id, err)
+}
+
+// addDiscardAdvice leaves out the advice if it was followed, or if waiting for a gateway is enough.
+func (o salvageOptions) addDiscardAdvice(id bidstore.SegmentID, err error) error {
+	if o.acceptsLoss || errors.Is(err, bidstore.ErrNotSalvaged) || IsSourceUnreachable(err) {
+		return err
+	}
+	return fmt.Errorf("salvage %s: %w; if that is permanent, pass --discard-lost-rounds", id, err)
+}
+
+// listSalvagedSegments returns the whole archive segments that have substitutes.
+func (s *Service) listSalvagedSegments() bidstore.Rounds {
+	return bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}
 }
 
 // repeatSalvages restores the records and rounds that a gateway has which was away during a salvage.
 func (s *Service) repeatSalvages(ctx context.Context) {
-	for id := range (bidstore.Rounds{Archive: s.store.GetSalvagedRounds().Subtract(s.store.GetMissing().Archive)}).All() {
+	for id := range s.listSalvagedSegments().All() {
 		if err := s.salvageSegment(ctx, id, salvageOptions{}); err != nil {
 			s.config.Log.Debug("salvage not repeated", "segment", id.String(), "error", err)
 		}

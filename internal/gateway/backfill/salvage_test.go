@@ -60,7 +60,11 @@ func (m *testMember) ListReplicas() []network.Identity {
 
 func (m *testMember) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
 	if other := m.group.members[to[0]]; !other.isDown {
-		return (&connectedPeer{other: other.service}).Call(ctx, to, kind, request)
+		response, err := (&connectedPeer{other: other.service}).Call(ctx, to, kind, request)
+		if err != nil {
+			return nil, transport.RemoteError(err.Error())
+		}
+		return response, nil
 	}
 	return nil, transport.ErrConnectionLost
 }

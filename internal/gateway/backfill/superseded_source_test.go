@@ -10,7 +10,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidtree"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -55,9 +54,9 @@ func TestSecondRecoveryCopiesNoRoundOfASupersededGeneration(t *testing.T) {
 	for round := range g.sets {
 		require.NoError(t, survivor.Directory.RemoveFile(bidstore.GetBidsID(round).String()))
 	}
-	survivor.History.ScrubHistory(t.Context())
+	require.NoError(t, survivor.History.ScrubHistory(t.Context()))
 	require.ErrorIs(t, survivor.repairArchive(), bidstore.ErrNoCopy)
-	survivor.service.AddExtraSources(t.Context(), []network.Identity{removed.service.config.Self}, false)
+	survivor.service.AddExtraSources([]network.Identity{removed.service.config.Self})
 	lost, err := survivor.service.FindLostOrUnreadable(t.Context(), false)
 	require.NoError(t, err)
 
@@ -73,7 +72,5 @@ func TestSecondRecoveryCopiesNoRoundOfASupersededGeneration(t *testing.T) {
 			changedRounds = append(changedRounds, round)
 		}
 	}
-	knownbug.ExpectFailure(t, "served rounds get the bid sets of a superseded generation", func(t require.TestingT) {
-		require.Empty(t, changedRounds)
-	})
+	require.Empty(t, changedRounds)
 }

@@ -8,21 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidlog"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
-
-// remoteMesh returns the errors of a peer's handlers as the transport does.
-type remoteMesh struct{ *testMember }
-
-func (m remoteMesh) Call(ctx context.Context, to network.Identity, kind transport.Kind, request []byte) ([]byte, error) {
-	response, err := m.testMember.Call(ctx, to, kind, request)
-	if err != nil {
-		return nil, transport.RemoteError(err.Error())
-	}
-	return response, nil
-}
 
 // recoveringGroup knows the last entries of its peer to be committed.
 type recoveringGroup struct {
@@ -44,7 +32,6 @@ func TestSalvageKeepsAnAttestationThatAnOlderSurvivorHasNotApplied(t *testing.T)
 	g.addMembers(1)
 	older, newest := g.members[0], g.members[1]
 	older.service.group = &connectedPeer{hasUnappliedEntries: true}
-	newest.service.config.Mesh = remoteMesh{newest}
 	require.Equal(t, 2, newest.countAttestations())
 	newest.rewriteSegment(archiveID, func([]byte) []byte { return nil })
 
@@ -75,22 +62,23 @@ func (g *testGroup) addAttestation(round network.Round, keyper network.KeyperInd
 }
 
 // recoverAttestations adds the newest survivor, erases a range of its archive and recovers it with commands,
-// which the older survivor has not applied. It returns the attestations of round 1 before and after that.
-func (g *testGroup) recoverAttestations(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation) {
+// which the older survivor has not applied. It returns the attestations of round 1 before and after that,
+// and whether the recovery must mark that round.
+func (g *testGroup) recoverAttestations(offset, size, threshold int, commands [][]byte) (expected, actual []network.Attestation, isMarked bool) {
 	t := g.t
 	g.addMembers(1)
 	older, newest := g.members[0], g.members[1]
 	older.service.group = &connectedPeer{hasUnappliedEntries: true}
-	newest.service.config.Mesh, newest.service.group = remoteMesh{newest}, loggingGroup{newest, commands}
+	newest.service.group = loggingGroup{newest, commands}
 	before, err := newest.ReadAttestations(1, 1)
 	require.NoError(t, err)
 	newest.eraseRange(archiveID, offset, size)
 
 	_, err = newest.service.FindLostOrUnreadable(t.Context(), true)
 	require.NoError(t, err)
-	insertions, err := newest.EncodeInsertions(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return threshold, nil })
+	plan, err := newest.PlanProofRestoration(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return threshold, nil })
 	require.NoError(t, err)
-	for _, command := range append(insertions, bidlog.SelectAttestations(commands, newest.GetSalvagedRounds())...) { // As the recovery does.
+	for _, command := range append(plan.Insertions, bidlog.SelectAttestations(commands, newest.GetSalvagedRounds())...) { // As the recovery does.
 		_, err = g.Leader.Propose(t.Context(), command)
 		require.NoError(t, err)
 	}
@@ -98,7 +86,7 @@ func (g *testGroup) recoverAttestations(offset, size, threshold int, commands []
 	after, err := newest.ReadAttestations(1, 1)
 	require.NoError(t, err)
 	newest.requireBidSets()
-	return before[0], after[0]
+	return before[0], after[0], plan.UnverifiedRounds.Contains(1)
 }
 
 // The newest survivor has lost only a round's first attestation, and does not know the older one's entry of it to be committed.
@@ -108,7 +96,8 @@ func TestRepeatedAttestationPrecedesALaterOneThatWasSalvaged(t *testing.T) {
 	offset, size := g.addAttestation(1, 0)
 	commands := g.members[0].ListUnappliedCommands()
 	g.addAttestation(1, 1)
-	expected, actual := g.recoverAttestations(offset, size, 1, commands)
+	expected, actual, isMarked := g.recoverAttestations(offset, size, 1, commands)
+	require.False(t, isMarked)
 	require.Equal(t, expected, actual)
 }
 
@@ -120,7 +109,8 @@ func TestSalvageRestoresSeveralUnappliedRecords(t *testing.T) {
 	shorterLog := g.members[0].ListUnappliedCommands()
 	g.anchorRound(2)
 	end, _ := g.addAttestation(1, 1)
-	expected, actual := g.recoverAttestations(offset, end-offset, 1, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
+	expected, actual, isMarked := g.recoverAttestations(offset, end-offset, 1, slices.Concat(shorterLog, g.members[0].ListUnappliedCommands()))
+	require.False(t, isMarked)
 	require.Equal(t, expected, actual)
 	anchors, err := g.members[1].ReadAnchors(2, 1)
 	require.NoError(t, err)
@@ -128,7 +118,7 @@ func TestSalvageRestoresSeveralUnappliedRecords(t *testing.T) {
 }
 
 // recoverFromLongerGap loses the second and third of four attestations but for keptSize bytes, and a record that nobody has.
-func recoverFromLongerGap(t *testing.T, keptSize, threshold int) (expected, actual []network.Attestation) {
+func recoverFromLongerGap(t *testing.T, keptSize, threshold int) (expected, actual []network.Attestation, isMarked bool) {
 	g := newTestGroup(t, 0)
 	g.addAttestation(1, 0)
 	g.addMembers(1)
@@ -142,21 +132,42 @@ func recoverFromLongerGap(t *testing.T, keptSize, threshold int) (expected, actu
 
 func TestSalvageRestoresAnUnappliedRecordByItsChecksum(t *testing.T) {
 	const headerSize, threshold = 8, 2
-	expected, actual := recoverFromLongerGap(t, headerSize, threshold)
+	expected, actual, isMarked := recoverFromLongerGap(t, headerSize, threshold)
+	require.False(t, isMarked)
 	require.Equal(t, expected[:threshold], actual[:threshold])
 }
 
 func TestRepeatedAttestationsPrecedeALaterOneThatMakesNoProof(t *testing.T) {
-	expected, actual := recoverFromLongerGap(t, 0, 3)
+	expected, actual, isMarked := recoverFromLongerGap(t, 0, 3)
+	require.False(t, isMarked)
 	require.Equal(t, expected, actual)
 }
 
-func TestRepeatedAttestationsPrecedeALaterOneThatMakesAProof(t *testing.T) {
-	expected, actual := recoverFromLongerGap(t, 0, 2)
+// The disks would be the same if the entry were uncommitted, and the remaining attestations had been the proof.
+func TestProofWhoseSignersNoHashVerifiesIsMarked(t *testing.T) {
+	expected, actual, isMarked := recoverFromLongerGap(t, 0, 2)
 	require.ElementsMatch(t, expected, actual)
-	knownbug.ExpectFailure(t, "a later attestation that a salvage keeps takes the position of a repeated one", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
+	require.True(t, isMarked)
+}
+
+// A later attestation lies between two gaps, of which the first held the repeated one.
+func TestProofWithAttestationsOfAnUnknownGapIsMarked(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.addMembers(1)
+	offset, size := g.addAttestation(1, 0)
+	commands := g.members[0].ListUnappliedCommands()
+	g.addAttestation(1, 1)
+	laterOffset, _ := g.addAttestation(2, 0)
+	g.addMembers(1)
+	newest := g.members[1]
+	newest.eraseRange(archiveID, offset, size)
+	newest.eraseRange(archiveID, laterOffset, size)
+	require.NoError(t, newest.repairArchive())
+	for _, thresholdErr := range []error{nil, context.DeadlineExceeded} {
+		plan, err := newest.PlanProofRestoration(t.Context(), commands, newest.GetSalvagedRounds(), func(network.Round) (int, error) { return 2, thresholdErr })
+		require.Equal(t, thresholdErr, err)
+		require.Equal(t, roundset.New(1, 1), plan.UnverifiedRounds)
+	}
 }
 
 // The uncommitted record has the size of the lost one.
@@ -169,8 +180,24 @@ func TestUncommittedAttestationChangesNoProof(t *testing.T) {
 		g.addMembers(1)
 		offset, size := g.addAttestation(2, 0)
 		g.addAttestation(1, 1)
-		expected, actual := g.recoverAttestations(offset+keptSize, size-keptSize, 1, deposed.members[0].ListUnappliedCommands())
+		expected, actual, _ := g.recoverAttestations(offset+keptSize, size-keptSize, 1, deposed.members[0].ListUnappliedCommands())
 		require.Len(t, actual, 2)
 		require.Equal(t, expected, actual[:1])
 	}
+}
+
+// The older survivor refuses each read that reaches into its unapplied entries.
+func TestSalvageKeepsWhatASurvivorWithUnappliedEntriesHasApplied(t *testing.T) {
+	g := newTestGroup(t, 0)
+	g.attestRound(1)
+	g.addMembers(1)
+	g.attestRound(2)
+	g.addMembers(1)
+	older, newest := g.members[0], g.members[1]
+	older.service.group = &connectedPeer{hasUnappliedEntries: true}
+	older.eraseSettlements(2)
+	newest.rewriteSegment(archiveID, func([]byte) []byte { return nil })
+	_, err := newest.service.FindLostOrUnreadable(t.Context(), true)
+	require.NoError(t, err)
+	require.Equal(t, 1, newest.countAttestations())
 }

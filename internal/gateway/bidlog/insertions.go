@@ -1,9 +1,10 @@
 package bidlog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
 
@@ -31,10 +32,19 @@ type insertionHeader struct {
 	Threshold, RecordIndex uint32
 }
 
-// EncodeInsertions returns an insertion for each of rounds that has attestations in commands, unless it fails for that round.
-func (l *Log) EncodeInsertions(
+// ProofRestoration repeats attestations that a salvage may have lost.
+type ProofRestoration struct {
+	// Insertions holds at most one command for each round.
+	Insertions [][]byte
+	// UnverifiedRounds may get a proof with other signers than the one that was served, because no hash shows the attestations' order.
+	UnverifiedRounds roundset.Set
+}
+
+// PlanProofRestoration takes unapplied commands, which may be uncommitted, and the salvaged rounds.
+// A round that it fails for is unverified, and it returns the last such error.
+func (l *Log) PlanProofRestoration(
 	ctx context.Context, commands [][]byte, rounds roundset.Set, fetchThreshold func(network.Round) (int, error),
-) (insertions [][]byte, err error) {
+) (plan ProofRestoration, failure error) {
 	attestations := map[network.Round][]byte{}
 	for _, record := range ListArchiveRecords(commands, rounds) {
 		if record.Type == bidstore.RecordAttestations {
@@ -42,17 +52,53 @@ func (l *Log) EncodeInsertions(
 		}
 	}
 	for _, round := range slices.Sorted(maps.Keys(attestations)) {
-		threshold, thresholdErr := fetchThreshold(round)
-		recordIndex, countErr := l.machine.store.CountRecordsBeforeLastGap(ctx, round, bidstore.RecordAttestations)
-		if thresholdErr != nil || countErr != nil {
-			err = errors.Join(thresholdErr, countErr)
-			continue
+		command, isVerified, err := l.planInsertion(ctx, round, dropRepeatedKeypers(attestations[round]), fetchThreshold)
+		if command != nil {
+			plan.Insertions = append(plan.Insertions, command)
 		}
-		header, encoded := insertionHeader{uint32(threshold), uint32(recordIndex)}, dropRepeatedKeypers(attestations[round])
-		command, _ := binary.Append(appendUint64([]byte{commandInsertAttestations}, round), binary.BigEndian, header) // The type has a fixed size.
-		insertions = append(insertions, append(command, encoded[:min(len(encoded), maxInsertedSize)]...))
+		if failure = cmp.Or(err, failure); !isVerified {
+			plan.UnverifiedRounds = plan.UnverifiedRounds.Union(roundset.New(round, round))
+		}
 	}
-	return insertions, err
+	return plan, failure
+}
+
+// planInsertion returns no command if the archive has all of the encoded attestations logged.
+// isVerified is true if the resulting proof is the served one whichever gap held them.
+func (l *Log) planInsertion(
+	ctx context.Context, round network.Round, logged []byte, fetchThreshold func(network.Round) (int, error),
+) (command []byte, isVerified bool, _ error) {
+	archived, err := l.machine.store.ReadArchive(ctx, round, 1, bidstore.RecordAttestations)
+	if err != nil {
+		return nil, false, err
+	}
+	records := archived[0]
+	gapIndexes, err := l.machine.store.ListGapIndexes(ctx, round, bidstore.RecordAttestations)
+	if err != nil || len(gapIndexes) == 0 || containsAttestations(slices.Concat(records...), logged) {
+		return nil, err == nil, err
+	}
+	threshold, err := fetchThreshold(round)
+	if err != nil {
+		return nil, false, err
+	}
+	header, _ := binary.Append(nil, binary.BigEndian, insertionHeader{uint32(threshold), uint32(slices.Max(gapIndexes))}) // The type has a fixed size.
+	insertion := slices.Concat(header, logged[:min(len(logged), maxInsertedSize)])
+	computeProof := func(index int, record []byte) []byte {
+		joined := joinAttestationRecords(slices.Insert(slices.Clone(records), min(index, len(records)), record))
+		return joined[:min(len(joined), threshold*attestationSize)]
+	}
+	restored := computeProof(len(records), insertion)
+	isVerified = !slices.ContainsFunc(gapIndexes, func(index int) bool { return !bytes.Equal(computeProof(index, logged), restored) })
+	return append(appendUint64([]byte{commandInsertAttestations}, round), insertion...), isVerified, nil
+}
+
+func containsAttestations(records, encoded []byte) bool {
+	for attestation := range slices.Chunk(encoded, attestationSize) {
+		if !bytes.Contains(records, attestation) {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *Machine) applyInsertion(batch *pebble.Batch, body []byte) ([]byte, error) {

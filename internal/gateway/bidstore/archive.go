@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore/idindex"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -155,8 +156,10 @@ func (s *Store) ReadBidSet(ctx context.Context, round network.Round) (proof.BidS
 	if settled.Root == (network.Hash{}) { // A substitute has no room for the bid set.
 		hashes, err := s.ReadBidHashes(ctx, round, 0)
 		if errors.Is(err, ErrExpired) {
-			if set, isKept := findKeptSet(ctx, round, settled.Extent, s.ReadKeptSet); isKept {
+			if set, keptErr := findKeptSet(ctx, round, settled.Extent, s.ReadKeptSet); keptErr == nil {
 				return set, nil
+			} else if !errors.Is(keptErr, datadir.ErrNotFound) {
+				err = fmt.Errorf("%w: %s", ErrIncomplete, keptErr.Error())
 			}
 			return s.readAnchoredSet(ctx, round, err)
 		}

@@ -29,9 +29,22 @@ type Copy struct {
 	ReadStrictly RawReader
 }
 
-// ReadRaw returns the unverified bytes of a segment from offset on, with zeros for holes and
-// unreadable blocks. It returns fewer than maxBytes only if the segment ends.
-func (s *Store) ReadRaw(_ context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+// ReadRaw returns the unverified bytes of a segment from offset on, with zeros for holes and unreadable blocks.
+// It returns fewer than maxBytes only if the segment ends, or continues with archive records that may be of a superseded history.
+func (s *Store) ReadRaw(ctx context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+	return s.readCurrentBytes(ctx, s.readAllBytes, id, offset, maxBytes)
+}
+
+func (s *Store) readCurrentBytes(ctx context.Context, read RawReader, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+	end, err := s.measureCurrentSize(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return readBefore(ctx, read, id, offset, maxBytes, end)
+}
+
+// readAllBytes is ReadRaw for the records of any history.
+func (s *Store) readAllBytes(_ context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
 	return s.readRaw(id, offset, maxBytes, false)
 }
 
@@ -86,7 +99,7 @@ func readRawRange(ctx context.Context, read RawReader, id SegmentID, offset, siz
 // It returns nil otherwise, and if this disk alone has the record. A peer that fails is left out.
 func (s *Store) CombineRecord(ctx context.Context, id SegmentID, offset uint64, maxBytes int, peers []RawReader) []byte {
 	var copies [][]byte
-	for index, read := range append([]RawReader{s.ReadRaw}, peers...) {
+	for index, read := range append([]RawReader{s.readAllBytes}, peers...) {
 		if data, err := read(ctx, id, offset, min(maxBytes, maxRecordSize)); index == 0 && parseRecord(id, offset, data) != nil {
 			return nil
 		} else if err == nil {
@@ -165,7 +178,7 @@ func (s *Store) hasConflict(ctx context.Context, id SegmentID, offset uint64, da
 	// The records that overlap the range can start before it and end after it.
 	start := int(min(offset, maxRecordSize))
 	first, end := offset-uint64(start), start+len(data)
-	local, err := s.ReadRaw(ctx, id, first, end+maxRecordSize)
+	local, err := s.readAllBytes(ctx, id, first, end+maxRecordSize)
 	for index, payload := range iterateIntactRecords(id, first, local) {
 		low, high := max(index, start), min(index+recordHeaderSize+len(payload), end)
 		if low < high && !bytes.Equal(local[low:high], data[low-start:high-start]) {

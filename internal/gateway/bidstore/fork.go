@@ -93,6 +93,16 @@ func (s *Store) QuarantineDivergedRounds(view View) error {
 		s.synced.followFork(fork)
 	}
 	s.mutex.Unlock()
+	var commonThrough network.Round
+	if heldForkID == fork.PreviousID && hasDiverged {
+		commonThrough = fork.SettledThrough
+	}
+	if hasDiverged || heldForkID < fork.ID && s.divergence.get().forkID != fork.ID {
+		err := s.recordDivergence(fork.ID, commonThrough, func(id SegmentID) bool { return id.Kind == KindArchive || id.Round > commonThrough })
+		if err != nil {
+			return s.directory.RecordFailure(err)
+		}
+	}
 	if !hasDiverged {
 		return nil
 	}
@@ -131,22 +141,28 @@ func (s *Store) QuarantineUnnamedRounds(generation uint64) error {
 // The files stay, because that state names their beginning. So the directory has no fork suffix, and is never restored.
 func (s *Store) copyLongerRounds(forkID uint64) error {
 	s.mutex.Lock()
-	heldForkID, settledThrough := s.held.ForkID, s.view.SettledThrough
+	heldForkID, settledThrough, isAhead := s.held.ForkID, s.view.SettledThrough, s.held.Sequence > s.view.Sequence
 	s.mutex.Unlock()
 	if heldForkID >= forkID {
 		return nil
+	}
+	isLonger := func(id SegmentID) bool {
+		return (id.Round > settledThrough || id.Kind == KindArchive && isAhead) && s.mayExceedExtent(id)
+	}
+	s.syncMutex.Lock()
+	err := s.recordDivergence(forkID, settledThrough, isLonger)
+	s.syncMutex.Unlock()
+	if err != nil {
+		return err
 	}
 	directory, name := s.directory, fmt.Sprintf("%s/superseded-%016x", rootName, rand.Uint64())
 	rounds, err := s.listRounds(bidsDirectory)
 	for i := 0; i < len(rounds) && err == nil; i++ {
 		id := GetBidsID(rounds[i])
-		if id.Round <= settledThrough {
+		if !isLonger(id) {
 			continue
 		}
 		source, target := directory.Join(id.String()), directory.Join(name, path.Base(id.String()))
-		if info, err := directory.FS.Stat(source); errors.Is(err, datadir.ErrNotFound) || err == nil && uint64(info.Size()) <= s.GetExtent(id).Size {
-			continue
-		}
 		s.log.Warn("this gateway may have bids that the rebuilt group lacks; copying their round", "path", target)
 		if err = directory.MakeDirectory(name); err != nil {
 			break
@@ -209,10 +225,13 @@ func (s *Store) restoreQuarantinedRounds(view View) error {
 		return err
 	}
 	// Segments of the other fork may have been fetched meanwhile, so all are verified again.
+	s.syncMutex.Lock()
 	s.mutex.Lock()
 	s.held = Inventory{ForkID: view.Fork.ID}
 	s.mutex.Unlock()
-	if err := s.Sync(); err != nil {
+	err = s.recordDivergence(view.Fork.ID, view.SettledThrough, func(id SegmentID) bool { return id.Kind == KindArchive })
+	s.syncMutex.Unlock()
+	if err := errors.Join(err, s.Sync()); err != nil {
 		return err
 	}
 	for _, name := range names {

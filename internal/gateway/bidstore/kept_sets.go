@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -35,7 +36,9 @@ func (s *Store) ReadKeptSet(_ context.Context, round network.Round) ([]byte, err
 }
 
 // findKeptSet returns the first set of readers that describes the bids of extent.
-func findKeptSet(ctx context.Context, round network.Round, extent Extent, readers ...KeptSetReader) (set proof.BidSet, isFound bool) {
+// Without one it fails with datadir.ErrNotFound, unless a read has failed.
+func findKeptSet(ctx context.Context, round network.Round, extent Extent, readers ...KeptSetReader) (proof.BidSet, error) {
+	failure := datadir.ErrNotFound
 	for _, read := range readers {
 		var kept keptSet
 		data, err := read(ctx, round)
@@ -43,10 +46,12 @@ func findKeptSet(ctx context.Context, round network.Round, extent Extent, reader
 			_, err = binary.Decode(data, binary.BigEndian, &kept)
 		}
 		if err == nil && kept.RunningHash == extent.RunningHash && kept.Set.Round == round {
-			return kept.Set, true
+			return kept.Set, nil
+		} else if err != nil && !errors.Is(err, datadir.ErrNotFound) {
+			failure = err
 		}
 	}
-	return proof.BidSet{}, false
+	return proof.BidSet{}, failure
 }
 
 // KeepBidSets stores the bid sets of the rounds whose settlements are substituted in the archive segment id.
@@ -57,7 +62,7 @@ func (s *Store) KeepBidSets(ctx context.Context, id SegmentID, peers []KeptSetRe
 		return nil
 	})
 	for bidsID, extent := range substituted {
-		if _, isKept := findKeptSet(ctx, bidsID.Round, extent, s.ReadKeptSet); !isKept && extent != unknownExtent {
+		if _, err := findKeptSet(ctx, bidsID.Round, extent, s.ReadKeptSet); err != nil && extent != unknownExtent {
 			failure = errors.Join(failure, s.keepBidSet(ctx, bidsID.Round, extent, peers))
 		}
 	}
@@ -65,8 +70,8 @@ func (s *Store) KeepBidSets(ctx context.Context, id SegmentID, peers []KeptSetRe
 }
 
 func (s *Store) keepBidSet(ctx context.Context, round network.Round, extent Extent, peers []KeptSetReader) error {
-	set, isFound := findKeptSet(ctx, round, extent, peers...)
-	if !isFound {
+	set, err := findKeptSet(ctx, round, extent, peers...)
+	if err != nil {
 		err := s.readSegment(ctx, GetBidsID(round), func(_ *segmentReader, loaded *table) error {
 			set, extent = proof.ComputeBidSet(round, loaded.hashes), loaded.extent
 			return nil

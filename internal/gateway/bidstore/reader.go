@@ -17,8 +17,8 @@ const readSize = 256 << 10
 
 var readBuffers = sync.Pool{New: func() any { return new([readSize]byte) }}
 
-// errHashMismatch marks a segment whose records are intact, but not those of the replicated log.
-var errHashMismatch = fmt.Errorf("%w: the records do not match the replicated running hash", datadir.ErrCorrupt)
+// ErrHashMismatch marks a segment whose records are intact, but not those of the replicated log.
+var ErrHashMismatch = fmt.Errorf("%w: the records do not match the replicated running hash", datadir.ErrCorrupt)
 
 // segmentReader reads one segment from its file and its tail, on one goroutine.
 type segmentReader struct {
@@ -104,7 +104,7 @@ func (r *segmentReader) scan(offset, end uint64, visit func(offset uint64, paylo
 }
 
 // verify extends verified, which describes a prefix of the segment, to expected. After an error
-// other than errHashMismatch, verified ends at the first bad record. visit may be nil.
+// other than ErrHashMismatch, verified ends at the first bad record. visit may be nil.
 func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(payload []byte, hash network.Hash)) error {
 	err := r.scan(verified.Size, expected.Size, func(_ uint64, payload []byte) bool {
 		hash := r.addRecord(verified, payload)
@@ -114,7 +114,7 @@ func (r *segmentReader) verify(verified *Extent, expected Extent, visit func(pay
 		return true
 	})
 	if err == nil && verified.RunningHash != expected.RunningHash {
-		return fmt.Errorf("read %s: %w", r.id, errHashMismatch)
+		return fmt.Errorf("read %s: %w", r.id, ErrHashMismatch)
 	} else if err == nil {
 		verified.Count = expected.Count // One substitute can stand in for several records.
 	}

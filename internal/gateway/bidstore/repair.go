@@ -135,9 +135,17 @@ func (s *Store) Prefetch(ctx context.Context, view View, id SegmentID, fetch Fet
 
 // fillSegment makes a segment's file match extent.
 func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) error {
+	if id.Kind == KindArchive {
+		return s.fillArchive(ctx, id, extent, s.addOriginals(id, fetch))
+	}
+	return s.fillBids(ctx, id, extent, s.addOriginals(id, fetch))
+}
+
+// fillBids fills the holes of a round's file as the records arrive, because a round can be too large for memory.
+// Neither a read nor a salvage uses that file without verifying it.
+func (s *Store) fillBids(ctx context.Context, id SegmentID, extent Extent, fetch Fetch) error {
 	reader := s.newReader(id)
 	defer reader.close()
-	fetch = s.addOriginals(id, fetch)
 	var verified Extent
 	var fetchedEnd uint64
 	var foundRanges []byteRange
@@ -147,7 +155,7 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 		switch {
 		case err == nil:
 			return s.rewriteRanges(id, foundRanges)
-		case errors.Is(err, errHashMismatch):
+		case errors.Is(err, ErrHashMismatch):
 			return s.replaceSegment(ctx, id, extent, fetch)
 		case !datadir.IsLost(err), verified.Size < fetchedEnd: // In the latter case the disk does not keep what is written.
 			return err
@@ -156,14 +164,32 @@ func (s *Store) fillSegment(ctx context.Context, id SegmentID, extent Extent, fe
 		if err == nil {
 			err = s.writeWithoutConflict(ctx, id, verified.Size, data)
 		}
-		// Intact records from before a rebuild may end at an offset at which no record of the group starts.
-		if errors.Is(err, errConflict) || err != nil && verified.Size > 0 && s.GetInventory().ForkID != 0 {
+		if errors.Is(err, errConflict) || s.mayEndInOtherHistory(err, verified.Size > 0) {
 			return s.replaceSegment(ctx, id, extent, fetch)
 		} else if err != nil {
 			return err
 		}
 		fetchedEnd = verified.Size + uint64(len(data))
 		reader.closeFile() // The write may have replaced the file.
+	}
+}
+
+// mayEndInOtherHistory reports whether a fetch may have failed with err only because the records before it
+// are from before a rebuild, and end at an offset at which no record of the group starts.
+func (s *Store) mayEndInOtherHistory(err error, hasRecords bool) bool {
+	return err != nil && hasRecords && s.GetInventory().ForkID != 0
+}
+
+// addLocalRecords returns a Fetch that reads this disk where no peer has a record.
+func (s *Store) addLocalRecords(id SegmentID, fetch Fetch) Fetch {
+	return func(ctx context.Context, offset uint64, maxBytes int) ([]byte, error) {
+		data, err := fetch(ctx, offset, maxBytes)
+		if errors.Is(err, ErrNoCopy) {
+			if local, localErr := s.ReadChunk(id, offset, min(maxBytes, readSize)); !datadir.IsLost(localErr) {
+				return local, localErr
+			}
+		}
+		return data, err
 	}
 }
 
@@ -195,16 +221,11 @@ func (s *Store) listConflicts(ctx context.Context, id SegmentID, extent Extent, 
 	reader := s.newReader(id)
 	defer reader.close()
 	var verified Extent
-	var fetchErr error
+	source := s.addLocalRecords(id, fetch)
 	for verified.Size < extent.Size {
 		offset := verified.Size
-		data, err := fetchRecords(ctx, id, byteRange{offset, extent.Size}, fetch)
-		if errors.Is(err, ErrNoCopy) {
-			fetchErr = err
-			if data, err = s.ReadChunk(id, offset, int(min(extent.Size-offset, readSize))); err != nil {
-				return nil, fetchErr
-			}
-		} else if err != nil {
+		data, err := fetchRecords(ctx, id, byteRange{offset, extent.Size}, source)
+		if err != nil {
 			return nil, err
 		}
 		for _, payload := range iterateIntactRecords(id, offset, data) {
@@ -217,7 +238,7 @@ func (s *Store) listConflicts(ctx context.Context, id SegmentID, extent Extent, 
 		}
 	}
 	if verified.RunningHash != extent.RunningHash {
-		return nil, cmp.Or(fetchErr, errHashMismatch)
+		return nil, ErrHashMismatch
 	}
 	return conflicts, nil
 }
@@ -268,7 +289,9 @@ func (s *Store) writeRepaired(id SegmentID, offset uint64, data []byte) error {
 		}
 	}
 	err := s.writeRange(id, offset, data)
-	if id.Kind == KindArchive {
+	if _, isSalvaged := s.salvaged.Load(id); isSalvaged {
+		s.tables.clear() // The extents of its rounds may have changed too.
+	} else if id.Kind == KindArchive {
 		s.tables.remove(id) // Substitutes have other boundaries than the records that they replace.
 	}
 	return err

@@ -16,6 +16,19 @@ import (
 // ErrNotSalvaged marks an archive segment that Salvage has left as it was.
 var ErrNotSalvaged = errors.New("segment not salvaged")
 
+// ErrUnverifiable marks intact archive records that may be of a superseded history, and that no running hash can verify.
+var ErrUnverifiable = errors.New("this gateway has not verified some records since the last recovery, and no other gateway can")
+
+// SalvageInput is what a salvage may use and give up.
+type SalvageInput struct {
+	// Peers holds the other gateways, of any generation.
+	Peers []Copy
+	// LoggedRecords holds the records of log entries that a peer has not applied.
+	LoggedRecords []LoggedRecord
+	// AcceptsLoss is an operator's consent to give up records that would fail the salvage with ErrUnreadable or ErrUnverifiable.
+	AcceptsLoss bool
+}
+
 // substitute is the data of a record that stands in for archive records of which no gateway has a copy.
 // Zeros extend it to their size, so that every other record keeps its offset.
 type substitute struct {
@@ -66,32 +79,13 @@ type gap struct {
 // Salvage replaces the records of an archive segment of which neither this disk nor peers have a copy, so that the other
 // records and the bids that they describe are readable again after Repair. A lost settlement is measured again from
 // its round's files. A repeated salvage restores what peers have gained since, and otherwise fails with ErrNotSalvaged.
-// Unless isForced is set, a gateway that may have records of an earlier generation leaves the salvage to the others.
-// It fails with ErrUnreadable if a read error at any gateway may hide one of those records.
-func (s *Store) Salvage(ctx context.Context, id SegmentID, peers []Copy, isForced bool, logged ...LoggedRecord) error {
-	return s.salvageSegment(ctx, id, peers, logged, isForced, false)
-}
-
-// SalvageUnreadable is a forced Salvage that also gives up the records whose reads fail.
-func (s *Store) SalvageUnreadable(ctx context.Context, id SegmentID, peers []Copy, logged ...LoggedRecord) error {
-	return s.salvageSegment(ctx, id, peers, logged, true, true)
-}
-
-func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, logged []LoggedRecord, isForced, ignoreReadErrors bool) error {
+func (s *Store) Salvage(ctx context.Context, id SegmentID, input SalvageInput) error {
 	view := s.getSegmentView(id)
-	s.mutex.Lock()
-	copies := []Copy{{s.held, s.ReadRaw, s.ReadRawStrictly}}
-	s.mutex.Unlock()
-	copies = append(copies, s.listOriginalCopies(id, copies[0].Inventory)...)
-	if !isForced && !copies[0].isOfGeneration(view.View, id) {
-		return fmt.Errorf("%w: this gateway has not verified %s since the last recovery", ErrNotSalvaged, id)
+	copies, err := s.listCopies(ctx, view.View, id, input.Peers)
+	if err != nil {
+		return err
 	}
-	for _, peer := range peers {
-		if peer.isOfGeneration(view.View, id) {
-			copies = append(copies, peer)
-		}
-	}
-	data, err := readRawRange(ctx, s.ReadRaw, id, 0, view.extent.Size)
+	data, hasUnverifiedRecords, err := s.readForSalvage(ctx, id, view.extent.Size)
 	if err != nil {
 		return err
 	}
@@ -99,8 +93,8 @@ func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, 
 	if err := mergeGaps(ctx, id, data, copies, extents); err != nil {
 		return err
 	}
-	restoreLoggedRecords(id, data, view.extent, logged)
-	if !ignoreReadErrors {
+	restoreLoggedRecords(id, data, view.extent, input.LoggedRecords)
+	if !input.AcceptsLoss {
 		// A read error matters only in the gaps that no other copy has filled.
 		strictCopies := slices.Clone(copies)
 		for i := range strictCopies {
@@ -111,6 +105,9 @@ func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, 
 		}
 	}
 	gaps, intactCount := findGaps(id, data, view.SettledThrough)
+	if hasUnverifiedRecords && len(gaps) > 0 && !input.AcceptsLoss {
+		return ErrUnverifiable
+	}
 	var rounds roundset.Set
 	for i := range gaps {
 		lost, isOneRecord := &gaps[i], intactCount+uint64(len(gaps)) == view.extent.Count
@@ -119,11 +116,11 @@ func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, 
 		}
 		rounds = rounds.Union(roundset.New(lost.rounds.First, lost.rounds.Last))
 	}
-	earlierEmpty, err := findEarlierEmptyRounds(ctx, id, copies, gaps, rounds)
+	evidence, err := s.collectEvidence(ctx, id, data, gaps, copies, rounds)
 	if err != nil {
 		return err
 	}
-	empty, err := s.measureRounds(ctx, view.View, copies, data, rounds, earlierEmpty, extents)
+	empty, err := evidence.measureRounds(ctx, view.View, copies, rounds, extents)
 	if err != nil {
 		return err
 	}
@@ -151,14 +148,33 @@ func (s *Store) salvageSegment(ctx context.Context, id SegmentID, peers []Copy, 
 	return err
 }
 
-// isOfGeneration reports whether the copy's archive segment id has no records of another generation, for which
-// a hash mask would vouch. A gateway claims a round that was settled after the fork only once it has verified that segment.
-func (c Copy) isOfGeneration(view View, id SegmentID) bool {
-	if c.Inventory.ForkID != view.Fork.ID {
-		return false
+// listCopies returns this disk and peers, each without archive records that may be of another history than view's.
+func (s *Store) listCopies(ctx context.Context, view View, id SegmentID, peers []Copy) ([]Copy, error) {
+	s.mutex.Lock()
+	held := s.held
+	s.mutex.Unlock()
+	copies := append([]Copy{{held, s.ReadRaw, s.ReadRawStrictly}}, s.listOriginalCopies(id, held)...)
+	for _, peer := range peers {
+		limited, err := peer.limitToHistory(ctx, view, id)
+		if err != nil {
+			return nil, err
+		}
+		copies = append(copies, limited)
 	}
-	later := roundset.New(view.Fork.SettledThrough+1, view.SettledThrough).IntersectRange(id.GetRounds())
-	return view.Fork.ID == 0 || len(later) == 0 || len(later.Subtract(c.Inventory.FindMissing(view).Bids)) > 0
+	return copies, nil
+}
+
+// readForSalvage returns the first size bytes of an archive segment, with zeros for records that may be of a superseded history.
+func (s *Store) readForSalvage(ctx context.Context, id SegmentID, size uint64) (data []byte, hasUnverifiedRecords bool, err error) {
+	currentSize, err := s.measureCurrentSize(ctx, id)
+	if err == nil {
+		data, err = readRawRange(ctx, s.readAllBytes, id, 0, size)
+	}
+	if err == nil && currentSize < size {
+		hasUnverifiedRecords = hasOriginalRecord(id, currentSize, data[currentSize:])
+		clear(data[currentSize:])
+	}
+	return data, hasUnverifiedRecords, err
 }
 
 // hashIntactRecords identifies the records of data, without a hash mask.
@@ -372,7 +388,7 @@ func removeUnknownExtents(extents map[SegmentID]Extent, emptyRounds []network.Ro
 	}
 }
 
-// HasUnknownExtent reports whether a salvage has found neither a settlement nor bids of round, which may therefore be empty.
+// HasUnknownExtent reports whether a salvage has found neither a settlement of round nor evidence that verifies its bids.
 func (s *Store) HasUnknownExtent(ctx context.Context, round network.Round) bool {
 	extent, err := s.findExtent(ctx, GetBidsID(round))
 	return err == nil && extent == unknownExtent

@@ -84,22 +84,19 @@ func fillGapsExactly(id SegmentID, data []byte, gaps []gap, payloads [][]byte) b
 	return true
 }
 
-// CountRecordsBeforeLastGap returns how many records of round and recordType precede the last substitute of their segment.
-// Without a substitute, all count.
-func (s *Store) CountRecordsBeforeLastGap(ctx context.Context, round network.Round, recordType RecordType) (count int, err error) {
+// ListGapIndexes returns where a salvage may have lost records of round and recordType: for each substitute of their segment,
+// how many of those records precede it. The result ascends and has no repetition.
+func (s *Store) ListGapIndexes(ctx context.Context, round network.Round, recordType RecordType) (indexes []int, err error) {
 	err = s.readSegment(ctx, GetArchiveID(round), func(_ *segmentReader, loaded *table) error {
-		totalCount, hasSubstitute := 0, false
+		recordCount := 0
 		for _, found := range loaded.labels {
 			if found == (label{round, recordType}) {
-				totalCount++
+				recordCount++
 			} else if found.recordType == recordSubstitute {
-				count, hasSubstitute = totalCount, true
+				indexes = append(indexes, recordCount)
 			}
-		}
-		if !hasSubstitute {
-			count = totalCount
 		}
 		return nil
 	})
-	return count, err
+	return slices.Compact(indexes), err
 }

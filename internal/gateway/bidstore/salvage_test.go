@@ -58,7 +58,7 @@ func countUnreadableRounds(t *testing.T, s *Store, sets []proof.BidSet) (count i
 }
 
 func salvageArchive(t *testing.T, s *Store) {
-	require.NoError(t, s.Salvage(t.Context(), testArchiveID, nil, true))
+	require.NoError(t, s.Salvage(t.Context(), testArchiveID, SalvageInput{}))
 	require.NoError(t, s.Repair(t.Context(), testArchiveID, fetchNothing))
 }
 
@@ -101,7 +101,7 @@ func TestSalvagedSegmentStillRefusesRecordsOfAnotherHistory(t *testing.T) {
 	require.NoError(t, s.verifySegment(testArchiveID, s.GetExtent(testArchiveID), nil))
 	foreign := appendRecord(nil, testArchiveID, settlementRecordSize, nil, make([]byte, labelSize+74))
 	require.NoError(t, s.writeRange(testArchiveID, settlementRecordSize, foreign))
-	require.ErrorIs(t, s.verifySegment(testArchiveID, s.GetExtent(testArchiveID), nil), errHashMismatch)
+	require.ErrorIs(t, s.verifySegment(testArchiveID, s.GetExtent(testArchiveID), nil), ErrHashMismatch)
 }
 
 // FuzzSalvage overwrites part of the archive. Whatever the salvage achieves, no round may get a wrong bid set.
@@ -113,7 +113,7 @@ func FuzzSalvage(f *testing.F) {
 		size := s.GetExtent(testArchiveID).Size
 		start := uint64(offset) % size
 		require.NoError(t, s.writeRange(testArchiveID, start, damage[:min(uint64(len(damage)), size-start)]))
-		if err := s.Salvage(t.Context(), testArchiveID, nil, true); err != nil {
+		if err := s.Salvage(t.Context(), testArchiveID, SalvageInput{}); err != nil {
 			require.ErrorIs(t, err, ErrNotSalvaged)
 			return
 		}

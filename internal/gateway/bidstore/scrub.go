@@ -46,8 +46,8 @@ func (s *Store) verifyView(view View, skipped Rounds, report func(id SegmentID, 
 }
 
 // scrubSegments marks the damaged ones among the segments of the current view, until proceed returns false.
-// Without includesArchive it reads only the unsettled rounds.
-func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bool) {
+// Without includesArchive it reads only the unsettled rounds. It returns the first error that does not show damage.
+func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bool) (failure error) {
 	s.mutex.Lock()
 	view, missing, generation := s.view, s.held.Missing, s.generation
 	view.Extents = maps.Clone(view.Extents)
@@ -59,30 +59,33 @@ func (s *Store) scrubSegments(includesArchive bool, proceed func(size uint64) bo
 		}
 		if datadir.IsLost(err) {
 			_ = s.markDamaged(id, err) // It fails only if the round has expired since the pass started.
-		} else if err != nil {
-			s.log.Warn("segment not scrubbed", "error", err)
+		} else {
+			failure = cmp.Or(failure, err)
 		}
 		return proceed(size)
 	})
+	return failure
 }
 
 // ScrubUnsettledRounds adds the unsettled rounds with latent damage to GetMissing.
 func (s *Store) ScrubUnsettledRounds(ctx context.Context) error {
-	s.scrubSegments(false, func(uint64) bool { return ctx.Err() == nil })
-	return ctx.Err()
+	return cmp.Or(s.scrubSegments(false, func(uint64) bool { return ctx.Err() == nil }), ctx.Err())
 }
 
 // ScrubHistory adds the segments with latent damage to GetMissing, as far as it gets at full speed before ctx ends.
-func (s *Store) ScrubHistory(ctx context.Context) {
-	s.scrubSegments(true, func(uint64) bool { return ctx.Err() == nil })
+func (s *Store) ScrubHistory(ctx context.Context) error {
+	return s.scrubSegments(true, func(uint64) bool { return ctx.Err() == nil })
 }
 
 // runScrub finds latent damage while the other gateways still have a good copy.
 func (s *Store) runScrub(ctx context.Context) error {
 	for pause := firstScrubDelay; wakeup.Sleep(ctx, pause); pause = scrubPause {
-		s.scrubSegments(true, func(size uint64) bool {
+		err := s.scrubSegments(true, func(size uint64) bool {
 			return wakeup.Sleep(ctx, time.Duration(max(size, minScrubCharge))*(time.Second/scrubBytesPerSecond))
 		})
+		if err != nil {
+			s.log.Warn("segment not scrubbed", "error", err)
+		}
 	}
 	return nil
 }

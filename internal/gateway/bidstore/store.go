@@ -13,6 +13,10 @@
 // Invariants:
 //   - An append reads no file, so its result is the same whatever this disk lacks.
 //   - A read returns records only after the whole segment has matched its extent's running hash.
+//   - An archive file gains only records that the running hash has verified, or that a salvage has taken from
+//     a copy of the current history (divergence.go).
+//   - A round whose settlement is lost is served only if its anchor, a hash that is left of that settlement, or a complete
+//     ID index verifies its bids (salvage_rounds.go). Otherwise it is missing until Discard.
 //   - GetInventory claims only what is synced.
 //   - FindBids answers only while the ID index covers every retained bid.
 //   - Only expiry deletes a segment.
@@ -25,6 +29,7 @@
 //	history/bid-sets/ROUND  the bid set of a round whose settlement was salvaged; computed again, or fetched from a peer
 //	history/ids/            the ID index; rebuilt from the segments
 //	history/inventory       what this disk has synced; every segment is verified and written again
+//	history/divergence      where records of a superseded history may be; every segment is assumed to have some
 //	history/expired-*       the last round that a full disk has deleted; created again
 //	history/unreadable/     files that were replaced because of a read error; see unreadable.go
 //	history/superseded-*/   rounds in which this gateway was ahead of a rebuilt group; expired as usual
@@ -56,10 +61,11 @@ var (
 
 // Store is safe for concurrent use, except that one goroutine calls Load, the appends, Settle and Expire.
 type Store struct {
-	directory *datadir.Directory
-	log       *slog.Logger
-	ids       *idindex.Index
-	tables    tableCache
+	directory  *datadir.Directory
+	log        *slog.Logger
+	ids        *idindex.Index
+	tables     tableCache
+	divergence divergenceFile
 	// salvaged has the SegmentID of each segment that is known to hold a substitute.
 	salvaged sync.Map
 
@@ -137,7 +143,7 @@ func (s *Store) openFiles() (err error) {
 	if err == nil {
 		s.storedInventory = stored.encode()
 	}
-	if err := s.loadOriginals(); err != nil {
+	if err := errors.Join(s.loadOriginals(), s.loadDivergence()); err != nil {
 		return err
 	}
 	var checkpoint []byte

@@ -118,8 +118,11 @@ func (s *Store) readOriginal(name string, offset uint64, maxBytes int) []byte {
 	return data
 }
 
-// listOriginalCopies returns the originals of id as sources of a salvage.
+// listOriginalCopies returns the originals of id as sources of a salvage, unless they may be of a superseded history.
 func (s *Store) listOriginalCopies(id SegmentID, inventory Inventory) (copies []Copy) {
+	if s.divergence.get().segments.Contains(id) {
+		return nil
+	}
 	for _, name := range s.listOriginals(id) {
 		read := func(_ context.Context, requested SegmentID, offset uint64, maxBytes int) ([]byte, error) {
 			if requested != id {
@@ -150,11 +153,14 @@ func (s *Store) addOriginals(id SegmentID, fetch Fetch) Fetch {
 }
 
 // ReadRawStrictly is ReadRaw, but fails with ErrUnreadable instead of returning zeros for data that may be intact.
-func (s *Store) ReadRawStrictly(_ context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+func (s *Store) ReadRawStrictly(ctx context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
 	if len(s.listOriginals(id)) > 0 && s.GetMissing().Contains(id) {
 		return nil, fmt.Errorf("read %s: %w: a file in %s may have the data", id, ErrUnreadable, unreadableDirectory)
 	}
-	return s.readRaw(id, offset, maxBytes, true)
+	read := func(_ context.Context, id SegmentID, offset uint64, maxBytes int) ([]byte, error) {
+		return s.readRaw(id, offset, maxBytes, true)
+	}
+	return s.readCurrentBytes(ctx, read, id, offset, maxBytes)
 }
 
 // isUnreadable reports whether a read of the size bytes at offset fails.

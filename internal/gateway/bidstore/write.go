@@ -231,13 +231,13 @@ func (s *Store) Sync() error {
 	}
 
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	maps.DeleteFunc(s.tails, func(_ SegmentID, buffered *tail) bool { return !buffered.isDirty })
 	// Damage that was found meanwhile must not return to the inventory.
 	inventory, missing := file.inventory, s.held.Missing
 	inventory.Missing = Rounds{inventory.Missing.Bids.Union(missing.Bids), inventory.Missing.Archive.Union(missing.Archive)}
 	s.synced, s.removableThrough = inventory, min(expiredThrough, s.view.ExpiredThrough)
-	return nil
+	s.mutex.Unlock()
+	return s.pruneDivergence()
 }
 
 // syncSegments syncs the files of ids, each after writing its buffer if tails has one. It requires syncMutex.
