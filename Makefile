@@ -102,6 +102,17 @@ simulate:
 simulate-mutations:
 	go test ./internal/testing/simulation -timeout 0 -run TestMutationsAreFound -v -mutations
 
+# Runs SEEDS seeds of the node simulation on all cores. SEED=N replays one, and LOG=FILE saves its nodes' logs.
+FIRST_SEED ?= 1
+.PHONY: simulate-nodes test-node-simulation
+simulate-nodes:
+	@go run ./internal/testing/nodesim/simulate $(if $(SEED),-replay -first-seed $(SEED) -log "$(LOG)",-first-seed $(FIRST_SEED) -seed-count $(SEEDS))
+
+# Checks that the node simulation is deterministic, and runs a sample of its seeds.
+test-node-simulation:
+	go test ./internal/testing/nodesim/runner -count 1 -tags nodesimtest
+	$(MAKE) simulate-nodes SEEDS=12
+
 # Runs every fuzz target of FUZZ_PACKAGES for FUZZ_TIME, one after another, and fails if any of them does.
 FUZZ_TIME ?= 30s
 FUZZ_PACKAGES ?= ./...

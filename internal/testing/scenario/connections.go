@@ -40,7 +40,7 @@ func (g *generator) dialTraderConnections(ctx context.Context) error {
 		if g.connections[planned.trader] != nil {
 			continue
 		}
-		connection := &traderConnection{shared: g.client, http: newHTTPClient()}
+		connection := &traderConnection{shared: g.client, http: newHTTPClient(g.dial)}
 		// The SDK's pings are rarer than those of newHTTPClient, and a failed request moves on anyway.
 		connection.http.Transport.(*http.Transport).HTTP2 = nil
 		connection.gatewayIndex.Store(int64(planned.trader))

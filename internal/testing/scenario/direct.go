@@ -47,7 +47,7 @@ const (
 
 // subscribe follows one node's releases on its own connection, through restarts of the node.
 func (r *recorder) subscribe(ctx context.Context, member network.Member, kind subscriberKind) {
-	httpClient := newHTTPClient()
+	httpClient := newHTTPClient(r.dial)
 	defer httpClient.CloseIdleConnections()
 	service := tuvalov1connect.NewRoundServiceClient(httpClient, member.URL)
 	recorded := checker.Stream{Name: "a subscriber of " + member.Name, Final: kind == subscriberFinal}

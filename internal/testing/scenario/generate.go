@@ -58,7 +58,7 @@ func Generate(ctx context.Context, address string, genesis *network.Genesis, exc
 			return 0, err
 		}
 		defer connection.Close()
-		load.generators = append(load.generators, &generator{client: connection})
+		load.generators = append(load.generators, newGenerator(connection, &Options{}))
 	}
 	size, err := load.prepareLoad(setupContext, job)
 	if err != nil {

@@ -38,10 +38,13 @@ type sealBatch struct {
 
 // generator seals and submits the bids of one market.
 type generator struct {
-	client  *client.Client
-	options Clients
-	traders []ed25519.PrivateKey
-	plan    []plannedBid
+	client *client.Client
+	dial   dialFunc
+	// waitToSend sleeps until the send time of a bid.
+	waitToSend func(context.Context, checker.Instant)
+	options    Clients
+	traders    []ed25519.PrivateKey
+	plan       []plannedBid
 	// connections is nil if the traders share client.
 	connections map[int32]*traderConnection
 	// onOutcome, if it is set, is called after each submission.
@@ -49,6 +52,15 @@ type generator struct {
 	// records has one element per planned bid. Each is written by one goroutine at a time.
 	records        []checker.Bid
 	encapsulations sync.Map // encapsulationKey to *bid.Encapsulation
+}
+
+func newGenerator(connection *client.Client, options *Options) *generator {
+	g := &generator{client: connection, dial: options.getDialer(), waitToSend: sleepPrecisely}
+	if options.Simulation != nil {
+		// Virtual time does not advance during a system call.
+		g.waitToSend = func(ctx context.Context, instant checker.Instant) { sleepUntil(ctx, instant) }
+	}
+	return g
 }
 
 type encapsulationKey struct {
@@ -77,7 +89,7 @@ func (g *generator) runLoad(ctx context.Context, startRound network.Round) error
 		<-batch.ready
 		for index, sealed := range batch.sealed {
 			if record := &batch.records[index]; sealed != nil && ctx.Err() == nil {
-				sleepPrecisely(ctx, record.ScheduledAt)
+				g.waitToSend(ctx, record.ScheduledAt)
 				submissions.Go(func() error {
 					trader := batch.plan[index].trader
 					g.submit(ctx, trader, sealed, record)

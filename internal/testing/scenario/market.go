@@ -16,8 +16,8 @@ import (
 
 // connectMarket returns the recorder of the market that has this display name.
 func connectMarket(ctx context.Context, options *Options, name string, hasRecovery bool) (r *recorder, err error) {
-	r = &recorder{genesis: options.Genesis, market: name, http: newHTTPClient(), hasRecovery: hasRecovery}
-	clientOptions := client.Options{Market: name, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys, AcceptIncomplete: hasRecovery}
+	r = &recorder{genesis: options.Genesis, market: name, dial: options.getDialer(), http: newHTTPClient(options.getDialer()), hasRecovery: hasRecovery}
+	clientOptions := client.Options{Market: name, Dial: r.dial, Openers: options.Openers, TrustGatewayKeys: options.TrustGatewayKeys, AcceptIncomplete: hasRecovery}
 	if r.client, err = client.Connect(ctx, r.genesis, clientOptions); err != nil {
 		return nil, err
 	}

@@ -22,8 +22,8 @@ func newOutageLog() outageLog {
 	return outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
 }
 
-// updateOutages ends the last outage at current.Start unless it goes on unchanged, and appends current if it is a new one.
-func updateOutages(outages []checker.Outage, isOutage bool, current checker.Outage) []checker.Outage {
+// UpdateOutages ends the last outage at current.Start unless it goes on unchanged, and appends current if it is a new one.
+func UpdateOutages(outages []checker.Outage, isOutage bool, current checker.Outage) []checker.Outage {
 	if count := len(outages); count > 0 && outages[count-1].End == 0 {
 		last := &outages[count-1]
 		if isOutage && last.BelowThreshold == current.BelowThreshold && last.WithoutRegistry == current.WithoutRegistry {

@@ -27,6 +27,7 @@ type recorder struct {
 	market   string
 	client   *client.Client
 	exchange *client.Exchange
+	dial     dialFunc
 	http     *http.Client
 	// hasRecovery is set if the scenario recovers any market.
 	hasRecovery bool
@@ -60,12 +61,12 @@ func (r *recorder) record(update func(history *checker.History)) {
 }
 
 // newHTTPClient returns a client with connections of its own.
-func newHTTPClient() *http.Client {
+func newHTTPClient(dial dialFunc) *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Client{Transport: &http.Transport{
-		Protocols: &protocols, HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
+		DialContext: dial, Protocols: &protocols, HTTP2: &http.HTTP2Config{SendPingTimeout: 3 * time.Second, PingTimeout: 3 * time.Second},
 	}}
 }
 
@@ -152,7 +153,7 @@ func (r *recorder) recordAssignment(ctx context.Context, reader *client.Client, 
 
 // recordAssignments reads the schedule of the run with a new client.
 func (r *recorder) recordAssignments(ctx context.Context) error {
-	reader, err := client.New(r.genesis, client.Options{})
+	reader, err := client.New(r.genesis, client.Options{Dial: r.dial})
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,8 @@ type Options struct {
 	GeneratorCount    int
 	GeneratorListener net.Listener
 	OnEvent           func(Event)
+	// Simulation is set if the running network is simulated in this process.
+	Simulation *Simulation
 }
 
 type runner struct {
@@ -100,12 +102,12 @@ func Run(ctx context.Context, scenario *Scenario, options Options) (report *Repo
 		err = errors.Join(err, r.forEachMarket(func(_ int, recorder *recorder) error { return recorder.disconnectMarket(ctx) }))
 	}()
 	for _, market := range markets {
-		recorder, err := connectMarket(setupContext, &r.options, market, scenario.hasRecovery())
+		recorder, err := connectMarket(setupContext, &r.options, market, scenario.hasRecovery() || (options.Simulation != nil && options.Simulation.MayRecover))
 		if err != nil {
 			return nil, err
 		}
 		r.timeline.recorders[market] = recorder
-		r.recorders, r.local.generators = append(r.recorders, recorder), append(r.local.generators, &generator{client: recorder.client})
+		r.recorders, r.local.generators = append(r.recorders, recorder), append(r.local.generators, newGenerator(recorder.client, &options))
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -211,7 +213,7 @@ func (r *runner) prepareClients(ctx context.Context, loads []marketLoad) (err er
 	}
 	r.start = r.recorders[0].history.GetTriggerTime(startRound)
 	r.timeline.start = r.start
-	if r.timeline.cluster == nil {
+	if r.timeline.cluster == nil && r.options.Simulation == nil {
 		// Faults on a running network are injected from outside, and have to be timed by this.
 		slog.Info("the load is scheduled", "start_round", startRound, "start_time", genesis.GetTriggerTime(startRound))
 	}
@@ -255,7 +257,7 @@ func (r *runner) runLoad(ctx context.Context) error {
 	}
 	group.Go(func() error { return r.load.runLoad(groupContext, history.FirstRound-1) })
 	group.Go(func() error { r.sampleWindows(groupContext); return nil })
-	group.Go(func() error { return r.timeline.run(groupContext) })
+	group.Go(func() error { return r.runFaults(groupContext) })
 	return group.Wait()
 }
 

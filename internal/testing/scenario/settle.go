@@ -90,6 +90,9 @@ func (r *runner) completeHistories(ctx context.Context, outages outageLog) (hist
 		history.Bids = append(records[index], history.Bids...)
 		history.Outages, history.GatewayOutages = outages.network, outages.gateways[recorder.market]
 		history.FullDisks = outages.fullDisks[recorder.market]
+		if simulation := r.options.Simulation; simulation != nil {
+			simulation.CompleteHistory(history)
+		}
 		histories = append(histories, history)
 	}
 	for _, metrics := range scrapeNodes(ctx, r.endpoints) {

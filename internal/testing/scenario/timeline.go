@@ -182,7 +182,7 @@ func (t *timeline) updateOutage() {
 	_, runningKeypers, usableKeypers := countNodes(t.cluster.GetNodes(network.RoleKeyper))
 	_, runningRegistries, usableRegistries := countNodes(t.cluster.GetNodes(network.RoleRegistry))
 	isOutage := usableKeypers < roster.Threshold || usableRegistries < roster.GetRegistryMajority()
-	t.outages.network = updateOutages(t.outages.network, isOutage, checker.Outage{
+	t.outages.network = UpdateOutages(t.outages.network, isOutage, checker.Outage{
 		Start: now, BelowThreshold: runningKeypers < roster.Threshold, WithoutRegistry: runningRegistries < roster.GetRegistryMajority(),
 	})
 	for _, market := range roster.ListMarkets() {
@@ -191,7 +191,7 @@ func (t *timeline) updateOutage() {
 		voterCount, _, usableCount := countNodes(gateways)
 		lacksMajority := usableCount <= voterCount/2
 		hasFullDisk := slices.ContainsFunc(gateways, func(gateway *devnet.Node) bool { return t.isAffected(gateway, actionFullDisk) })
-		t.outages.gateways[name] = updateOutages(t.outages.gateways[name], lacksMajority, checker.Outage{Start: now})
-		t.outages.fullDisks[name] = updateOutages(t.outages.fullDisks[name], lacksMajority && hasFullDisk, checker.Outage{Start: now})
+		t.outages.gateways[name] = UpdateOutages(t.outages.gateways[name], lacksMajority, checker.Outage{Start: now})
+		t.outages.fullDisks[name] = UpdateOutages(t.outages.fullDisks[name], lacksMajority && hasFullDisk, checker.Outage{Start: now})
 	}
 }

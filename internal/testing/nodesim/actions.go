@@ -1,0 +1,114 @@
+package nodesim
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+)
+
+// action is a kind of fault, or an act of the operator.
+type action struct {
+	name string
+	// weight is relative to those of the other actions.
+	weight int
+	// run selects the targets, injects the fault, waits for the step's duration and undoes it.
+	// It does nothing if it finds no target within the fault model.
+	run func(*simulation, *step)
+	// mayRecover is set if the action can lead to a recovery of gateways, which clients must then accept.
+	mayRecover bool
+}
+
+// actions lists all that a seed can draw. A change to it gives every seed another plan.
+var actions = []action{
+	{name: "power loss", weight: 4, run: (*simulation).cutPower},
+	{name: "kill", weight: 2, run: (*simulation).killProcesses},
+	{name: "restart", weight: 2, run: (*simulation).restartProcesses},
+	{name: "pause", weight: 3, run: (*simulation).pauseProcesses},
+	{name: "wrong clock", weight: 2, run: (*simulation).stepClocks},
+	{name: "partition", weight: 5, run: (*simulation).partitionNetwork},
+	{name: "slow link", weight: 2, run: (*simulation).slowLinks},
+	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
+	{name: "slow disk", weight: 2, run: (*simulation).slowDisks},
+	{name: "full disk", weight: 2, run: (*simulation).fillDisks},
+}
+
+// runSteps returns once every step has ended and the operator has nothing left to do.
+func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(market string)) {
+	time.Sleep(start.Sub(checker.Now()))
+	s.printEvent("the load starts")
+	s.healsAt, s.recordHeldProofs = time.Now().Add(healingOffset), recordHeldProofs
+	ctx, cancel := context.WithCancel(context.Background())
+	var background, steps sync.WaitGroup
+	background.Go(func() { s.monitorNodes(ctx) })
+	for _, planned := range s.plan.steps {
+		steps.Go(func() {
+			time.Sleep(planned.offset)
+			planned.action.run(s, planned)
+		})
+	}
+	steps.Wait()
+	s.printEvent("all steps have ended")
+	time.Sleep(start.Add(loadDuration).Sub(checker.Now()))
+	cancel()
+	background.Wait()
+}
+
+// drawTargets returns a leader, one member, a minority, a majority or all of one group, or members of all groups.
+func (s *simulation) drawTargets(current *step) machines {
+	random := current.random
+	selected := drawElement(random, s.cluster.keypers, s.cluster.registry, s.cluster.registry, s.drawMarket(current), s.drawMarket(current))
+	members := selected.listMembers().shuffle(random)
+	switch random.IntN(10) {
+	case 0, 1, 2:
+		if leaders := members.filter((*machine).isLeader); len(leaders) > 0 {
+			return leaders[:1]
+		}
+	case 3:
+		return members[:selected.countTolerated()]
+	case 4:
+		return members[:selected.countTolerated()+1]
+	case 5:
+		return members
+	case 6:
+		share := drawElement(random, 0.2, 0.4, 1)
+		return s.cluster.listActive().filter(func(*machine) bool { return random.Float64() < share })
+	}
+	return members[:1]
+}
+
+func (s *simulation) drawMarket(current *step) *group {
+	return drawElement(current.random, s.cluster.markets...)
+}
+
+// reserveMachines returns those of candidates whose process no other step controls. The caller controls them until it calls release.
+func reserveMachines(candidates machines) (reserved machines, release func()) {
+	reserved = slices.DeleteFunc(slices.Clone(candidates), func(member *machine) bool { return member.isReserved })
+	for _, member := range reserved {
+		member.isReserved = true
+	}
+	return reserved, func() {
+		for _, member := range reserved {
+			member.isReserved = false
+		}
+	}
+}
+
+// holdFault prints a fault that is in force, and waits for the step's duration.
+// Meanwhile the machines in impaired do not count as up and connected.
+func (s *simulation) holdFault(current *step, description string, impaired machines) {
+	s.printEvent("%s", description)
+	s.impairMachines(impaired, +1)
+	time.Sleep(current.duration)
+	s.printEvent("end of %s", description)
+	s.impairMachines(impaired, -1)
+}
+
+func (s *simulation) impairMachines(targets machines, increment int) {
+	for _, member := range targets {
+		member.impairmentCount += increment
+	}
+	s.updateOutages()
+}

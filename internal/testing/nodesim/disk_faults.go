@@ -1,0 +1,46 @@
+package nodesim
+
+import (
+	"fmt"
+	"time"
+)
+
+// A node whose syncs take longer than maxUsableSyncDelay does not count as up.
+const maxUsableSyncDelay = 30 * time.Millisecond
+
+func (s *simulation) slowDisks(current *step) {
+	targets, delay := s.drawTargets(current), drawDuration(current.random, 10*time.Millisecond, 5*time.Second)
+	addDelay := func(increment time.Duration) {
+		for _, member := range targets {
+			member.syncDelay += increment
+			member.disk.SetSyncDelay(member.syncDelay)
+		}
+	}
+	if delay > maxUsableSyncDelay {
+		s.impairMachines(targets, +1)
+		defer s.impairMachines(targets, -1)
+	}
+	addDelay(delay)
+	s.holdFault(current, fmt.Sprintf("sync delay of %s at %s", delay, targets), nil)
+	// The fault lasts until the syncs in progress have ended.
+	var longestDelay time.Duration
+	for _, member := range targets {
+		longestDelay = max(longestDelay, member.syncDelay)
+	}
+	addDelay(-delay)
+	time.Sleep(longestDelay)
+}
+
+func (s *simulation) fillDisks(current *step) {
+	targets := s.drawTargets(current).filter(func(member *machine) bool { return !member.hasFullDisk })
+	setFull := func(isFull bool) {
+		for _, member := range targets {
+			member.hasFullDisk = isFull
+			member.disk.SetFull(isFull)
+		}
+	}
+	setFull(true)
+	s.holdFault(current, fmt.Sprintf("full disk at %s", targets), targets)
+	setFull(false)
+	s.updateOutages()
+}

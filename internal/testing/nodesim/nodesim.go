@@ -1,0 +1,140 @@
+// Package nodesim runs a whole network of real nodes and SDK clients in one process, on virtual time, from a seed.
+//
+// The seed draws a plan: the size of the network, its load, and a list of faults and operator's acts. Package scenario
+// plays the clients and records their history, and package checker judges it. This package adds what clients cannot
+// observe: when the conditions of the promises held. docs/design/testing.md has the commands.
+//
+// One goroutine runs at a time, until it blocks, so the state of a simulation needs no locks.
+package nodesim
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"hash"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
+)
+
+// startTime replaces the year 2000 of package synctest, because the registry derives its Raft terms from the clock.
+var startTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// maxPrintedViolations applies to each check.
+const maxPrintedViolations = 3
+
+// Options selects a run and its outputs. Only Seed affects what happens.
+type Options struct {
+	Seed uint64
+	// Output receives the plan, the events, the violations, and last the hash of the trace.
+	Output io.Writer
+	// Log receives the events and the logs of all nodes and clients.
+	Log io.Writer
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	Options
+	plan    *plan
+	cluster *cluster
+	outages outageLog
+	// trace covers every transmission, every event and the clients' history.
+	trace hash.Hash
+
+	// healsAt is when the last fault ends.
+	healsAt          time.Time
+	recordHeldProofs func(market string)
+	// finalChecks run once the clients' history is complete.
+	finalChecks []func()
+	violations  []checker.Violation
+}
+
+// Run runs one seed and returns the number of violations. It must be called from simruntime.Run,
+// and writes the nodes' keys to the working directory.
+func Run(options Options) (violationCount int, err error) {
+	time.Sleep(time.Until(startTime))
+	s := &simulation{Options: options, plan: drawPlan(options.Seed), trace: sha256.New()}
+	s.Output = io.MultiWriter(options.Output, options.Log, s.trace)
+	slog.SetDefault(slog.New(slog.NewJSONHandler(prefixWriter{s.Log, "clients"}, nil)))
+	s.plan.printTo(s.Output)
+	if s.cluster, err = newCluster(s.plan, s.trace, s.Log, s.handleExit); err != nil {
+		return 0, err
+	}
+	s.outages = outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
+	s.cluster.machines.start()
+	report, err := scenario.Run(context.Background(), &s.plan.scenario, scenario.Options{
+		Genesis: s.cluster.genesis, ExchangeKey: s.cluster.exchangeKey, Openers: s.cluster.listOpeners(), TrustGatewayKeys: s.plan.trustsGatewayKeys,
+		Simulation: &scenario.Simulation{
+			Dial: s.cluster.clientHost.DialContext, MayRecover: s.plan.mayRecover(), RunFaults: s.runSteps, CompleteHistory: s.completeHistory,
+		},
+	})
+	if err != nil {
+		s.reportViolation("no_start", "%v", err)
+	} else {
+		s.violations = append(s.violations, report.Violations...)
+		s.printSummary(report.Histories)
+		if err := json.NewEncoder(s.trace).Encode(report.Histories); err != nil {
+			return 0, err
+		}
+		s.checkProgress()
+		for _, runCheck := range s.finalChecks {
+			runCheck()
+		}
+	}
+	s.printViolations()
+	fmt.Fprintf(options.Output, "%x\n", s.trace.Sum(nil))
+	return len(s.violations), nil
+}
+
+func (s *simulation) completeHistory(history *checker.History) {
+	gateways := s.cluster.findMarket(history.Market)
+	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
+	history.Recoveries, history.Gateways = gateways.recoveries, nil
+	for _, member := range s.cluster.machines {
+		if member.group == gateways {
+			history.Gateways = append(history.Gateways, member.Identity)
+		}
+		if history.Market == "" {
+			history.InvalidShareCount += member.countInvalidShares()
+		}
+	}
+}
+
+// printEvent prints the time as the nodes' logs have it, and the due round.
+func (s *simulation) printEvent(format string, values ...any) {
+	now := time.Now()
+	fmt.Fprintf(s.Output, "%s round %d: %s\n", now.UTC().Format("15:04:05.000"), s.cluster.genesis.GetDueRound(now), fmt.Sprintf(format, values...))
+}
+
+func (s *simulation) printSummary(histories []*checker.History) {
+	for _, history := range histories {
+		acknowledgedCount := 0
+		for _, bid := range history.Bids {
+			if bid.Outcome == checker.OutcomeAcknowledged {
+				acknowledgedCount++
+			}
+		}
+		s.printEvent("checked the %s: rounds %d to %d, %d receipts, %d follow-ups, %d openings, %d proofs, %d recoveries", s.cluster.findMarket(history.Market).name,
+			history.FirstRound, history.LastRound, acknowledgedCount, len(history.FollowUps), len(history.Openings), len(history.Proofs), len(history.Recoveries))
+	}
+}
+
+func (s *simulation) reportViolation(check, format string, values ...any) {
+	s.violations = append(s.violations, checker.Violation{Check: check, Detail: fmt.Sprintf(format, values...)})
+}
+
+func (s *simulation) printViolations() {
+	counts := map[string]int{}
+	for _, violation := range s.violations {
+		if violation.Market != "" {
+			violation.Detail = "market " + violation.Market + ": " + violation.Detail
+		}
+		if counts[violation.Check]++; counts[violation.Check] <= maxPrintedViolations {
+			fmt.Fprintf(s.Output, "violation %s: %s\n", violation.Check, violation.Detail)
+		}
+	}
+}

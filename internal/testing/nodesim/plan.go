@@ -1,0 +1,140 @@
+package nodesim
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// These offsets count from the start of the load.
+const (
+	lastStepOffset = 42 * time.Second
+	healingOffset  = 50 * time.Second
+	loadDuration   = 60 * time.Second
+)
+
+const namedMarket = "second"
+
+// plan is what a seed fixes before the run. A step selects its targets when it starts, so that it can find a leader.
+type plan struct {
+	scenario          scenario.Scenario
+	trustsGatewayKeys bool
+	// latency and syncDelay are those of healthy links and disks.
+	latency, syncDelay time.Duration
+	steps              []*step
+}
+
+// step is one execution of an action.
+type step struct {
+	action           *action
+	offset, duration time.Duration
+	// random supplies the step's choices.
+	random *rand.Rand
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawDuration is log-uniform, so that each order of magnitude is equally likely.
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), random.Float64())).Round(minimum / 10)
+}
+
+func drawPlan(seed uint64) *plan {
+	random := rand.New(rand.NewPCG(seed, 0))
+	p := &plan{
+		scenario: scenario.Scenario{
+			Duration: node.Duration{Duration: loadDuration}, Seed: seed, Network: drawNetwork(random),
+			Clients: scenario.Clients{
+				Traders: 20, Subscribers: 2, FollowUpsPerSecond: 1, ReuseEncapsulation: random.IntN(4) > 0,
+				LeadTime: node.Duration{Duration: drawElement(random, 0, 300*time.Millisecond)},
+			},
+		},
+		trustsGatewayKeys: random.IntN(2) == 0,
+		latency:           drawDuration(random, 100*time.Microsecond, 30*time.Millisecond),
+		syncDelay:         drawDuration(random, 200*time.Microsecond, 8*time.Millisecond),
+	}
+	for _, market := range append([]string{network.DefaultMarketName}, p.scenario.Network.Markets...) {
+		p.scenario.Loads = append(p.scenario.Loads, drawLoads(random, market)...)
+	}
+	p.steps = drawSteps(random)
+	return p
+}
+
+func drawNetwork(random *rand.Rand) scenario.Network {
+	size := scenario.Network{
+		Keypers: drawElement(random, 4, 4, 4, 7), Registries: drawElement(random, 3, 5), Gateways: drawElement(random, 3, 5),
+		NonVotingGateways: drawElement(random, 0, 0, 0, 1), Openers: drawElement(random, 0, 0, 1, 2),
+		Period:        node.Duration{Duration: drawElement(random, 500*time.Millisecond, time.Second, time.Second, time.Second, 2*time.Second)},
+		EpochDuration: node.Duration{Duration: drawElement(random, 20*time.Second, 30*time.Second, 10*time.Minute)},
+	}
+	if random.IntN(4) == 0 {
+		size.Markets, size.Gateways = []string{namedMarket}, 3
+	}
+	return size
+}
+
+// drawLoads returns a steady load, a burst for a single round, and a few bids for distant rounds.
+func drawLoads(random *rand.Rand, market string) []scenario.Load {
+	steady := scenario.Load{
+		Market: market, BidsPerSecond: drawElement(random, 1.0, 3, 5), Interval: scenario.Interval{To: node.Duration{Duration: loadDuration}},
+		Payloads: []scenario.Payload{{MaxSize: 64, Weight: 85}, {MaxSize: 1024, Weight: 13}, {MaxSize: bid.MaxPayloadSize, Weight: 2}},
+	}
+	burst, distant := steady, steady
+	burst.BidsPerSecond, burst.RoundInterval.Duration = drawElement(random, 20.0, 60), 5*time.Second
+	burst.From.Duration = time.Duration(random.Int64N(int64(lastStepOffset)))
+	burst.To.Duration = burst.From.Duration + 2*time.Second
+	distant.BidsPerSecond, distant.Spread.Duration, distant.LastTrigger.Duration = 1, 15*time.Second, loadDuration
+	return []scenario.Load{steady, burst, distant}
+}
+
+// drawSteps first disables a random half of the actions. Runs that repeat a few actions reach states that an even mix does not.
+func drawSteps(random *rand.Rand) (steps []*step) {
+	var enabled []*action
+	for len(enabled) == 0 {
+		for index := range actions {
+			if random.IntN(2) == 0 {
+				enabled = append(enabled, slices.Repeat([]*action{&actions[index]}, actions[index].weight)...)
+			}
+		}
+	}
+	var offset time.Duration
+	for index := range 3 + random.IntN(12) {
+		// A third of the steps closely follow another, to hit the reaction to it.
+		if index > 0 && random.IntN(3) == 0 {
+			offset = min(offset+drawDuration(random, 10*time.Millisecond, 3*time.Second), lastStepOffset)
+		} else {
+			offset = time.Duration(random.Int64N(lastStepOffset.Milliseconds())) * time.Millisecond
+		}
+		steps = append(steps, &step{
+			action: drawElement(random, enabled...), offset: offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
+			duration: min(drawDuration(random, 200*time.Millisecond, 20*time.Second), healingOffset-offset),
+		})
+	}
+	slices.SortStableFunc(steps, func(first, second *step) int { return cmp.Compare(first.offset, second.offset) })
+	return steps
+}
+
+func (p *plan) mayRecover() bool {
+	return slices.ContainsFunc(p.steps, func(planned *step) bool { return planned.action.mayRecover })
+}
+
+func (p *plan) printTo(output io.Writer) {
+	size := &p.scenario.Network
+	fmt.Fprintf(output, "seed %d: %d keypers, %d registry nodes, %d markets of %d voting and %d other gateways, %d openers\n",
+		p.scenario.Seed, size.Keypers, size.Registries, 1+len(size.Markets), size.Gateways, size.NonVotingGateways, size.Openers)
+	fmt.Fprintf(output, "period %s, epoch %s, latency %s, sync %s\n", size.Period, size.EpochDuration, p.latency, p.syncDelay)
+	for index, planned := range p.steps {
+		fmt.Fprintf(output, "step %d: %s at +%s for %s\n", index+1, planned.action.name, planned.offset, planned.duration)
+	}
+}
