@@ -57,4 +57,11 @@ var edits = []edit{
 	{pattern: "internal/runtime/maps/*.go", old: "typ.Hasher(", new: "simulationHash(typ, ", isRepeated: true},
 	{pattern: "internal/runtime/maps/table.go", old: "const maxTableCapacity = 1024", new: "const maxTableCapacity = 8192"},
 	insertBefore("internal/runtime/maps/table.go", "t.split(typ, m)", "simulationCheckSplit(typ);"),
+	// A select starts the timers of its channels in the order of their sort keys.
+	insertAfter("runtime/chan.go", "elemsize uint16", "; serial uintptr"),
+	insertAfter("runtime/chan.go", "c.elemtype = elem", "; simulation.channelCount++; c.serial = simulation.channelCount"),
+	insertAfter("runtime/select.go", "func (c *hchan) sortkey() uintptr {", "return c.serial"),
+
+	// Libraries size their sets of goroutines by the machine.
+	insertAfter("runtime/debug.go", "func NumCPU() int {", "return 1"),
 }
