@@ -13,7 +13,7 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -95,15 +95,37 @@ func TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown(t *testing.T) {
 	t.Parallel()
 	n := startSmallNetwork(t, 3, time.Second)
 	removed, keypers := n.gateways[0], n.GetNodes(network.RoleKeyper)
-	n.storeBid([]byte("before"))
+	stored := n.storeBid([]byte("before"))
+	requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t)
 	devnettest.StopNodes(keypers...)
-	devnettest.StopNodes(n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed))
+	members := []*devnettest.InProcessNode{n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed)}
+	devnettest.StopNodes(members...)
 	for _, keyper := range keypers {
 		keyper.Start()
 	}
 	n.waitForDisconnection()
-	status := n.fetchStatus(removed)
-	knownbug.ExpectFailure(t, "a removed gateway is retired while the other gateways of its market are down", func(t require.TestingT) {
-		require.False(t, isRetired(status))
+	require.False(t, isRetired(n.fetchStatus(removed)))
+
+	n.restartWithoutData(members...)
+	n.waitForDisconnection()
+	n.waitForProblem(members[0], fmt.Sprintf(`run "tuvalo admin recover" at %s (removed)`, removed.Name), true)
+	require.NoError(t, n.runRecovery(removed))
+	n.requireRecoveredBid(stored.Round)
+	n.waitForStatus(removed, "the retirement", isRetired)
+}
+
+// The members have lost their record of the retirement, and get it from the registry.
+func TestRecoveryDoesNotExpectARetiredGateway(t *testing.T) {
+	t.Parallel()
+	n := startSmallNetwork(t, 3, time.Second)
+	removed := n.gateways[0]
+	members := []*devnettest.InProcessNode{n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed)}
+	n.waitForStatus(removed, "the retirement", isRetired)
+	n.waitForDisconnection()
+	removed.Stop()
+	n.restartWithoutData(members...)
+	wait.Until(t, func() error {
+		members = append(members[1:], members[0]) // The survey chooses one of them.
+		return n.runRecovery(members[0])
 	})
 }

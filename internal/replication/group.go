@@ -162,8 +162,7 @@ type Group struct {
 	// maySurveyedMembersRead is true while surveyedMembers is not empty, and isUnwitnessed or isMajorityBehindWitness holds.
 	maySurveyedMembersRead bool
 	// recoverySources holds the removed members while the replica has no leader.
-	recoverySources    []network.Identity
-	isAwaitingRecovery atomic.Bool
+	recoverySources []network.Identity
 	// excluded holds the removed members that the operator has declared lost.
 	excluded      map[network.Identity]bool
 	memberReports []MemberReport

@@ -15,8 +15,6 @@ type RemovedMember struct {
 	Identity network.Identity
 	// LastRosterVersion is that of the newest roster that lists the node.
 	LastRosterVersion uint64
-	// MayBeRetired is true if the node's last epoch is erased and no member reports that the group needs it.
-	MayBeRetired bool
 }
 
 // SetRemovedMemberSource sets the function, which must not block, from which a survey learns of removed members. Call it before Run.
@@ -46,9 +44,6 @@ func (r *replica) listMembersRemovedAfter(membership *peerpb.ReplicationMembersh
 		return nil
 	}
 	for _, removed := range r.group.listRemovedMembers() {
-		if removed.MayBeRetired && len(r.witnessed.Synced) > 0 {
-			continue // The witness lists it if it still votes.
-		}
 		// A node that had left the roster before the last change of membership cannot have joined after that change.
 		if removed.LastRosterVersion >= membership.GetRosterVersion() {
 			members = append(members, removed.Identity)
@@ -156,22 +151,6 @@ func (g *Group) ListRecoverySources() []network.Identity {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return slices.DeleteFunc(slices.Clone(g.recoverySources), func(source network.Identity) bool { return g.excluded[source] })
-}
-
-// IsAwaitingRecovery is true from a survey that shows a lost majority until the replica has joined a working group.
-func (g *Group) IsAwaitingRecovery() bool { return g.isAwaitingRecovery.Load() }
-
-func (r *replica) updateAwaitingRecovery() {
-	if r.leaderID != raft.None {
-		if r.isCaughtUp || !r.getNewestMembership().GetIsRebuilding() {
-			r.group.isAwaitingRecovery.Store(false)
-		}
-		return
-	}
-	survey := r.surveyReplicas()
-	if survey.IsWitnessed && !survey.HasLeader && survey.HasDesiredMajority && (!survey.HasIntactMajority() || survey.IsRolledBack()) {
-		r.group.isAwaitingRecovery.Store(true)
-	}
 }
 
 // isSurveyedMember reports whether identity is in the result of listRemovedMembersAheadOfLog and is not excluded.

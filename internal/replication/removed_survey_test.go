@@ -73,16 +73,6 @@ func TestRemovedMemberSurveysAnotherRemovedMember(t *testing.T) {
 	})
 }
 
-func TestSurveyOmitsARetiredMember(t *testing.T) {
-	runCluster(t, 3, func(c *cluster) {
-		c.restoreMembersAfterRemoval(false)
-		c.addRemovedMemberSource(RemovedMember{Identity: getTestIdentity(3), LastRosterVersion: c.rosterVersion - 1, MayBeRetired: true})
-		c.start(0, 1, 2)
-		c.requireNoLeader()
-		require.Empty(c.t, c.surveyReplicas(0).Unreachable)
-	})
-}
-
 func TestEmptyMembersExpectARemovedMemberThatHasStopped(t *testing.T) {
 	runCluster(t, 4, func(c *cluster) {
 		c.checkConverged()

@@ -27,7 +27,6 @@ func (r *replica) publishMemberships() {
 	if r.leaderID == raft.None {
 		recoverySources = r.listMembersRemovedAfter(nil)
 	}
-	r.updateAwaitingRecovery()
 	r.group.mutex.Lock()
 	defer r.group.mutex.Unlock()
 	r.group.recoverySources = recoverySources

@@ -28,3 +28,28 @@ A market that has ever removed a gateway sends one small message a second from e
 
 **Tests.** `TestRemovedGatewayServesUntilItsSuccessorHoldsTheHistory`, `TestRemovedVoterIsDeclaredLostWhileItRuns`,
 `TestRebuildKeepsARemovedVoterThatMayHoldTheOnlyHistory`.
+
+## Retired while its market was down
+
+**How it showed.** A removed gateway without a vote was retired at the erasure although every member was down. If those then lost their disks, the recovery ignored the only copy.
+
+**Cause.** Retirement was the default, and a running member had to object. A wiped member could not even do that: it could not tell this gateway from one that was retired long ago,
+so it guessed from the erasure and from the lack of a report.
+
+**Fix.** Retirement needs a fact. A member that has seen the erasure takes a read index, waits for a later entry, and reports the oldest roster version that it had seen. Every node stores the result.
+A node without that record keeps the gateway. A leaderless gateway asks the registry nodes, and takes a gateway for retired once a majority does.
+That deleted `MayBeRetired`, `IsAwaitingRecovery` and the survey's exception for them.
+
+| Option | Verdict |
+|---|---|
+| Retire on a report of a leader | A leader that has lost its followers reports itself for an election timeout |
+| A read index alone | Shows a majority that answers, not one that can write |
+| A log command that names the gateway | Needs a new group format, and is lost with the disks, when it is needed |
+| Expect only the removed gateways that are connected | Takes silence for absence, which is this bug |
+| Without the registry's record | Every wiped market that has ever replaced a gateway would need `--ignore-unreachable` |
+
+**Cost.** A retirement takes about four seconds longer. Gateways of the previous version report no such entry, so upgraded nodes keep a removed gateway until one member is upgraded.
+Until a registry majority is upgraded, a recovery at wiped or restored gateways needs `--ignore-unreachable` for a retired one.
+
+**Tests.** `gateway.TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown` failed before the fix, and now also recovers the bid. `TestRecoveryDoesNotExpectARetiredGateway`
+runs whole nodes in place of `replication.TestSurveyOmitsARetiredMember`, which set the deleted field.

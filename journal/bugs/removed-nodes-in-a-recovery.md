@@ -24,8 +24,7 @@ Hearing more gateways at first made a recovery demand the upgrade of a removed o
 **Cost.** A removed gateway's key can connect for as long as its market awaits a recovery. A recovery that would give up rounds needs `--ignore-unreachable` if a removed,
 unretired gateway is down. A registry that restarts during a replacement, with a wiped voter, may wait until the successor runs or is declared lost. No format changes.
 
-**Not changed.** A removed gateway without a vote is still retired if no majority of the roster's gateways runs when its last epoch is erased, or if all of them restart after that.
-A wiped gateway cannot tell it from one that was retired long ago. `gateway.TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown` is an expected failure.
+The fixes of the first and the seventh row were later [replaced by one rule](removed-gateway-retired-early.md#retired-while-its-market-was-down).
 
 **Tests.** `internal/replication/removed_survey_test.go`, `internal/replication/pending_promotion_test.go` and `internal/gateway/removed_source_test.go`.
 

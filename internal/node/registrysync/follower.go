@@ -224,7 +224,7 @@ func (f *Follower) registerMetrics() {
 		"Latest known roster version.",
 		func() float64 { return float64(f.GetChain().GetLatestRoster().Version) },
 	)
-	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster, has no vote, and its last epoch is erased.", func() float64 {
+	addGauge("tuvalo_node_retired", "1 if the node was removed from the roster, its last epoch is erased, and its group no longer needs it.", func() float64 {
 		if f.isRetired() {
 			return 1
 		}

@@ -11,7 +11,7 @@ import (
 // enough to fetch the erasure that retires them.
 const retirementDelay = 3 * time.Second
 
-// setPeers makes the members of every roster from oldestVersion on the node's peers, and the removed gateways that may vote.
+// setPeers makes the members of every roster from oldestVersion on the node's peers, and the removed gateways that are not retired.
 func (f *Follower) setPeers(oldestVersion uint64) {
 	chain := f.GetChain()
 	rosters := f.voters.listVoterRosters(oldestVersion)
@@ -27,7 +27,7 @@ func (f *Follower) setPeers(oldestVersion uint64) {
 }
 
 // ListPeers returns the other nodes with one of roles that are peers of this
-// node: the latest roster's, those of rosters with an epoch that is not erased, and removed voters.
+// node: the latest roster's, those of rosters with an epoch that is not erased, and removed gateways that are not retired.
 // A gateway's peers exclude the gateways of other markets.
 func (f *Follower) ListPeers(roles ...network.Role) []network.Identity {
 	var peers []network.Identity
@@ -54,7 +54,7 @@ func (f *Follower) listPeerMembers(roster *network.Roster, role network.Role) []
 
 // isRetired reports whether the network no longer needs this node.
 func (f *Follower) isRetired() bool {
-	return f.IsLastEpochErased() && !f.voters.mayVote(f.config.Self) && f.checkRemainingWork() == nil
+	return f.IsLastEpochErased() && !f.voters.getRemovedGateway(f.config.Self).isNeeded() && f.checkRemainingWork() == nil
 }
 
 // DelayRetirement keeps the node from being retired while check fails. It may be called only during setup.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,7 +31,7 @@ import (
 //   - A removed gateway is retired only after a complete report that omits it. Without reports nothing
 //     changes, also across a restart, because its successor may be down or may never have started.
 //   - Only the gateways of the latest roster report. A removed one's key may be stolen, and must not extend its own access.
-//   - A gateway whose group awaits a recovery reports every removed one that is not retired, because it may hold the only copy.
+//   - One without a vote also stays a peer until its market has committed an entry after the erasure; see retired_gateways.go.
 
 const (
 	voterFileName       = Subdirectory + "/voters"
@@ -48,6 +49,20 @@ type removedGateway struct {
 	mayVote     bool
 	// isNamed is true while a current report lists member.
 	isNamed bool
+	// awaitsCommit is true until the market is known to have committed an entry after the erasure of member's last epoch.
+	awaitsCommit bool
+}
+
+func (g removedGateway) isNeeded() bool { return g.mayVote || g.awaitsCommit }
+
+// GatewayGroup is the Raft group of a gateway's market.
+type GatewayGroup interface {
+	ListPossibleVoters() (voters []network.Identity, isComplete bool)
+	// HasLeader reports whether the replica has caught up with a leader.
+	HasLeader() bool
+	// WaitReadIndex returns once the replica has applied every entry that was committed before the call.
+	WaitReadIndex(context.Context) error
+	GetAppliedIndex() uint64
 }
 
 type receivedVoterReport struct {
@@ -55,15 +70,14 @@ type receivedVoterReport struct {
 	receivedAt time.Time
 }
 
-// voterTracker knows which removed gateways may still vote.
+// voterTracker knows which removed gateways their markets may still need.
 type voterTracker struct {
 	follower *Follower
-	// listOwnVoters is nil unless the node is a gateway with a replica.
-	listOwnVoters func() (voters []network.Identity, isComplete bool)
-	hasLeader     func() bool
-	// isAwaitingRecovery is nil or the argument of RetainRemovedGateways.
-	isAwaitingRecovery func() bool
-	// changed is signalled when a mayVote has changed.
+	// group is nil unless the node is a gateway with a replica.
+	group GatewayGroup
+	// committedOldestVersion is the value for VoterReport.CommittedOldestRosterVersion.
+	committedOldestVersion atomic.Uint64
+	// changed is signalled when the result of an isNeeded has changed.
 	changed chan struct{}
 
 	mutex sync.Mutex
@@ -76,15 +90,19 @@ type voterTracker struct {
 func newVoterTracker(f *Follower) (*voterTracker, error) {
 	t := &voterTracker{follower: f, changed: make(chan struct{}, 1), reports: map[network.Identity]receivedVoterReport{}}
 	var file peerpb.VoterFile
+	isFileLost := false
 	if t.followChain(); len(t.removed) > 0 {
-		if err := f.store.readFile(voterFileName, &file); err != nil && !datadir.IsLost(err) {
+		err := f.store.readFile(voterFileName, &file)
+		if isFileLost = datadir.IsLost(err); err != nil && !isFileLost {
 			return nil, err
 		}
 	}
 	for identity, gateway := range t.removed {
 		gateway.mayVote = gateway.lastVersion >= f.GetOldestRosterVersion() || containsIdentity(file.GetRemovedVoters(), identity)
+		gateway.awaitsCommit = gateway.mayVote || isFileLost || containsIdentity(file.GetGatewaysAwaitingCommit(), identity)
 		t.removed[identity] = gateway
 	}
+	f.config.Mesh.HandleCall(transport.KindFetchRetiredGateways, t.serveRetirements)
 	f.config.Mesh.Handle(transport.KindVoterReport, func(from network.Identity, payload []byte) {
 		if report := (&peerpb.VoterReport{}); protolimit.Unmarshal(payload, report) == nil {
 			t.recordReport(from, report)
@@ -92,33 +110,20 @@ func newVoterTracker(f *Follower) (*voterTracker, error) {
 	})
 	f.config.Go("removed voters", t.run)
 	f.config.OnStatus(func(status *tuvalov1.NodeStatus) {
-		if t.mayVote(f.config.Self) {
+		if self := t.getRemovedGateway(f.config.Self); self.mayVote {
 			status.Warnings = append(status.Warnings, "the gateway is removed from the roster, but may still vote; keep it running")
+		} else if self.awaitsCommit && f.IsLastEpochErased() {
+			status.Warnings = append(status.Warnings, "the gateway is removed from the roster, but a recovery of its market may need its data; keep it running")
 		}
 	})
 	return t, nil
 }
 
 // ReportVoters makes a gateway tell its peers the voters of its group. It may be called only during setup.
-func (f *Follower) ReportVoters(listVoters func() (voters []network.Identity, isComplete bool), hasLeader func() bool) {
-	f.voters.listOwnVoters, f.voters.hasLeader = listVoters, hasLeader
+func (f *Follower) ReportVoters(group GatewayGroup) {
+	f.voters.group = group
+	f.config.Go("gateway retirements", f.voters.runRetirements)
 	f.config.Public.Handle(peerpbconnect.NewVoterServiceHandler(f.voters, node.HandlerOptions))
-}
-
-// RetainRemovedGateways keeps removed gateways from being retired while isAwaitingRecovery holds. It may be called only during setup.
-func (f *Follower) RetainRemovedGateways(isAwaitingRecovery func() bool) {
-	f.voters.isAwaitingRecovery = isAwaitingRecovery
-}
-
-// MayBeRetired reports whether identity is a removed gateway whose last epoch is erased, and that no current report lists.
-// A node with old data keeps such a gateway as a peer until it gets a complete report.
-func (f *Follower) MayBeRetired(identity network.Identity) bool {
-	t := f.voters
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.followChain()
-	gateway, isRemoved := t.removed[identity]
-	return isRemoved && !gateway.isNamed && gateway.lastVersion < f.GetOldestRosterVersion()
 }
 
 func containsIdentity(identities [][]byte, identity network.Identity) bool {
@@ -140,7 +145,7 @@ func (t *voterTracker) followChain() {
 				continue
 			}
 			for _, member := range market.Gateways {
-				if removed[member.Identity] = (removedGateway{member, current, roster.Version, true, false}); roster.Version == latest.Version {
+				if removed[member.Identity] = (removedGateway{member, current, roster.Version, true, false, true}); roster.Version == latest.Version {
 					delete(removed, member.Identity)
 				}
 			}
@@ -148,19 +153,19 @@ func (t *voterTracker) followChain() {
 	}
 	for identity, previous := range t.removed {
 		if gateway, isRemoved := removed[identity]; isRemoved && gateway.lastVersion == previous.lastVersion {
-			gateway.mayVote, gateway.isNamed = previous.mayVote, previous.isNamed
+			gateway.mayVote, gateway.isNamed, gateway.awaitsCommit = previous.mayVote, previous.isNamed, previous.awaitsCommit
 			removed[identity] = gateway
 		}
 	}
 	t.chain, t.removed = chain, removed
 }
 
-// mayVote is false for a node that is not a removed gateway.
-func (t *voterTracker) mayVote(identity network.Identity) bool {
+// getRemovedGateway returns the zero value for a node that is not a removed gateway.
+func (t *voterTracker) getRemovedGateway(identity network.Identity) removedGateway {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.followChain()
-	return t.removed[identity].mayVote
+	return t.removed[identity]
 }
 
 // CheckGateway fails for a removed gateway whose group works without it. Its key may be stolen.
@@ -172,20 +177,21 @@ func (f *Follower) CheckGateway(identity network.Identity) error {
 	t.followChain()
 	gateway := t.removed[identity]
 	for _, reporter := range gateway.market.Gateways {
-		if t.reports[reporter.Identity].GetHasLeader() && !gateway.mayVote {
+		// A gateway that has just rebuilt the group is in the report before it is in mayVote.
+		if report := t.reports[reporter.Identity]; report.GetHasLeader() && !gateway.mayVote && !containsIdentity(report.GetRemovedVoters(), identity) {
 			return fmt.Errorf("gateway %s is removed, and its group has a leader", gateway.member.Name)
 		}
 	}
 	return nil
 }
 
-// listVoterRosters returns a partial roster for each possible voter that no roster from oldestVersion on lists.
+// listVoterRosters returns a partial roster for each needed gateway that no roster from oldestVersion on lists.
 func (t *voterTracker) listVoterRosters(oldestVersion uint64) (rosters []*network.Roster) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.followChain()
 	for _, gateway := range t.removed {
-		if !gateway.mayVote || gateway.lastVersion >= oldestVersion {
+		if !gateway.isNeeded() || gateway.lastVersion >= oldestVersion {
 			continue
 		}
 		roster, market := &network.Roster{Version: gateway.lastVersion}, gateway.market
@@ -201,12 +207,12 @@ func (t *voterTracker) listVoterRosters(oldestVersion uint64) (rosters []*networ
 
 func (t *voterTracker) buildReport() *peerpb.VoterReport {
 	chain := t.follower.GetChain()
-	hasLeader := t.hasLeader()
-	voters, isComplete := t.listOwnVoters()
-	if t.isAwaitingRecovery != nil && t.isAwaitingRecovery() {
-		voters = append(voters, slices.DeleteFunc(t.follower.ListPeers(network.RoleGateway), t.follower.MayBeRetired)...)
+	hasLeader := t.group.HasLeader()
+	voters, isComplete := t.group.ListPossibleVoters()
+	report := &peerpb.VoterReport{
+		RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete, HasLeader: hasLeader,
+		CommittedOldestRosterVersion: t.committedOldestVersion.Load(),
 	}
-	report := &peerpb.VoterReport{RosterVersion: chain.GetLatestRoster().Version, IsComplete: isComplete, HasLeader: hasLeader}
 	for _, voter := range voters {
 		_, isListed := chain.FindMember(chain.GetLatestRoster(), network.RoleGateway, voter)
 		if !isListed && !containsIdentity(report.RemovedVoters, voter) {
@@ -259,24 +265,26 @@ func (t *voterTracker) applyReports() *peerpb.VoterFile {
 	}
 	file := &peerpb.VoterFile{}
 	for identity, gateway := range t.removed {
-		isNamed, isOmitted := false, false
+		wasNeeded, isNamed, isOmitted := gateway.isNeeded(), false, false
 		for _, reporter := range gateway.market.Gateways {
 			report := t.reports[reporter.Identity]
 			isNamed = isNamed || containsIdentity(report.GetRemovedVoters(), identity)
 			isOmitted = isOmitted || report.GetIsComplete() && report.GetRosterVersion() > gateway.lastVersion
+			gateway.awaitsCommit = gateway.awaitsCommit && report.GetCommittedOldestRosterVersion() <= gateway.lastVersion
 		}
-		gateway.isNamed = isNamed
-		t.removed[identity] = gateway
-		if mayVote := isNamed || gateway.mayVote && !isOmitted; mayVote != gateway.mayVote {
-			gateway.mayVote = mayVote
-			t.removed[identity] = gateway
+		gateway.isNamed, gateway.mayVote = isNamed, isNamed || gateway.mayVote && !isOmitted
+		if t.removed[identity] = gateway; gateway.isNeeded() != wasNeeded {
 			wakeup.Signal(t.changed)
+		}
+		if gateway.awaitsCommit {
+			file.GatewaysAwaitingCommit = append(file.GatewaysAwaitingCommit, identity[:])
 		}
 		if gateway.mayVote {
 			file.RemovedVoters = append(file.RemovedVoters, identity[:])
 		}
 	}
 	slices.SortFunc(file.RemovedVoters, bytes.Compare)
+	slices.SortFunc(file.GatewaysAwaitingCommit, bytes.Compare)
 	return file
 }
 
@@ -288,7 +296,7 @@ func (t *voterTracker) run(ctx context.Context) error {
 		if file == nil {
 			continue
 		}
-		if t.listOwnVoters != nil {
+		if t.group != nil {
 			// It counts here only after the next interval, so that a retired gateway receives it before the disconnection.
 			report := t.buildReport()
 			t.recordReport(f.config.Self, report)

@@ -156,6 +156,9 @@ const (
 // KindVoterReport names the removed gateways that still vote.
 const KindVoterReport Kind = 107
 
+// KindFetchRetiredGateways asks a registry node which removed gateways are retired.
+const KindFetchRetiredGateways Kind = 108
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -235,7 +238,8 @@ var kindSpecs = [256]kindSpec{
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 4},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 4},
 
-	KindVoterReport: {"voter report", Live, gateways, 16 << 10, 4},
+	KindVoterReport:          {"voter report", Live, gateways, 16 << 10, 4},
+	KindFetchRetiredGateways: {"fetch retired gateways", Bulk, gateways, 8, 5},
 
 	// An acknowledgement waits for a lookup, which therefore must not queue behind the backfill.
 	KindFindBids: {"find bids", Raft, gateways, 4 << 20, 4},

@@ -89,9 +89,7 @@ func (s *recoveryService) listRemovedMembers() (removed []replication.RemovedMem
 	chain := s.follower.GetChain()
 	for _, peer := range s.follower.ListPeers(s.runtime.Role) {
 		if _, roster := findLastListing(chain, s.runtime.Role, peer); roster != nil && roster.Version < chain.GetLatestRoster().Version {
-			removed = append(removed, replication.RemovedMember{
-				Identity: peer, LastRosterVersion: roster.Version, MayBeRetired: s.follower.MayBeRetired(peer),
-			})
+			removed = append(removed, replication.RemovedMember{Identity: peer, LastRosterVersion: roster.Version})
 		}
 	}
 	return removed

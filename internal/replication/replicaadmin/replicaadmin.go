@@ -27,6 +27,16 @@ func ListMembers(chain *network.Chain, roster *network.Roster, role network.Role
 	})
 }
 
+// gatewayGroup implements registrysync.GatewayGroup.
+type gatewayGroup struct{ *replication.Group }
+
+func (g gatewayGroup) HasLeader() bool {
+	status := g.GetStatus()
+	return status.CaughtUp && status.Leader != network.Identity{}
+}
+
+func (g gatewayGroup) GetAppliedIndex() uint64 { return g.GetStatus().AppliedIndex }
+
 // Register keeps the group's members equal to the latest roster's, serves
 // ReplicaAdminService on the admin listener and fills the node's Raft status.
 func Register(runtime *node.Runtime, source *registrysync.Follower, group *replication.Group) {
@@ -48,11 +58,7 @@ func Register(runtime *node.Runtime, source *registrysync.Follower, group *repli
 		return 1
 	})
 	if runtime.Role == network.RoleGateway {
-		source.ReportVoters(group.ListPossibleVoters, func() bool {
-			status := group.GetStatus()
-			return status.CaughtUp && status.Leader != network.Identity{}
-		})
-		source.RetainRemovedGateways(group.IsAwaitingRecovery)
+		source.ReportVoters(gatewayGroup{group})
 	}
 	changes, roster := source.Subscribe(), source.GetChain().GetLatestRoster()
 	setMembers := func() {

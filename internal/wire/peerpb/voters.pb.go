@@ -69,9 +69,11 @@ type VoterReport struct {
 	// No other gateway that this roster has removed is a voter.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The sender has caught up with a leader, so its group needs no recovery.
-	HasLeader     bool `protobuf:"varint,4,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLeader bool `protobuf:"varint,4,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// The group has committed an entry after the last epoch of every roster below this version was erased.
+	CommittedOldestRosterVersion uint64 `protobuf:"varint,5,opt,name=committed_oldest_roster_version,json=committedOldestRosterVersion,proto3" json:"committed_oldest_roster_version,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *VoterReport) Reset() {
@@ -132,18 +134,81 @@ func (x *VoterReport) GetHasLeader() bool {
 	return false
 }
 
+func (x *VoterReport) GetCommittedOldestRosterVersion() uint64 {
+	if x != nil {
+		return x.CommittedOldestRosterVersion
+	}
+	return 0
+}
+
+// The removed gateways of the caller's market that a registry node has retired.
+type RetiredGateways struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender's latest roster.
+	RosterVersion uint64   `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	Identities    [][]byte `protobuf:"bytes,2,rep,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetiredGateways) Reset() {
+	*x = RetiredGateways{}
+	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetiredGateways) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetiredGateways) ProtoMessage() {}
+
+func (x *RetiredGateways) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetiredGateways.ProtoReflect.Descriptor instead.
+func (*RetiredGateways) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_voters_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetiredGateways) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *RetiredGateways) GetIdentities() [][]byte {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
 // The file schedule/voters.
 type VoterFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The identities of the removed gateways that may still vote.
 	RemovedVoters [][]byte `protobuf:"bytes,1,rep,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The identities of the removed gateways whose market is not known to have committed an entry after their last epoch was erased.
+	GatewaysAwaitingCommit [][]byte `protobuf:"bytes,2,rep,name=gateways_awaiting_commit,json=gatewaysAwaitingCommit,proto3" json:"gateways_awaiting_commit,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *VoterFile) Reset() {
 	*x = VoterFile{}
-	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -155,7 +220,7 @@ func (x *VoterFile) String() string {
 func (*VoterFile) ProtoMessage() {}
 
 func (x *VoterFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_voters_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -168,7 +233,7 @@ func (x *VoterFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterFile.ProtoReflect.Descriptor instead.
 func (*VoterFile) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_voters_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_voters_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VoterFile) GetRemovedVoters() [][]byte {
@@ -178,21 +243,35 @@ func (x *VoterFile) GetRemovedVoters() [][]byte {
 	return nil
 }
 
+func (x *VoterFile) GetGatewaysAwaitingCommit() [][]byte {
+	if x != nil {
+		return x.GatewaysAwaitingCommit
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_voters_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_voters_proto_rawDesc = "" +
 	"\n" +
 	"\x1btuvalo/peer/v1/voters.proto\x12\x0etuvalo.peer.v1\"\x17\n" +
-	"\x15GetVoterReportRequest\"\x9b\x01\n" +
+	"\x15GetVoterReportRequest\"\xe2\x01\n" +
 	"\vVoterReport\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12%\n" +
 	"\x0eremoved_voters\x18\x02 \x03(\fR\rremovedVoters\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\x04 \x01(\bR\thasLeader\"2\n" +
+	"has_leader\x18\x04 \x01(\bR\thasLeader\x12E\n" +
+	"\x1fcommitted_oldest_roster_version\x18\x05 \x01(\x04R\x1ccommittedOldestRosterVersion\"X\n" +
+	"\x0fRetiredGateways\x12%\n" +
+	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x1e\n" +
+	"\n" +
+	"identities\x18\x02 \x03(\fR\n" +
+	"identities\"l\n" +
 	"\tVoterFile\x12%\n" +
-	"\x0eremoved_voters\x18\x01 \x03(\fR\rremovedVoters2d\n" +
+	"\x0eremoved_voters\x18\x01 \x03(\fR\rremovedVoters\x128\n" +
+	"\x18gateways_awaiting_commit\x18\x02 \x03(\fR\x16gatewaysAwaitingCommit2d\n" +
 	"\fVoterService\x12T\n" +
 	"\x0eGetVoterReport\x12%.tuvalo.peer.v1.GetVoterReportRequest\x1a\x1b.tuvalo.peer.v1.VoterReportB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
 
@@ -208,11 +287,12 @@ func file_tuvalo_peer_v1_voters_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_voters_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_voters_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tuvalo_peer_v1_voters_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_tuvalo_peer_v1_voters_proto_goTypes = []any{
 	(*GetVoterReportRequest)(nil), // 0: tuvalo.peer.v1.GetVoterReportRequest
 	(*VoterReport)(nil),           // 1: tuvalo.peer.v1.VoterReport
-	(*VoterFile)(nil),             // 2: tuvalo.peer.v1.VoterFile
+	(*RetiredGateways)(nil),       // 2: tuvalo.peer.v1.RetiredGateways
+	(*VoterFile)(nil),             // 3: tuvalo.peer.v1.VoterFile
 }
 var file_tuvalo_peer_v1_voters_proto_depIdxs = []int32{
 	0, // 0: tuvalo.peer.v1.VoterService.GetVoterReport:input_type -> tuvalo.peer.v1.GetVoterReportRequest
@@ -235,7 +315,7 @@ func file_tuvalo_peer_v1_voters_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_voters_proto_rawDesc), len(file_tuvalo_peer_v1_voters_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
