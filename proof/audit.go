@@ -75,19 +75,14 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
 func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
-	reader := newFileReader(chain, input)
-	var header exportHeader
-	if err := reader.readValue(&header); err != nil {
-		return nil, fmt.Errorf("expected a round export: %w", err)
-	} else if header.Round == nil {
-		return nil, errors.New(`expected a round export: field "round_export" is missing`)
-	}
-	audit, opener, err := header.Round.verify(reader.chain)
+	header, lines, err := readExportHeader(input)
 	if err != nil {
 		return nil, err
 	}
-	reader.input.N = 1 << 62
-	lines := io.MultiReader(reader.decoder.Buffered(), &reader.input)
+	audit, opener, err := header.verify(chain.Rewind())
+	if err != nil {
+		return nil, err
+	}
 	var hashes []network.Hash
 	err = runPipeline(ctx, func(submit submitFunc[[]AuditedBid]) error {
 		return audit.readBatches(lines, func(firstIndex uint64, batch [][]byte) error {
@@ -114,6 +109,19 @@ func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader
 	}
 	audit.tree = tree
 	return audit, nil
+}
+
+// readExportHeader also returns the rest of input, which starts with the header's newline.
+func readExportHeader(input io.Reader) (_ *exportedRound, lines io.Reader, _ error) {
+	stream := newJSONStream(input, maxRecordSize)
+	var header exportHeader
+	if err := stream.readValue(&header); err != nil {
+		return nil, nil, fmt.Errorf("expected a round export: %w", err)
+	} else if header.Round == nil {
+		return nil, nil, errors.New(`expected a round export: field "round_export" is missing`)
+	}
+	stream.input.N = 1 << 62
+	return header.Round, io.MultiReader(stream.decoder.Buffered(), &stream.input), nil
 }
 
 func (e *exportedRound) verify(chain *network.Chain) (*Audit, *bid.Opener, error) {
@@ -178,7 +186,23 @@ func (a *Audit) readBatches(input io.Reader, handle func(firstIndex uint64, batc
 	return handle(bidCount-uint64(len(batch)), batch)
 }
 
-func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
+// checkSealedBids checks that the bids in input are those of the bid set. It opens none.
+func (a *Audit) checkSealedBids(input io.Reader) error {
+	var hasher OrderHasher
+	err := a.readBatches(input, func(firstIndex uint64, batch [][]byte) error {
+		bids, err := parseBatch(firstIndex, batch)
+		for _, sealed := range bids {
+			hasher.AddHashes(sealed.ComputeHash())
+		}
+		return err
+	})
+	if err == nil && hasher.Sum() != a.OrderHash {
+		err = fmt.Errorf("the export was altered: its bids are not those of the signed bid set of round %d", a.Round)
+	}
+	return err
+}
+
+func parseBatch(firstIndex uint64, lines [][]byte) ([]*bid.Sealed, error) {
 	bids := make([]*bid.Sealed, len(lines))
 	for offset, line := range lines {
 		data, err := strictBase64.AppendDecode(nil, line)
@@ -188,6 +212,14 @@ func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte)
 		if err != nil {
 			return nil, fmt.Errorf("bid at index %d: %w", firstIndex+uint64(offset), err)
 		}
+	}
+	return bids, nil
+}
+
+func (a *Audit) openBatch(opener *bid.Opener, firstIndex uint64, lines [][]byte) ([]AuditedBid, error) {
+	bids, err := parseBatch(firstIndex, lines)
+	if err != nil {
+		return nil, err
 	}
 	for offset, err := range bid.VerifySignatures(bids, a.chain.MarketID) {
 		if err != nil {

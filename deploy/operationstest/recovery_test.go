@@ -243,7 +243,7 @@ func TestRecoveredGatewaysHoldTheUnionOfTheSurvivingHistory(t *testing.T) {
 		d.recoverGroup(gateways[0], "--discard-lost-rounds")
 		d.requireFailure("may be incomplete", "round open %d --key exchange.key %s", lostRound, networkFlags)
 		require.Empty(t, d.runCommand("round open %d --key exchange.key --accept-incomplete %s", lostRound, networkFlags))
-		d.runCommand("proof export %d --output proof.json %s", lostRound, networkFlags)
+		d.runCommand("proof export %d --output proof-%[1]d.json %s", lostRound, networkFlags)
 		newRound := d.submitBid("new")
 		d.runCommand("round get %d %s", newRound+8, networkFlags) // The round is settled by then.
 		d.requireBid(newRound, "new", "--accept-incomplete")

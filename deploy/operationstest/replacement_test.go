@@ -136,8 +136,8 @@ func (d *deployment) checkTakeover(newKeypers []*operatedNode) {
 		return fmt.Errorf("the new keypers are not in effect: %+v", current)
 	})
 	hasOldSigner := func(round uint64) bool {
-		d.runCommand("proof export %d --output takeover.json %s", round, networkFlags)
-		opening := decodeLines[struct{ Signers []string }](d, d.runCommand("proof verify takeover.json --json --network network.json"))[0]
+		d.runCommand("proof export %d --output takeover-%[1]d.json %s", round, networkFlags)
+		opening := decodeLines[struct{ Signers []string }](d, d.runCommand("proof verify takeover-%d.json --json --network network.json", round))[0]
 		return slices.Contains(opening.Signers, "keyper1") || slices.Contains(opening.Signers, "keyper2")
 	}
 	for status := range announced {

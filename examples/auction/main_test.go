@@ -12,10 +12,12 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/examples/auction/uniformprice"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
@@ -60,7 +62,9 @@ func TestServiceSettlesEachRoundOnceAcrossRestarts(t *testing.T) {
 		fill := uniformprice.Fill{Trader: network.GetIdentity(cluster.TraderKey), Order: "a", Quantity: 10}
 		require.Equal(t, receipt.Round, settled.Round)
 		require.Equal(t, uniformprice.Result{Price: price, Fills: []uniformprice.Fill{fill}}, settled.Result)
-		require.False(t, settled.OpenedAt.Before(cluster.Genesis.GetTriggerTime(receipt.Round)))
+		exports, err := evidence.OpenDirectory(ctx, connection, options.directory, func(message string) { t.Error(message) })
+		require.NoError(t, err)
+		require.NoError(t, exports.Flush(ctx))
 		require.FileExists(t, filepath.Join(options.directory, "0000000000", fmt.Sprintf("round-%d.jsonl", receipt.Round)))
 	}
 }
@@ -94,6 +98,22 @@ func TestServiceVoidsAnIncompleteRoundAndGoesOn(t *testing.T) {
 	require.Greater(t, second.Round, first.Round)
 }
 
+func TestRepeatedRoundKeepsItsSale(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := devnettest.NewContext(t), devnettest.Start(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
+	connection, _ := devnettest.Connect(t, cluster)
+	receipt, err := devnettest.SubmitBid(ctx, connection, cluster.TraderKey, []byte(`{"order":"a","quantity":25,"price":900}`))
+	require.NoError(t, err)
+	options := settings{
+		networkFile: cluster.Join(devnet.NetworkFileName), keyFile: cluster.Join(devnet.ExchangeKeyFileName),
+		directory: t.TempDir(), firstRound: uint64(receipt.Round), supply: 10,
+	}
+	expected := runUntilSettlement(t, options)
+	require.NoError(t, os.Remove(filepath.Join(options.directory, cursorFileName)))
+	options.supply = 5
+	require.Equal(t, expected, runUntilSettlement(t, options))
+}
+
 func TestCorrectedFirstRoundReplacesAnUnusedCursor(t *testing.T) {
 	t.Parallel()
 	fixture := networktest.New(t, networktest.Options{})
@@ -108,6 +128,7 @@ func TestCorrectedFirstRoundReplacesAnUnusedCursor(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, first)
 	}
+	require.NoError(t, s.writeCursor(cursor{StartedAt: time.Now()}))
 	requireFirstRound(1, 1)
 	requireFirstRound(500, 500)
 	requireFirstRound(0, 500)

@@ -8,29 +8,32 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
+	"log"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/examples/auction/uniformprice"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const (
-	cursorFileName     = "cursor.json"
-	roundsPerDirectory = 10_000
-)
+const cursorFileName = "cursor.json"
 
 type cursor struct {
 	// MarketID is the network ID for the default market.
-	MarketID  network.Hash  `json:"network_id"`
-	NextRound network.Round `json:"next_round"`
+	MarketID  network.Hash  `json:"network_id,omitzero"`
+	NextRound network.Round `json:"next_round,omitzero"`
 	// IsInitial is set until a round has been processed. Until then, -from can correct NextRound.
 	IsInitial bool `json:"initial,omitzero"`
+	// StartedAt is the only field until the network has told which round followed the first start.
+	StartedAt time.Time `json:"started_at,omitzero"`
 }
 
 type settlement struct {
@@ -39,8 +42,7 @@ type settlement struct {
 	// Anchored says that anyone can check that the bids were fixed before the key existed.
 	Anchored bool `json:"anchored"`
 	// IsVoid says that the gateways may have lost bids of the round, so nothing was sold.
-	IsVoid   bool      `json:"void,omitzero"`
-	OpenedAt time.Time `json:"opened_at"`
+	IsVoid bool `json:"void,omitzero"`
 }
 
 type service struct {
@@ -55,6 +57,18 @@ func settleRounds(ctx context.Context, settings settings, output io.Writer) erro
 	if err := errors.Join(genesisErr, credentialErr, os.MkdirAll(settings.directory, 0o700)); err != nil {
 		return err
 	}
+	lock := flock.New(filepath.Join(settings.directory, cursorFileName+".lock"))
+	defer lock.Close()
+	if isLocked, err := lock.TryLock(); !isLocked {
+		return cmp.Or(err, fmt.Errorf("another service uses the directory %s", settings.directory))
+	}
+	s := &service{settings: settings}
+	// The network may be down, and the service may be restarted before it is back.
+	if _, err := os.Stat(filepath.Join(s.directory, cursorFileName)); errors.Is(err, fs.ErrNotExist) {
+		if err := s.writeCursor(cursor{StartedAt: time.Now()}); err != nil {
+			return err
+		}
+	}
 	// After a recovery of the gateways a round may lack bids. The service voids such a round and goes on.
 	tuvalo, err := client.Connect(ctx, genesis, client.Options{Market: settings.market, AcceptIncomplete: true})
 	if err != nil {
@@ -65,19 +79,30 @@ func settleRounds(ctx context.Context, settings settings, output io.Writer) erro
 	if err != nil {
 		return err
 	}
-	s := &service{settings, tuvalo}
+	s.tuvalo = tuvalo
 	first, err := s.findFirstRound(ctx)
 	if err != nil {
 		return err
 	}
-	for opened, err := range exchange.OpenRounds(ctx, first) {
+	exports, err := evidence.OpenDirectory(ctx, tuvalo, s.directory, func(message string) { log.Print(message) })
+	if err != nil {
+		return err
+	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return exports.Run(ctx) })
+	tasks.Go(func() error { return s.followRounds(ctx, exchange.OpenRounds(ctx, first), exports, output) })
+	return tasks.Wait()
+}
+
+func (s *service) followRounds(ctx context.Context, rounds iter.Seq2[*client.OpenedRound, error], exports *evidence.Directory, output io.Writer) error {
+	for opened, err := range rounds {
 		if err == nil && (len(opened.Bids) > 0 || opened.Root.MayBeIncomplete) {
-			err = s.settleRound(ctx, opened, output)
+			err = s.settleRound(ctx, opened, exports, output)
 		}
 		if err != nil {
 			return err
 		}
-		// A crash before this line repeats the round, which writes the same sale again.
+		// A crash before this line repeats the round, which prints the same sale again.
 		if err := s.saveCursor(opened.Release.Round + 1); err != nil {
 			return err
 		}
@@ -88,86 +113,80 @@ func settleRounds(ctx context.Context, settings settings, output io.Writer) erro
 func (s *service) findFirstRound(ctx context.Context) (first network.Round, err error) {
 	path := filepath.Join(s.directory, cursorFileName)
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		if first = network.Round(s.firstRound); first == 0 {
-			if first, err = s.tuvalo.FindRoundAfter(ctx, 1); err != nil {
-				return 0, err
-			}
-		}
-		return first, s.saveInitialCursor(first)
-	}
 	var saved cursor
 	if err := cmp.Or(err, json.Unmarshal(data, &saved)); err != nil {
 		return 0, fmt.Errorf("read %s: %w", path, err)
 	}
-	if saved.MarketID != s.tuvalo.GetChain().MarketID {
+	hasRound := saved.StartedAt.IsZero()
+	switch first = network.Round(s.firstRound); {
+	case hasRound && saved.MarketID != s.tuvalo.GetChain().MarketID:
 		return 0, fmt.Errorf("%s belongs to the network or market %s", path, saved.MarketID)
+	case hasRound && (!saved.IsInitial || first == 0):
+		return saved.NextRound, nil
+	case first == 0:
+		if first, err = s.tuvalo.FindRoundDueAfter(ctx, saved.StartedAt); err != nil {
+			return 0, err
+		}
 	}
-	if first = network.Round(s.firstRound); saved.IsInitial && first > 0 {
-		return first, s.saveInitialCursor(first)
-	}
-	return saved.NextRound, nil
-}
-
-func (s *service) saveInitialCursor(first network.Round) error {
-	return s.writeJSON(cursorFileName, cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: first, IsInitial: true})
+	return first, s.writeCursor(cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: first, IsInitial: true})
 }
 
 func (s *service) saveCursor(next network.Round) error {
-	return s.writeJSON(cursorFileName, cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: next})
+	return s.writeCursor(cursor{MarketID: s.tuvalo.GetChain().MarketID, NextRound: next})
 }
 
-// settleRound saves the round's evidence and audits it. The sale is computed from the audited
-// bids, so anyone who has the file and network.json arrives at the same one.
-func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, output io.Writer) error {
+// settleRound saves the round's evidence and then its sale. Anyone who audits the evidence gets the same bids, and so the same sale.
+func (s *service) settleRound(ctx context.Context, opened *client.OpenedRound, exports *evidence.Directory, output io.Writer) error {
+	if err := exports.Add(ctx, opened); err != nil {
+		return err
+	}
 	round := opened.Release.Round
-	subdirectory := fmt.Sprintf("%010d", round-round%roundsPerDirectory)
-	if err := errors.Join(os.MkdirAll(filepath.Join(s.directory, subdirectory), 0o700), syncDirectory(s.directory)); err != nil {
-		return err
+	path := filepath.Join(filepath.Dir(exports.GetPath(round)), fmt.Sprintf("settlement-%d.json", round))
+	// A saved sale stands, also if the gateways have lost its bids since.
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		encoded, err = writeJSON(path, s.computeSettlement(opened))
 	}
-	exportName := filepath.Join(subdirectory, fmt.Sprintf("round-%d.jsonl", round))
-	err := s.writeFile(exportName, func(file io.Writer) error { return s.tuvalo.ExportRound(ctx, file, opened) })
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = output.Write(encoded)
 	}
-	export, err := os.Open(filepath.Join(s.directory, exportName))
-	if err != nil {
-		return err
-	}
-	defer export.Close()
-	var bids []uniformprice.Bid
-	audit, err := proof.AuditMarketRound(ctx, s.tuvalo.GetChain(), export, func(audited proof.AuditedBid) error {
-		bids = append(bids, uniformprice.Bid{Trader: audited.Sealed.Trader, Payload: audited.Payload})
-		return nil
-	})
-	if err != nil {
-		return err
-	}
+	return err
+}
 
-	settled := settlement{
-		Round: round, Anchored: audit.Opening.Anchored, IsVoid: audit.SignedRoot.MayBeIncomplete, OpenedAt: audit.Opening.OpenedAt,
-	}
+func (s *service) computeSettlement(opened *client.OpenedRound) settlement {
+	settled := settlement{Round: opened.Release.Round, Anchored: opened.Anchor != nil, IsVoid: opened.Root.MayBeIncomplete}
 	if !settled.IsVoid {
+		var bids []uniformprice.Bid
+		for _, bid := range opened.Bids {
+			bids = append(bids, uniformprice.Bid{Trader: bid.Trader, Payload: bid.Payload})
+		}
 		settled.Result = uniformprice.Settle(bids, s.supply, s.reservePrice)
 	}
-	if err := s.writeJSON(filepath.Join(subdirectory, fmt.Sprintf("settlement-%d.json", round)), settled); err != nil {
-		return err
-	}
-	return json.NewEncoder(output).Encode(settled)
+	return settled
 }
 
-func (s *service) writeJSON(name string, value any) error {
-	return s.writeFile(name, func(file io.Writer) error { return json.NewEncoder(file).Encode(value) })
+func (s *service) writeCursor(position cursor) error {
+	_, err := writeJSON(filepath.Join(s.directory, cursorFileName), position)
+	return err
+}
+
+// writeJSON returns the file's contents.
+func writeJSON(path string, value any) ([]byte, error) {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	encoded = append(encoded, '\n')
+	return encoded, writeFile(path, encoded)
 }
 
 // writeFile replaces a file atomically and durably, so that the cursor cannot outlive a settlement before it.
-func (s *service) writeFile(name string, write func(io.Writer) error) error {
-	path := filepath.Join(s.directory, name)
+func writeFile(path string, data []byte) error {
 	file, err := renameio.TempFile(filepath.Dir(path), path)
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	if _, err = file.Write(data); err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
 	if err := errors.Join(err, file.Cleanup()); err != nil {

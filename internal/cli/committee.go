@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -129,7 +130,10 @@ func newCommitteeExportCommand() *cobra.Command {
 		if _, err := s.client.ListRosterProposals(s.ctx); err != nil {
 			return err
 		}
-		return writeOutput(command, *outputPath, writeIndented(descriptor.NewRosterHistory(s.client.GetChain())))
+		history := descriptor.NewRosterHistory(s.client.GetChain())
+		return writeOutput(command, *outputPath, writeIndented(history), func(saved, _ io.Reader) (bool, error) {
+			return true, history.CheckExtends(saved)
+		})
 	})
 }
 

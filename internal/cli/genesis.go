@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,12 +63,17 @@ func newGenesisAssembleCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if existing, err := os.ReadFile(*outputPath); err == nil && len(bytes.TrimSpace(existing)) > 0 {
-			if previous, err := network.ParseGenesis(existing); err != nil || previous.ComputeID() != genesis.ComputeID() {
-				return fmt.Errorf("%s exists with other contents; remove it or choose another --output", *outputPath)
+		err = writeOutput(command, *outputPath, writeIndented(genesis), func(saved, _ io.Reader) (bool, error) {
+			existing, err := io.ReadAll(saved)
+			if err != nil || len(bytes.TrimSpace(existing)) == 0 {
+				return true, err
 			}
-		}
-		if err := writeOutput(command, *outputPath, writeIndented(genesis)); err != nil {
+			if previous, err := network.ParseGenesis(existing); err != nil || previous.ComputeID() != genesis.ComputeID() {
+				return false, errors.New("it is not the file of this network")
+			}
+			return true, nil
+		})
+		if err != nil {
 			return err
 		}
 		return markChanged(printGenesis(command, genesis))

@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/outputfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -80,7 +81,9 @@ func newNodeInitCommand() *cobra.Command {
 		if described, err = describe(keys); err != nil {
 			return err
 		}
-		if err := errors.Join(writeOutput(command, descriptorFile, writeIndented(described)), writeOutput(command, configFile, writeBytes(config))); err != nil {
+		err = errors.Join(outputfile.Replace(descriptorFile, publicPermissions, writeIndented(described)),
+			outputfile.Replace(configFile, publicPermissions, writeBytes(config)))
+		if err != nil {
 			return err
 		}
 		return markChanged(printResult(command, described, "created %s %s with identity %s\n  %s: private; back it up\n  %s: public; send it to whoever assembles the genesis\n  %s: review it",

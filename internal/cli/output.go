@@ -5,20 +5,20 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/outputfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -82,38 +82,30 @@ func newProgressReporter(command *cobra.Command, verb string) func(done, total u
 	}
 }
 
-// writeOutput gives write the standard output or, if path is set, a file
-// that appears only when complete and is durable on return.
-func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	return writeOutputWithOptions(command, path, write, renameio.WithPermissions(0o644))
-}
+// publicPermissions is the mode of a file without a secret.
+const publicPermissions fs.FileMode = 0o644
 
-// writePrivateOutput is writeOutput for a file that only its owner may read. The file is created with
-// that mode, because a descriptor that another user has opened would outlast a change of the mode.
-func writePrivateOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	return writeOutputWithOptions(command, path, write, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
-}
-
-func writeOutputWithOptions(command *cobra.Command, path string, write func(io.Writer) error, options ...renameio.Option) error {
+// writeOutput gives write the standard output or, if path is set, a file. decide says whether that may replace an existing one.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error, decide outputfile.DecideFunc) error {
 	if path == "" {
 		return write(command.OutOrStdout())
 	}
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("output %s is not a regular file; omit --output to write to standard output", path)
+	return explainConflict(outputfile.Save(command.Context(), path, publicPermissions, write, decide))
+}
+
+// writeEvidence is writeOutput for a round export or a proof file.
+func (s *session) writeEvidence(path string, permissions fs.FileMode, write func(io.Writer) error) error {
+	if path == "" {
+		return write(s.command.OutOrStdout())
 	}
-	file, err := renameio.NewPendingFile(path, options...)
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+	return explainConflict(evidence.SaveFile(s.ctx, s.client.GetChain(), path, permissions, write))
+}
+
+func explainConflict(err error) error {
+	if errors.Is(err, outputfile.ErrConflict) {
+		return fmt.Errorf("%w; remove it or choose another --output", err)
 	}
-	defer func() { _ = file.Cleanup() }() // A leftover temporary file loses nothing.
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return err
-	}
-	// renameio syncs the contents but not the rename, which a power loss could undo.
-	return datadir.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return err
 }
 
 // writeIndented returns a function for writeOutput that writes value as indented JSON.

@@ -59,7 +59,9 @@ func newProofExportCommand() *cobra.Command {
 			stall.Reset(max(s.getWaitLimit(rounds.First+network.Round(exportedCount)), s.timeout))
 			reportProgress(exportedCount, rounds.GetCount())
 		}}
-		return writeOutput(command, *outputPath, func(output io.Writer) error { return s.client.ExportProofs(ctx, output, rounds, options) })
+		return s.writeEvidence(*outputPath, publicPermissions, func(output io.Writer) error {
+			return s.client.ExportProofs(ctx, output, rounds, options)
+		})
 	})
 }
 

@@ -157,8 +157,12 @@ func newRoundWatchCommand() *cobra.Command {
 	command := &cobra.Command{Use: "watch", Short: "Print every release in order, verified", Args: cobra.NoArgs}
 	from := command.Flags().String("from", "latest", "the first `ROUND`: N, +N, latest or a time")
 	isLast := addCountFlag(command)
-	return attachSession(command, sessionFlags{timeout: noTimeout, pinnable: true}, func(s *session, _ []string) error {
-		first, err := s.resolveRound(*from)
+	return attachSession(command, sessionFlags{timeout: noTimeout, pinnable: true, outlastsOutages: true}, func(s *session, _ []string) error {
+		selector, err := parseRoundSelector(*from)
+		if err != nil {
+			return err
+		}
+		first, err := s.resolveStart(selector, s.startedAt)
 		if err != nil {
 			return ignoreInterrupt(command, err)
 		}

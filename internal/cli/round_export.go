@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -37,48 +34,7 @@ func newRoundExportCommand() *cobra.Command {
 func (s *session) exportRound(path string, opened *client.OpenedRound) error {
 	ctx, cancel := s.waitForRound(opened.Release.Round)
 	defer cancel()
-	return writePrivateOutput(s.command, path, func(output io.Writer) error { return s.client.ExportRound(ctx, output, opened) })
-}
-
-// addExportFlag adds --export-dir to "round stream". The result exports one round, if the flag is set.
-func addExportFlag(command *cobra.Command) func(*session, *client.OpenedRound) error {
-	directory := command.Flags().String("export-dir", "",
-		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
-	command.PreRunE = func(*cobra.Command, []string) error {
-		if *directory == "" {
-			return nil
-		}
-		return os.MkdirAll(*directory, 0o700)
-	}
-	return func(s *session, opened *client.OpenedRound) error {
-		if *directory == "" {
-			return nil
-		}
-		round := opened.Release.Round
-		// A stream has no timeout, but it must not hang in silence.
-		defer time.AfterFunc(defaultTimeout, func() { printNote(command, "waiting for the proof of round %d, to export it", round) }).Stop()
-		path := getExportPath(*directory, round)
-		if err := createDurableDirectory(filepath.Dir(path)); err != nil {
-			return err
-		}
-		return writePrivateOutput(command, path, func(output io.Writer) error { return s.client.ExportRound(s.ctx, output, opened) })
-	}
-}
-
-// roundsPerExportDirectory rounds take under three hours at one a second, so a year has about 3,200 directories.
-const roundsPerExportDirectory = 10_000
-
-func getExportPath(directory string, round network.Round) string {
-	firstRound := round - round%roundsPerExportDirectory
-	return filepath.Join(directory, fmt.Sprintf("%010d", firstRound), fmt.Sprintf("round-%d.jsonl", round))
-}
-
-// createDurableDirectory also syncs the parent of an existing path, because the process that created it may have crashed first.
-func createDurableDirectory(path string) error {
-	if err := os.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return datadir.SyncDirectory(vfs.Default, filepath.Dir(path))
+	return s.writeEvidence(path, evidence.ExportPermissions, func(output io.Writer) error { return s.client.ExportRound(ctx, output, opened) })
 }
 
 type auditOutput struct {

@@ -21,6 +21,8 @@ type roundSelector struct {
 	instant  *time.Time
 }
 
+func (r roundSelector) dependsOnNow() bool { return r.latest || r.relative }
+
 func parseRoundSelector(text string) (selector roundSelector, err error) {
 	text = strings.TrimSpace(text)
 	if strings.EqualFold(text, "latest") {
@@ -62,6 +64,12 @@ func (s *session) resolveRoundWith(text string, findRoundAfter func(context.Cont
 	}
 	ctx, cancel := withTimeout(s.ctx, max(s.timeout, defaultTimeout))
 	defer cancel()
+	return s.resolveSelector(ctx, selector, findRoundAfter)
+}
+
+func (s *session) resolveSelector(
+	ctx context.Context, selector roundSelector, findRoundAfter func(context.Context, uint64) (network.Round, error),
+) (network.Round, error) {
 	switch {
 	case selector.latest:
 		release, err := s.client.GetLatestRelease(ctx)

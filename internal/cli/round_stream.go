@@ -3,202 +3,195 @@ package cli
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"iter"
-	"os"
-	"syscall"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tuvalo-exchange/tuvalo/client"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// cursorFile is the position of "round stream".
-type cursorFile struct {
-	FormatVersion int           `json:"format_version"`
-	NetworkID     network.Hash  `json:"network_id"`
-	NextRound     network.Round `json:"next_round"`
-	// MarketID is omitted for the default market.
-	MarketID network.Hash `json:"market_id,omitzero"`
+// delivery decides when the cursor passes a round.
+type delivery interface {
+	// startRound precedes the round's first byte.
+	startRound(round network.Round, isLast bool)
+	// finishRound follows the round's last byte and its export.
+	finishRound(ctx context.Context, round network.Round, isLast bool) error
 }
 
-const cursorFormatVersion = 1
+// roundStream is one run of "round stream".
+type roundStream struct {
+	*session
+	from, cursorPath, exportPath string
+	isEarly, isAcknowledged      bool
+	recomputeRound               func(*session, *client.OpenedRound) error
+	isLast                       func() bool
 
-// loadCursor returns 0 if there is no file at path.
-func (s *session) loadCursor(path string) (network.Round, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
-	}
-	var cursor cursorFile
-	if err == nil {
-		err = network.DecodeJSON(data, &cursor)
-	}
-	switch {
-	case err != nil:
-	case cursor.FormatVersion != cursorFormatVersion:
-		err = fmt.Errorf("format_version is %d, expected %d", cursor.FormatVersion, cursorFormatVersion)
-	case cursor.NetworkID != s.client.GetChain().ID:
-		err = fmt.Errorf("belongs to network %s, not %s", cursor.NetworkID, s.client.GetChain().ID)
-	case cmp.Or(cursor.MarketID, cursor.NetworkID) != s.client.GetChain().MarketID:
-		err = fmt.Errorf("belongs to another market than %q", s.client.GetChain().GetMarketName())
-	default:
-		err = s.genesis.CheckRound(cursor.NextRound)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("cursor file %s: %w", path, err)
-	}
-	return cursor.NextRound, nil
-}
-
-func (s *session) saveCursor(path string, next network.Round) error {
-	if path == "" {
-		return nil
-	}
-	chain := s.client.GetChain()
-	cursor := cursorFile{FormatVersion: cursorFormatVersion, NetworkID: chain.ID, NextRound: next}
-	if !chain.IsDefaultMarket() {
-		cursor.MarketID = chain.MarketID
-	}
-	return writeOutput(s.command, path, writeIndented(cursor))
-}
-
-// advanceCursor syncs the output first: a cursor that outlives the rounds before it would skip them.
-//
-// The reader of a pipe or socket has handled a round only once it reads on. So the stream waits until the round
-// before next has been read, and keeps the cursor at that round, unless isLast says that no other follows.
-func (s *session) advanceCursor(path string, next network.Round, isLast bool) error {
-	if path == "" {
-		return nil
-	}
-	if file, isFile := s.command.OutOrStdout().(*os.File); isFile {
-		hasReader, err := waitUntilRead(s.ctx, file)
-		if err != nil {
-			return ignoreInterrupt(s.command, fmt.Errorf("round %d: %w", next-1, err))
-		} else if hasReader && !isLast {
-			return s.saveCursor(path, next-1)
-		}
-	}
-	if file, isFile := s.command.OutOrStdout().(interface{ Sync() error }); isFile {
-		// A pipe, socket or terminal has nothing to sync, and says so with one of these errors.
-		err := file.Sync()
-		if err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.ENOTTY) && !errors.Is(err, errors.ErrUnsupported) {
-			return fmt.Errorf("round %d: %w", next-1, err)
-		}
-	}
-	return s.saveCursor(path, next)
-}
-
-// maxReaderPollInterval bounds the back-off of waitUntilRead. No event reports that a pipe has become empty.
-const maxReaderPollInterval = 5 * time.Millisecond
-
-// waitUntilRead reports whether output is a pipe or a socket, and then waits until it holds no unread byte.
-func waitUntilRead(ctx context.Context, output *os.File) (hasReader bool, err error) {
-	info, err := output.Stat()
-	if err != nil || info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
-		return false, err
-	}
-	for interval := 50 * time.Microsecond; ; interval = min(2*interval, maxReaderPollInterval) {
-		if unreadCount, err := countUnreadBytes(output, info.Mode()&fs.ModeSocket != 0); err != nil || unreadCount == 0 {
-			return true, err
-		}
-		if !wakeup.Sleep(ctx, interval) {
-			return true, context.Cause(ctx)
-		}
-	}
-}
-
-// endTornLine ends the last line of an output file if a crash cut it short. The
-// repeated round would otherwise continue that line, and no reader could parse it.
-func endTornLine(output io.Writer) error {
-	file, isFile := output.(*os.File)
-	if !isFile {
-		return nil
-	}
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
-		return err
-	}
-	// A shell opens the output write-only. If it cannot be read, the newline at worst adds an empty line.
-	var lastByte [1]byte
-	if reader, err := os.Open(file.Name()); err == nil {
-		_, _ = reader.ReadAt(lastByte[:], info.Size()-1)
-		reader.Close()
-	}
-	if lastByte[0] != '\n' {
-		_, err = fmt.Fprintln(file)
-	}
-	return err
+	selector roundSelector
+	cursor   cursor
+	delivery delivery
+	// exports is nil without --export-dir.
+	exports *evidence.Directory
 }
 
 func newRoundStreamCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "stream", Short: "Print every opened round in order, resuming from a cursor", Args: cobra.NoArgs,
-		Long: "Prints each round with its bids, also empty rounds. The cursor is saved after a round is printed and,\n" +
-			"if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
+		Long: "Prints each round with its bids, also empty rounds, and waits through any outage. The cursor is saved after a round\n" +
+			"is printed and, if the output is a file, synced. A crash or power loss repeats at most one round and skips none.\n" +
 			"Into a pipe, the cursor passes a round once the reader has read the next one, so a restart repeats up to two.\n" +
+			"If that reader passes rounds on, as tee, jq or ssh do, use --acknowledge.\n" +
 			"When the credential expires or is revoked, the stream continues with the one that the --key file then holds.",
 	}
-	from := command.Flags().String("from", "latest", "the first `ROUND` unless the cursor file exists: N, +N, latest or a time")
-	cursorPath := command.Flags().String("cursor", "", "resume from and update this `FILE`")
-	isEarly := command.Flags().Bool("early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
-	recomputeRound, exportRound := addRecomputeFlag(command), addExportFlag(command)
-	isLast := addCountFlag(command)
-	return attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true}, func(s *session, _ []string) error {
-		exchange, err := s.client.NewExchangeWithCredential(s.credential)
-		if err != nil {
+	r, flags := &roundStream{recomputeRound: addRecomputeFlag(command), isLast: addCountFlag(command)}, command.Flags()
+	flags.StringVar(&r.from, "from", "latest", "the first `ROUND` unless the cursor file has one: N, +N, latest or a time")
+	flags.StringVar(&r.cursorPath, "cursor", "", "resume from and update this `FILE`, which one stream at a time can use")
+	flags.BoolVar(&r.isAcknowledged, "acknowledge", false, "move the cursor past a round only once the standard input has a line with its number, or a later one")
+	flags.BoolVar(&r.isEarly, "early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
+	flags.StringVar(&r.exportPath, "export-dir", "",
+		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
+	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, outlastsOutages: true, beforeConnect: r.openCursor},
+		func(*session, []string) error { return r.run() })
+	runSession := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		defer r.cursor.close()
+		return ignoreInterrupt(command, runSession(command, arguments))
+	}
+	return command
+}
+
+// openCursor needs no network, so that a stream that is killed while it waits for one resumes from its first start.
+func (r *roundStream) openCursor(s *session) (err error) {
+	r.session = s
+	if r.selector, err = parseRoundSelector(r.from); err != nil {
+		return err
+	}
+	if r.isAcknowledged && r.cursorPath == "" {
+		return errors.New("--acknowledge needs --cursor")
+	} else if !r.isAcknowledged && r.cursorPath != "" {
+		if err := checkObservable(r.command.OutOrStdout()); err != nil {
 			return err
 		}
-		first, err := s.loadCursor(*cursorPath)
-		if err == nil && first == 0 {
-			first, err = s.resolveRound(*from)
+	}
+	if err := r.cursor.open(r.ctx, r.cursorPath, r.genesis); err != nil || !r.selector.dependsOnNow() {
+		return err
+	}
+	return r.cursor.saveStart(r.genesis, time.Now())
+}
+
+// saveFirstRound returns the round at which this run starts.
+func (r *roundStream) saveFirstRound() (first network.Round, err error) {
+	if first = r.cursor.saved.NextRound; first == 0 {
+		if first, err = r.resolveStart(r.selector, r.cursor.saved.StartedAt); err != nil {
+			return 0, err
 		}
-		if err != nil {
-			return err
-		}
-		// Saving at once keeps a restart before the first round from resolving "latest" again.
-		// A round that does not exist must not be saved, though.
-		if _, err := s.client.GetScheduleEntry(s.ctx, first); isBeforeSchedule(err) {
-			return err
-		}
-		if err := s.saveCursor(*cursorPath, first); err != nil {
-			return err
-		}
-		if err := endTornLine(command.OutOrStdout()); err != nil {
-			return err
-		}
-		s.announceWait(first)
-		for opened, err := range s.openRounds(exchange, first) {
-			if err != nil {
-				return ignoreInterrupt(command, err)
-			}
-			if err := recomputeRound(s, &opened.OpenedRound); err != nil {
-				return ignoreInterrupt(command, err)
-			}
-			if err := s.printOpenedRound(opened, *isEarly); err != nil {
-				return ignoreInterrupt(command, err)
-			}
-			if err := exportRound(s, &opened.OpenedRound); err != nil {
-				return ignoreInterrupt(command, err)
-			}
-			isLastRound := isLast()
-			// After a signal the cursor may not have moved, and a further round could take it past an unread one.
-			if err := s.advanceCursor(*cursorPath, opened.Release.Round+1, isLastRound); err != nil || isLastRound || s.ctx.Err() != nil {
-				return err
-			}
-		}
-		return nil
+	}
+	// A round that does not exist must not be saved.
+	err = r.waitForNetwork(func(ctx context.Context) error {
+		_, err := r.client.GetScheduleEntry(ctx, first)
+		return err
 	})
+	if isBeforeSchedule(err) || r.ctx.Err() != nil {
+		return 0, errors.Join(err, r.ctx.Err())
+	}
+	return first, r.saveCursor(first)
+}
+
+func (r *roundStream) saveCursor(next network.Round) error {
+	return r.cursor.saveRound(r.client.GetChain(), next)
+}
+
+func (r *roundStream) run() error {
+	if err := r.cursor.checkMarket(r.client.GetChain()); err != nil {
+		return err
+	}
+	var exchange *client.Exchange
+	// Only the network knows a root key that has replaced the first.
+	err := r.waitForNetwork(func(context.Context) (err error) {
+		exchange, err = r.client.NewExchangeWithCredential(r.credential)
+		return err
+	})
+	if err == nil && r.exportPath != "" {
+		r.exports, err = evidence.OpenDirectory(r.ctx, r.client, r.exportPath, func(message string) { printNote(r.command, "warning: %s", message) })
+	}
+	if err != nil {
+		return err
+	}
+	first, err := r.saveFirstRound()
+	if err != nil {
+		return err
+	}
+	if err := endTornLine(r.command.OutOrStdout()); err != nil {
+		return err
+	}
+	r.announceWait(first)
+	if err := r.streamRounds(exchange, first); err != nil || r.exports == nil {
+		return err
+	}
+	defer time.AfterFunc(defaultTimeout, func() { printNote(r.command, "waiting for the proofs of the last rounds, to export them") }).Stop()
+	return r.exports.Flush(r.command.Context())
+}
+
+// streamRounds runs deliverRounds beside its background tasks, and ends with the first of them that fails.
+func (r *roundStream) streamRounds(exchange *client.Exchange, first network.Round) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	var fail context.CancelCauseFunc
+	r.ctx, fail = context.WithCancelCause(r.ctx)
+	defer fail(nil)
+	switch {
+	case r.isAcknowledged:
+		received := newAcknowledgements(first, r.saveCursor)
+		r.delivery = received
+		tasks.Go(func() {
+			if err := received.readLines(newCancellableReader(r.ctx, r.command.InOrStdin())); err != nil {
+				fail(err)
+			}
+		})
+	case r.cursorPath != "":
+		r.delivery = observedOutput{r.command.OutOrStdout(), r.saveCursor}
+	default:
+		r.delivery = observedOutput{saveCursor: r.saveCursor}
+	}
+	if r.exports != nil {
+		tasks.Go(func() { fail(r.exports.Run(r.ctx)) })
+	}
+	if err := r.deliverRounds(exchange, first); err != nil {
+		fail(err)
+		return context.Cause(r.ctx)
+	}
+	return nil
+}
+
+func (r *roundStream) deliverRounds(exchange *client.Exchange, first network.Round) error {
+	for opened, err := range r.openRounds(exchange, first) {
+		if err = errors.Join(err, r.ctx.Err()); err == nil {
+			err = r.recomputeRound(r.session, &opened.OpenedRound)
+		}
+		if err != nil {
+			return err
+		}
+		round, isLast := opened.Release.Round, r.isLast()
+		r.delivery.startRound(round, isLast)
+		if err = r.printOpenedRound(opened, r.isEarly); err == nil && r.exports != nil {
+			err = r.exports.Add(r.ctx, &opened.OpenedRound)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.delivery.finishRound(r.ctx, round, isLast); err != nil || isLast {
+			return err
+		}
+	}
+	return nil
 }
 
 // openRounds is OpenRoundsEarly, but continues with a renewed credential once the gateways refuse the current one.

@@ -39,7 +39,8 @@ const heapBallastSize = 128 << 20
 
 // session is what a command that talks to a network gets from its common flags.
 type session struct {
-	command *cobra.Command
+	command   *cobra.Command
+	startedAt time.Time
 	// clockLead is how far the local clock is ahead of the triggers. clockQuery sets it.
 	clockLead  time.Duration
 	clockQuery sync.Once
@@ -69,6 +70,10 @@ type sessionFlags struct {
 	spansMarkets bool
 	// concernsEarlierBid makes a failure to reach the market an unknown outcome, because that bid may be stored.
 	concernsEarlierBid bool
+	// outlastsOutages makes the lookup of a named market wait for the network without a timeout.
+	outlastsOutages bool
+	// beforeConnect, if set, runs before the session has its client.
+	beforeConnect func(*session) error
 }
 
 const (
@@ -140,6 +145,7 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			return fmt.Errorf("--timeout is %s, expected a positive duration", given)
 		}
 		s := &session{command: command, ctx: command.Context(), timeout: timeout}
+		s.startedAt = time.Now()
 		if s.genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err
 		}
@@ -171,9 +177,15 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 			defer debug.SetGCPercent(debug.SetGCPercent(openingGarbagePercent))
 			defer runtime.KeepAlive(make([]byte, heapBallastSize))
 		}
-		connectContext, cancelConnect := withTimeout(s.ctx, cmp.Or(timeout, defaultTimeout))
-		defer cancelConnect()
-		if s.client, err = client.Connect(connectContext, s.genesis, options); err != nil {
+		if flags.beforeConnect != nil {
+			if err := flags.beforeConnect(s); err != nil {
+				return err
+			}
+		}
+		if err := s.connectClient(options, flags.outlastsOutages); err != nil {
+			if flags.outlastsOutages {
+				return ignoreInterrupt(command, err)
+			}
 			if flags.concernsEarlierBid && !errors.Is(err, network.ErrUnknownMarket) {
 				return unknownOutcomeError{fmt.Errorf("an earlier call may have stored the bid: %w", err)}
 			}
@@ -188,6 +200,19 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		return run(s, arguments)
 	}
 	return command
+}
+
+func (s *session) connectClient(options client.Options, outlastsOutages bool) error {
+	connect := func(ctx context.Context) (err error) {
+		s.client, err = client.Connect(ctx, s.genesis, options)
+		return err
+	}
+	if outlastsOutages {
+		return s.waitForNetwork(connect)
+	}
+	ctx, cancel := withTimeout(s.ctx, cmp.Or(s.timeout, defaultTimeout))
+	defer cancel()
+	return connect(ctx)
 }
 
 func withTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {

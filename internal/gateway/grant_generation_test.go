@@ -40,7 +40,9 @@ func (n *fixture) enrollWithToken(token string) (err error) {
 	return err
 }
 
-func (n *fixture) getGeneration() *uint64 { return new(requireValue(n.client.GetGeneration(n.ctx))(n.t)) }
+func (n *fixture) getGeneration() *uint64 {
+	return new(requireValue(n.client.GetGeneration(n.ctx))(n.t))
+}
 
 func (n *fixture) requireTokenRefused(token, reason string) {
 	n.t.Helper()

@@ -2,6 +2,7 @@ package descriptor
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -18,6 +19,24 @@ type RosterHistory struct {
 // NewRosterHistory returns every change of chain.
 func NewRosterHistory(chain *network.Chain) RosterHistory {
 	return RosterHistory{FormatVersion: FormatVersion, NetworkID: chain.ID, Changes: chain.GetChangesAfter(0)}
+}
+
+// CheckExtends fails unless earlier holds a RosterHistory with whose rosters h begins.
+func (h RosterHistory) CheckExtends(earlier io.Reader) error {
+	var previous RosterHistory
+	data, err := io.ReadAll(earlier)
+	if err != nil {
+		return err
+	}
+	if network.DecodeJSON(data, &previous) != nil || previous.NetworkID != h.NetworkID {
+		return fmt.Errorf("it is no roster file of network %s", h.NetworkID)
+	}
+	for index, change := range previous.Changes {
+		if index >= len(h.Changes) || change.Roster.ComputeHash() != h.Changes[index].Roster.ComputeHash() {
+			return fmt.Errorf("it has a roster of version %d that the network lacks", change.Roster.Version)
+		}
+	}
+	return nil
 }
 
 // ExtendChainFromFile verifies and appends the changes of a RosterHistory file that chain lacks.

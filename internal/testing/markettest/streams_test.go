@@ -1,0 +1,145 @@
+package markettest
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// streamProcess is a running "round stream" or "round watch".
+type streamProcess struct {
+	t         *testing.T
+	command   *exec.Cmd
+	input     io.WriteCloser
+	rounds    *json.Decoder
+	errorPath string
+}
+
+func newStreamCommand(t *testing.T, cluster *devnet.Cluster, line string) *exec.Cmd {
+	command := devnettest.NewCommand(devnettest.NewContext(t), strings.Fields(line+" --json --network "+devnet.NetworkFileName)...)
+	command.Dir = cluster.Directory
+	return command
+}
+
+func startStream(t *testing.T, cluster *devnet.Cluster, line string) *streamProcess {
+	command := newStreamCommand(t, cluster, line)
+	errorFile, err := os.CreateTemp(t.TempDir(), "")
+	require.NoError(t, err)
+	defer errorFile.Close()
+	command.Stderr = errorFile
+	input, err := command.StdinPipe()
+	require.NoError(t, err)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	stream := &streamProcess{t, command, input, json.NewDecoder(output), errorFile.Name()}
+	t.Cleanup(stream.kill)
+	return stream
+}
+
+func (s *streamProcess) kill() {
+	_ = s.command.Process.Kill() // Both calls fail after an exit.
+	_ = s.command.Wait()
+}
+
+func (s *streamProcess) readRound() network.Round {
+	s.t.Helper()
+	var line struct{ Round network.Round }
+	err := s.rounds.Decode(&line)
+	require.NoError(s.t, err, readText(s.t, s.errorPath))
+	return line.Round
+}
+
+func TestCursorNeitherSkipsNorDuplicatesRounds(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTwoMarkets(t)
+	const stream = "round stream --key exchange.key --cursor "
+
+	t.Run("a second stream is refused until the first is killed", func(t *testing.T) {
+		first := startStream(t, cluster, stream+"shared.json")
+		first.readRound()
+		require.NoError(t, os.Symlink("shared.json", cluster.Join("link.json")))
+		requireFailure(t, cluster, "is in use by another stream", stream+"link.json --count 1")
+		first.kill()
+		requireSuccess(t, cluster, stream+"shared.json --count 1")
+	})
+
+	t.Run("a TCP socket is refused", func(t *testing.T) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		socket, err := connection.(*net.TCPConn).File()
+		require.NoError(t, err)
+		defer socket.Close()
+		command, message := newStreamCommand(t, cluster, stream+"tcp.json --count 3"), &strings.Builder{}
+		command.Stdout, command.Stderr = socket, message
+		require.Error(t, command.Run())
+		require.Contains(t, message.String(), "add --acknowledge")
+	})
+
+	t.Run("rounds that were read but not acknowledged are repeated", func(t *testing.T) {
+		crashed := startStream(t, cluster, stream+"acknowledged.json --acknowledge")
+		first := crashed.readRound()
+		for range 4 {
+			crashed.readRound()
+		}
+		fmt.Fprintln(crashed.input, first+1)
+		require.NoError(t, crashed.input.Close())
+		require.Error(t, crashed.command.Wait())
+		for _, expected := range []network.Round{first + 2, first + 3} {
+			restarted := startStream(t, cluster, stream+"acknowledged.json --acknowledge --count 1 --export-dir evidence")
+			require.Equal(t, expected, restarted.readRound())
+			fmt.Fprintln(restarted.input, expected)
+			require.NoError(t, restarted.input.Close())
+			require.NoError(t, restarted.command.Wait())
+		}
+	})
+}
+
+func TestStreamThatStartsInAnOutageWaitsAndSkipsNothing(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startTwoMarkets(t)
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		node.Kill()
+	}
+	const stream = "round stream --key exchange.key "
+	var waiting []*streamProcess
+	for _, line := range []string{stream + "--cursor killed.json --market bonds", stream + "--market bonds", stream + "--from +1", "round watch"} {
+		waiting = append(waiting, startStream(t, cluster, line))
+	}
+	for _, process := range waiting {
+		wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, process.errorPath), "timeout after 10s") }))
+	}
+	lastStart := cluster.Genesis.GetDueRound(time.Now().Add(-10 * time.Second))
+	waiting[0].kill()
+	for _, node := range cluster.GetNodes(network.Roles...) {
+		require.NoError(t, node.Start())
+	}
+	requireSuccess(t, cluster, "round get %d --timeout 1m", cluster.Genesis.GetDueRound(time.Now()))
+
+	waiting[0] = startStream(t, cluster, stream+"--cursor killed.json --market bonds")
+	marginRounds := network.Round(time.Second / cluster.Genesis.GetPeriod())
+	for index, process := range waiting {
+		highest := lastStart + 1
+		if index == 2 {
+			highest += marginRounds // +1 counts from the cutoff.
+		}
+		require.LessOrEqual(t, process.readRound(), highest, process.command.Args)
+	}
+}
