@@ -51,10 +51,11 @@ func (g *gateway) newProofSource() proofSource {
 	promauto.With(g.runtime.Metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tuvalo_gateway_queued_attestations", Help: "Attestations that wait for verification."},
 		func() float64 { return float64(local.GetQueueLength()) })
+	isProofOverdue := node.StartSampler(g.runtime, "overdue proofs", false, func() bool { return local.IsProofOverdue(g.runtime.Env.Now()) })
 	promauto.With(g.runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_proof_overdue", Help: "1 if the newest released round that has been due for 8 s has no proof.",
 	}, func() float64 {
-		if local.IsProofOverdue(g.runtime.Env.Now()) {
+		if isProofOverdue() {
 			return 1
 		}
 		return 0

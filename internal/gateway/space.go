@@ -99,7 +99,7 @@ func (m *spaceMonitor) fillStatus(status *tuvalov1.NodeStatus) {
 	if m.runtime.Data.IsFull() {
 		status.Problems = append(status.Problems, "the disk is full; free some bytes or inodes, or wait for bids to expire")
 	}
-	for _, usage := range m.runtime.Data.MeasureVolumes() {
+	for _, usage := range m.runtime.GetVolumeUsages() {
 		if usage.IsNearlyFull() {
 			status.Problems = append(status.Problems, fmt.Sprintf("low on disk space: %s", usage))
 		}

@@ -47,6 +47,8 @@ type Runtime struct {
 	Metrics  prometheus.Registerer
 	// Public serves anyone. Admin serves only clients on loopback.
 	Public, Admin *http.ServeMux
+	// GetVolumeUsages returns a recent result of Data.MeasureVolumes without blocking.
+	GetVolumeUsages func() []datadir.Usage
 
 	starters []func(context.Context)
 	tasks    []task
@@ -76,7 +78,7 @@ func (r *Runtime) OnStart(start func(ctx context.Context)) { r.starters = append
 func (r *Runtime) OnClose(closer func() error) { r.closers = append(r.closers, closer) }
 
 // OnStatus adds a function that fills its component's fields of the node status.
-// The node is ready while no component adds a problem.
+// The node is ready while no component adds a problem. Like a metric, fill must not wait for I/O; see StartSampler.
 func (r *Runtime) OnStatus(fill func(*tuvalov1.NodeStatus)) {
 	r.status.fillers = append(r.status.fillers, fill)
 }

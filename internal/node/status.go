@@ -105,6 +105,7 @@ func (r *Runtime) registerOperations() {
 }
 
 func (r *Runtime) registerDiskMetrics() {
+	r.GetVolumeUsages = StartSampler(r, "volume usage", r.Data.MeasureVolumes(), r.Data.MeasureVolumes)
 	factory := promauto.With(r.Metrics)
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "tuvalo_fsyncs_total", Help: "Fsyncs in the data directory."},
 		func() float64 { return float64(r.Data.GetSyncCount()) })
@@ -112,7 +113,7 @@ func (r *Runtime) registerDiskMetrics() {
 	addGauges := func(availableName, totalName, unit string, read func(datadir.Usage) (available, total uint64)) {
 		measure := func() (available, total float64) {
 			available, total = math.NaN(), math.NaN()
-			for _, usage := range r.Data.MeasureVolumes() {
+			for _, usage := range r.GetVolumeUsages() {
 				if free, all := read(usage); all > 0 && (math.IsNaN(total) || float64(free)/float64(all) < available/total) {
 					available, total = float64(free), float64(all)
 				}
