@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/bid"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -283,7 +285,8 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		gate.finishRequest()
 		if !gate.isAllowed || gate.isWithheld {
 			verdicts = nil
-		} else if err == nil || (connect.IsWireError(err) && !hasStoredNothing(err)) {
+		} else if err == nil {
+			// Only verdicts show that a gateway has the bids. Its error may precede the request's body.
 			for _, item := range items {
 				item.sealed.AddSentCopies(1)
 			}
@@ -301,7 +304,7 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		case !gate.isAllowed && err == nil:
 			return answer{}, markInvalid(errors.New("verdicts for bids that were not sent"))
 		}
-		if errors.Is(err, errRequestTooLarge) && len(items) > 1 {
+		if isTooLargeForProxy(err) && len(items) > 1 {
 			return answer{isTooLarge: true}, nil
 		}
 		if err != nil && ctx.Err() == nil {
@@ -397,11 +400,17 @@ func (s *batchSender) isOverloaded() bool {
 	return shedAt != nil && time.Since(*shedAt) < time.Second
 }
 
+// isTooLargeForProxy reports whether a proxy has refused to forward a request. A node reports its own limits as Connect errors.
+func isTooLargeForProxy(err error) bool {
+	failure, isFromProxy := errors.AsType[*proxyerror.Error](err)
+	return isFromProxy && failure.Status == http.StatusRequestEntityTooLarge
+}
+
 // hasStoredNothing reports whether a SubmitBids request that failed with err certainly had no effect.
 func hasStoredNothing(err error) bool {
 	if failure, ok := errors.AsType[*net.OpError](err); ok {
 		return failure.Op == "dial" || failure.Op == "proxyconnect"
 	}
 	failure, ok := errors.AsType[*connect.Error](err)
-	return errors.Is(err, errRequestTooLarge) || (ok && failure.Meta().Get(convert.NothingStoredHeader) == "true")
+	return isTooLargeForProxy(err) || (ok && failure.Meta().Get(convert.NothingStoredHeader) == "true")
 }

@@ -49,7 +49,7 @@ type callPlan struct {
 
 // isRefusal reports whether a node rejected the request itself, so that asking
 // the same node again is pointless. Connect gives the same codes to a response that
-// it cannot decode and to a proxy's HTTP status, which are faults of that one node.
+// it cannot decode, which is a fault of that one node.
 func isRefusal(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeOutOfRange, connect.CodeFailedPrecondition,

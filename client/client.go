@@ -10,8 +10,8 @@
 // deadline. All methods are safe for concurrent use.
 //
 // While nodes are silent, a call keeps doubling the number that it asks; a submission adds one gateway at a time.
-// Releases are read from two nodes, and an overdue one is polled for in the same way. An error that a proxy or one
-// faulty node could have made ends a call only once a majority has given it, or every node has refused, within one
+// Releases are read from two nodes, and an overdue one is polled for in the same way. A proxy's error ends no call. An error
+// that one faulty node could have made ends a call only once a majority has given it, or every node has refused, within one
 // second. A verdict on a bid needs only one gateway.
 package client
 

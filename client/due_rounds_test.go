@@ -92,6 +92,7 @@ func TestRetryIsNotSentAfterItsRoundHasBecomeDue(t *testing.T) {
 			return false
 		}
 		failure := connect.NewError(connect.CodeUnavailable, errors.New("starting"))
+		failure.Meta().Set(tuvalov1.NodeHeader, "true")
 		failure.Meta().Set(convert.NothingStoredHeader, "true")
 		_ = connect.NewErrorWriter().Write(writer, request, failure)
 		wakeup.Signal(failures)

@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -115,7 +116,7 @@ func (m *mockNetwork) newHandler(identity network.Identity, index int) http.Hand
 	mux.Handle(tuvalov1connect.NewOpeningServiceHandler(node))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if proxy := m.proxy.Load(); proxy == nil || !(*proxy)(writer, request) {
-			mux.ServeHTTP(writer, request)
+			proxyerror.MarkResponses(mux).ServeHTTP(writer, request)
 		}
 	})
 }

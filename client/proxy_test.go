@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 )
@@ -26,6 +27,7 @@ func answerJSON(status int, body string) http.HandlerFunc {
 
 func answerCode(code connect.Code) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set(tuvalov1.NodeHeader, "true")
 		_ = connect.NewErrorWriter().Write(writer, request, connect.NewError(code, errors.New("denied")))
 	}
 }

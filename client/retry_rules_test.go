@@ -54,6 +54,7 @@ func writeScriptedAnswer(writer http.ResponseWriter, request *http.Request, answ
 		writer.Header().Set("Content-Type", "application/proto")
 		_, _ = writer.Write(body)
 	default:
+		writer.Header().Set(tuvalov1.NodeHeader, "true")
 		code := connect.CodeUnavailable
 		if kind == "nothing_stored" {
 			writer.Header().Set(convert.NothingStoredHeader, "true")

@@ -1,11 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -16,10 +12,10 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 )
 
 const (
-	maxErrorSize = 64 << 10
 	// An HTTP/2 connection that has been silent for pingInterval is closed unless it answers a ping
 	// within maxPingTimeout. On an uncongested link, watchedConn closes it sooner.
 	pingInterval   = time.Second
@@ -27,9 +23,6 @@ const (
 	// discardInterval bounds the handshakes that a merely slow node causes over HTTP/1.1.
 	discardInterval = time.Second
 )
-
-// errRequestTooLarge comes from a proxy. A node reports its own limits as Connect errors.
-var errRequestTooLarge = errors.New("a proxy refused the request as too large (HTTP 413)")
 
 // schemeTransport negotiates the HTTP version over TLS, because a proxy may speak only HTTP/1.1. Plain HTTP
 // leads to a node on loopback, which is known to speak HTTP/2. One http.Transport cannot do both.
@@ -106,21 +99,10 @@ func (t *schemeTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	if err == nil && response.ProtoMajor == 1 {
 		t.usesHTTP1.Store(true)
 	}
-	if err != nil || response.StatusCode == http.StatusOK {
-		return response, err
+	if err != nil {
+		return nil, err
 	}
-	defer response.Body.Close()
-	if response.StatusCode == http.StatusRequestEntityTooLarge {
-		return nil, errRequestTooLarge // Connect would keep the status only in the text of its error.
-	}
-	// Connect would take a proxy's JSON for the node's own refusal, with a code derived from the status.
-	var failure struct{ Code string }
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))
-	if err != nil || json.Unmarshal(body, &failure) != nil || failure.Code == "" {
-		body = nil
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
+	return proxyerror.FilterResponse(response)
 }
 
 // discardUncheckedConnections closes the idle connections if they use HTTP/1.1, which has no ping that would find dead ones.

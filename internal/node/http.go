@@ -18,6 +18,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -98,7 +99,7 @@ func (r *Runtime) addHTTPServer(name, address string, handler http.Handler, tlsC
 	limited, connections := limitRequests(handler, newPool), newPool("connections", int64(maxConnections))
 	limited.exemptConnections = fairshare.NewQuota(int64(maxExemptConnections))
 	r.Go(name, func(ctx context.Context) error {
-		return serveHTTP(ctx, listener, limited, connections, tlsConfig, r.Log)
+		return serveHTTP(ctx, listener, proxyerror.MarkResponses(limited), connections, tlsConfig, r.Log)
 	})
 	return nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -161,7 +162,7 @@ func (h *holder) askGateways(ctx context.Context, client *http.Client, gateways 
 	var calls sync.WaitGroup
 	for index, voter := range voters {
 		calls.Go(func() {
-			service := peerpbconnect.NewGrantServiceClient(client, voter.URL, connect.WithReadMaxBytes(maxResponseSize))
+			service := peerpbconnect.NewGrantServiceClient(proxyerror.Client{Next: client}, voter.URL, connect.WithReadMaxBytes(maxResponseSize))
 			_, errs[index] = service.CheckGrant(ctx, connect.NewRequest(&peerpb.CheckGrantRequest{SignedGrant: h.signedGrant}))
 		})
 	}

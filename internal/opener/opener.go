@@ -23,6 +23,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -78,7 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	if access.exemptConnection, err = node.LimitOpenerConnections(server, &config.Genesis.Roster, registry, config.Logger); err != nil {
 		return err
 	}
-	server.Handler = access.authorizeRequests(mux)
+	server.Handler = proxyerror.MarkResponses(access.authorizeRequests(mux))
 	if config.Dial != nil {
 		group.Go(func() error {
 			access.authority.run(ctx, node.NewPublicClient(config.Dial))

@@ -2,3 +2,6 @@ package tuvalov1
 
 // AcceptIncompleteHeader, with the value "true", states that the caller reads BidRoot.MayBeIncomplete.
 const AcceptIncompleteHeader = "Tuvalo-Accept-Incomplete"
+
+// NodeHeader is on every response of a node. An error without it may be a proxy's, and says nothing about the request.
+const NodeHeader = "Tuvalo-Node"
