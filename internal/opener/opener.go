@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		return nil
 	})
 	group.Go(func() error {
-		pool.Run(ctx, config.Logger)
+		pool.Run(ctx)
 		return server.Close()
 	})
 	if config.AdminListener != nil {

@@ -112,11 +112,19 @@ func CountClientThreads() int {
 	return cmp.Or(int(reservedCoreCount.Load()), max(runtime.GOMAXPROCS(0)*3/4, 1))
 }
 
-// Run runs tasks until ctx ends, on threads of low priority. The contexts of all jobs must end with ctx.
-func (p *Pool) Run(ctx context.Context, logger *slog.Logger) {
+// Run runs tasks until ctx ends. The contexts of all jobs must end with ctx.
+func (p *Pool) Run(ctx context.Context) { p.runThreads(ctx, func() { p.runTasks(ctx) }) }
+
+// RunAtLowPriority is Run for a process whose other work is more urgent. The threads
+// also yield to every other process on their cores. See journal/bugs/starved-pairings.md.
+func (p *Pool) RunAtLowPriority(ctx context.Context, logger *slog.Logger) {
+	p.runThreads(ctx, func() { priority.RunLow(logger, func() { p.runTasks(ctx) }) })
+}
+
+func (p *Pool) runThreads(ctx context.Context, runThread func()) {
 	var threads sync.WaitGroup
 	for range p.threadCount {
-		threads.Go(func() { priority.RunLow(logger, func() { p.runTasks(ctx) }) })
+		threads.Go(runThread)
 	}
 	<-ctx.Done()
 	p.mutex.Lock()

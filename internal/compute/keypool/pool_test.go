@@ -2,7 +2,6 @@ package keypool
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func TestLiveRoundsOvertakeReplayedOnes(t *testing.T) {
 	pool, now := New(1), time.Now()
 	var thread sync.WaitGroup
-	thread.Go(func() { pool.Run(t.Context(), slog.Default()) })
+	thread.Go(func() { pool.Run(t.Context()) })
 	t.Cleanup(thread.Wait)
 
 	var order []string

@@ -2,7 +2,6 @@ package keypool
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 )
 
@@ -25,7 +24,7 @@ func AcquireClientPool() (_ *Pool, release func()) {
 		ctx, stop := context.WithCancel(context.Background())
 		pool := New(CountClientThreads())
 		clientPool.pool, clientPool.stop = pool, stop
-		clientPool.running.Go(func() { pool.Run(ctx, slog.New(slog.DiscardHandler)) })
+		clientPool.running.Go(func() { pool.Run(ctx) })
 	}
 	return clientPool.pool, releaseClientPool
 }

@@ -1,7 +1,6 @@
 package keypool
 
 import (
-	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -15,7 +14,7 @@ func TestPoolLeavesCoresToABusyProcess(t *testing.T) {
 		const coreCount, taskTime = 8, 2 * time.Millisecond
 		var cpuTime, runningCount atomic.Int64
 		pool := NewThrottled(coreCount, func() time.Duration { return time.Duration(cpuTime.Load()) })
-		go pool.Run(t.Context(), slog.Default())
+		go pool.Run(t.Context())
 		// startAfterPause returns a job of about half a second on all cores.
 		startAfterPause := func(pause time.Duration, busyCoreCount float64) *Job {
 			time.Sleep(pause)

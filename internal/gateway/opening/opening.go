@@ -99,7 +99,7 @@ func NewService(config Config) *Service {
 func (s *Service) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	tasks.Go(func() { s.pool.Run(ctx, s.Logger) })
+	tasks.Go(func() { s.pool.RunAtLowPriority(ctx, s.Logger) })
 	for {
 		progressed := s.Log.WatchProgress()
 		s.updateRounds(ctx, &tasks)
