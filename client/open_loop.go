@@ -129,6 +129,7 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 		o.tasks.Go(func() { o.watchGateway(ctx, gateway) })
 	}
 	o.tasks.Go(func() { o.checkClock(ctx) })
+	o.tasks.Go(func() { o.supplyOverdueRelease(ctx) })
 	if err := o.handleEvents(ctx, o.canDeliver); err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ var procedureScopes = map[string]credential.Scope{
 	tuvalov1connect.ExchangeServiceGetBidKeysProcedure:    credential.ScopeReadBids,
 	tuvalov1connect.OpeningServiceWatchOpeningProcedure:   credential.ScopeReadBids,
 	tuvalov1connect.OpeningServiceGetSealedBidsProcedure:  credential.ScopeReadBids,
+	tuvalov1connect.OpeningServiceSupplyReleasesProcedure: credential.ScopeReadBids,
 	tuvalov1connect.ExchangeServiceEnrollTradersProcedure: credential.ScopeManageTraders,
 	tuvalov1connect.ExchangeServiceRevokeTradersProcedure: credential.ScopeManageTraders,
 	tuvalov1connect.ExchangeServiceListTradersProcedure:   credential.ScopeManageTraders,

@@ -546,6 +546,87 @@ func (*SetRoundKeyResponse) Descriptor() ([]byte, []int) {
 	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{8}
 }
 
+type SupplyReleasesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of consecutive rounds. The request has at most 4 KiB, which holds 16.
+	Releases      []*Release `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplyReleasesRequest) Reset() {
+	*x = SupplyReleasesRequest{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplyReleasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplyReleasesRequest) ProtoMessage() {}
+
+func (x *SupplyReleasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplyReleasesRequest.ProtoReflect.Descriptor instead.
+func (*SupplyReleasesRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SupplyReleasesRequest) GetReleases() []*Release {
+	if x != nil {
+		return x.Releases
+	}
+	return nil
+}
+
+type SupplyReleasesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupplyReleasesResponse) Reset() {
+	*x = SupplyReleasesResponse{}
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupplyReleasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupplyReleasesResponse) ProtoMessage() {}
+
+func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_opening_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupplyReleasesResponse.ProtoReflect.Descriptor instead.
+func (*SupplyReleasesResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
+}
+
 var File_tuvalo_v1_opening_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_opening_proto_rawDesc = "" +
@@ -587,10 +668,14 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x01(\fR\x04keys\"B\n" +
 	"\x12SetRoundKeyRequest\x12,\n" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\"\x15\n" +
-	"\x13SetRoundKeyResponse2\xb7\x01\n" +
+	"\x13SetRoundKeyResponse\"G\n" +
+	"\x15SupplyReleasesRequest\x12.\n" +
+	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\"\x18\n" +
+	"\x16SupplyReleasesResponse2\x8e\x02\n" +
 	"\x0eOpeningService\x12Q\n" +
 	"\fWatchOpening\x12\x1e.tuvalo.v1.WatchOpeningRequest\x1a\x1f.tuvalo.v1.WatchOpeningResponse0\x01\x12R\n" +
-	"\rGetSealedBids\x12\x1f.tuvalo.v1.GetSealedBidsRequest\x1a .tuvalo.v1.GetSealedBidsResponse2\xb1\x01\n" +
+	"\rGetSealedBids\x12\x1f.tuvalo.v1.GetSealedBidsRequest\x1a .tuvalo.v1.GetSealedBidsResponse\x12U\n" +
+	"\x0eSupplyReleases\x12 .tuvalo.v1.SupplyReleasesRequest\x1a!.tuvalo.v1.SupplyReleasesResponse2\xb1\x01\n" +
 	"\rOpenerService\x12R\n" +
 	"\rDeriveBidKeys\x12\x1f.tuvalo.v1.DeriveBidKeysRequest\x1a .tuvalo.v1.DeriveBidKeysResponse\x12L\n" +
 	"\vSetRoundKey\x12\x1d.tuvalo.v1.SetRoundKeyRequest\x1a\x1e.tuvalo.v1.SetRoundKeyResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
@@ -607,42 +692,48 @@ func file_tuvalo_v1_opening_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_opening_proto_rawDescData
 }
 
-var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tuvalo_v1_opening_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tuvalo_v1_opening_proto_goTypes = []any{
-	(*WatchOpeningRequest)(nil),   // 0: tuvalo.v1.WatchOpeningRequest
-	(*WatchOpeningResponse)(nil),  // 1: tuvalo.v1.WatchOpeningResponse
-	(*GetSealedBidsRequest)(nil),  // 2: tuvalo.v1.GetSealedBidsRequest
-	(*GetSealedBidsResponse)(nil), // 3: tuvalo.v1.GetSealedBidsResponse
-	(*OpenerRound)(nil),           // 4: tuvalo.v1.OpenerRound
-	(*DeriveBidKeysRequest)(nil),  // 5: tuvalo.v1.DeriveBidKeysRequest
-	(*DeriveBidKeysResponse)(nil), // 6: tuvalo.v1.DeriveBidKeysResponse
-	(*SetRoundKeyRequest)(nil),    // 7: tuvalo.v1.SetRoundKeyRequest
-	(*SetRoundKeyResponse)(nil),   // 8: tuvalo.v1.SetRoundKeyResponse
-	(*SignedBidSet)(nil),          // 9: tuvalo.v1.SignedBidSet
-	(*RoundSummary)(nil),          // 10: tuvalo.v1.RoundSummary
-	(*BidRoot)(nil),               // 11: tuvalo.v1.BidRoot
-	(*Anchor)(nil),                // 12: tuvalo.v1.Anchor
+	(*WatchOpeningRequest)(nil),    // 0: tuvalo.v1.WatchOpeningRequest
+	(*WatchOpeningResponse)(nil),   // 1: tuvalo.v1.WatchOpeningResponse
+	(*GetSealedBidsRequest)(nil),   // 2: tuvalo.v1.GetSealedBidsRequest
+	(*GetSealedBidsResponse)(nil),  // 3: tuvalo.v1.GetSealedBidsResponse
+	(*OpenerRound)(nil),            // 4: tuvalo.v1.OpenerRound
+	(*DeriveBidKeysRequest)(nil),   // 5: tuvalo.v1.DeriveBidKeysRequest
+	(*DeriveBidKeysResponse)(nil),  // 6: tuvalo.v1.DeriveBidKeysResponse
+	(*SetRoundKeyRequest)(nil),     // 7: tuvalo.v1.SetRoundKeyRequest
+	(*SetRoundKeyResponse)(nil),    // 8: tuvalo.v1.SetRoundKeyResponse
+	(*SupplyReleasesRequest)(nil),  // 9: tuvalo.v1.SupplyReleasesRequest
+	(*SupplyReleasesResponse)(nil), // 10: tuvalo.v1.SupplyReleasesResponse
+	(*SignedBidSet)(nil),           // 11: tuvalo.v1.SignedBidSet
+	(*RoundSummary)(nil),           // 12: tuvalo.v1.RoundSummary
+	(*BidRoot)(nil),                // 13: tuvalo.v1.BidRoot
+	(*Anchor)(nil),                 // 14: tuvalo.v1.Anchor
+	(*Release)(nil),                // 15: tuvalo.v1.Release
 }
 var file_tuvalo_v1_opening_proto_depIdxs = []int32{
-	9,  // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	10, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	11, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
-	12, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
+	11, // 0: tuvalo.v1.WatchOpeningResponse.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	12, // 1: tuvalo.v1.WatchOpeningResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	13, // 2: tuvalo.v1.WatchOpeningResponse.root:type_name -> tuvalo.v1.BidRoot
+	14, // 3: tuvalo.v1.WatchOpeningResponse.anchor:type_name -> tuvalo.v1.Anchor
 	4,  // 4: tuvalo.v1.DeriveBidKeysRequest.round:type_name -> tuvalo.v1.OpenerRound
 	4,  // 5: tuvalo.v1.SetRoundKeyRequest.round:type_name -> tuvalo.v1.OpenerRound
-	0,  // 6: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
-	2,  // 7: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
-	5,  // 8: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
-	7,  // 9: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
-	1,  // 10: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
-	3,  // 11: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
-	6,  // 12: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
-	8,  // 13: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	15, // 6: tuvalo.v1.SupplyReleasesRequest.releases:type_name -> tuvalo.v1.Release
+	0,  // 7: tuvalo.v1.OpeningService.WatchOpening:input_type -> tuvalo.v1.WatchOpeningRequest
+	2,  // 8: tuvalo.v1.OpeningService.GetSealedBids:input_type -> tuvalo.v1.GetSealedBidsRequest
+	9,  // 9: tuvalo.v1.OpeningService.SupplyReleases:input_type -> tuvalo.v1.SupplyReleasesRequest
+	5,  // 10: tuvalo.v1.OpenerService.DeriveBidKeys:input_type -> tuvalo.v1.DeriveBidKeysRequest
+	7,  // 11: tuvalo.v1.OpenerService.SetRoundKey:input_type -> tuvalo.v1.SetRoundKeyRequest
+	1,  // 12: tuvalo.v1.OpeningService.WatchOpening:output_type -> tuvalo.v1.WatchOpeningResponse
+	3,  // 13: tuvalo.v1.OpeningService.GetSealedBids:output_type -> tuvalo.v1.GetSealedBidsResponse
+	10, // 14: tuvalo.v1.OpeningService.SupplyReleases:output_type -> tuvalo.v1.SupplyReleasesResponse
+	6,  // 15: tuvalo.v1.OpenerService.DeriveBidKeys:output_type -> tuvalo.v1.DeriveBidKeysResponse
+	8,  // 16: tuvalo.v1.OpenerService.SetRoundKey:output_type -> tuvalo.v1.SetRoundKeyResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_opening_proto_init() }
@@ -658,7 +749,7 @@ func file_tuvalo_v1_opening_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_opening_proto_rawDesc), len(file_tuvalo_v1_opening_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -114,6 +114,7 @@ func New(config Config) (*Releaser, error) {
 		r.registerAttestations()
 	} else {
 		config.Mesh.Handle(transport.KindAttestations, r.receiveAttestations)
+		r.registerRelay()
 	}
 	r.registerSync()
 	r.registerService()

@@ -20,22 +20,22 @@ const (
 )
 
 func (r *Releaser) registerSync() {
-	r.config.Mesh.HandleCall(
-		transport.KindFetchReleases,
-		func(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
-			first, count, err := r.calls.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
-			if err != nil {
-				return nil, err
-			}
-			releases, err := r.readReleases(first, count)
-			if err != nil {
-				return nil, err
-			}
-			response, err := proto.Marshal(&peerpb.ReleaseBatch{Releases: convert.Map(releases, convert.EncodeRelease)})
-			r.metrics.syncBytes.WithLabelValues("sent").Add(float64(len(response)))
-			return response, err
-		},
-	)
+	r.config.Mesh.HandleCall(transport.KindFetchReleases, r.serveReleases)
+	r.config.Mesh.HandleCall(transport.KindRelayReleases, r.serveReleases)
+}
+
+func (r *Releaser) serveReleases(_ context.Context, from network.Identity, payload []byte) ([]byte, error) {
+	first, count, err := r.calls.admitRangeRequest(from, payload, rangesync.MaxRequestRounds)
+	if err != nil {
+		return nil, err
+	}
+	releases, err := r.readReleases(first, count)
+	if err != nil {
+		return nil, err
+	}
+	response, err := proto.Marshal(&peerpb.ReleaseBatch{Releases: convert.Map(releases, convert.EncodeRelease)})
+	r.metrics.syncBytes.WithLabelValues("sent").Add(float64(len(response)))
+	return response, err
 }
 
 func (r *Releaser) fetchRange(ctx context.Context, request rangesync.Request) {

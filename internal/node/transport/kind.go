@@ -151,6 +151,8 @@ const (
 	KindAttestations
 	KindFetchAttestations
 	KindCheckArchived
+	// KindRelayReleases is KindFetchReleases from a gateway to a registry node, and from that to its peers.
+	KindRelayReleases
 )
 
 // KindVoterReport names the removed gateways that still vote.
@@ -237,6 +239,7 @@ var kindSpecs = [256]kindSpec{
 	KindAttestations:      {"attestations", Bulk, keypers, 64 << 10, 4},
 	KindFetchAttestations: {"fetch attestations", Bulk, gateways, 64, 4},
 	KindCheckArchived:     {"check archived", Bulk, keypers, 64, 4},
+	KindRelayReleases:     {"relay releases", Bulk, replicas, 64, 5},
 
 	KindVoterReport:          {"voter report", Live, gateways, 16 << 10, 4},
 	KindFetchRetiredGateways: {"fetch retired gateways", Bulk, gateways, 8, 5},

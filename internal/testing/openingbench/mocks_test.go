@@ -99,6 +99,7 @@ func (m *mockNetwork) getTriggerTime(round uint64) time.Time {
 type mockWorker struct {
 	tuvalov1connect.UnimplementedScheduleServiceHandler
 	tuvalov1connect.UnimplementedExchangeServiceHandler
+	tuvalov1connect.UnimplementedOpeningServiceHandler
 	network *mockNetwork
 	node    networktest.Node
 

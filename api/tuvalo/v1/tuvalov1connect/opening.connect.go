@@ -43,6 +43,9 @@ const (
 	// OpeningServiceGetSealedBidsProcedure is the fully-qualified name of the OpeningService's
 	// GetSealedBids RPC.
 	OpeningServiceGetSealedBidsProcedure = "/tuvalo.v1.OpeningService/GetSealedBids"
+	// OpeningServiceSupplyReleasesProcedure is the fully-qualified name of the OpeningService's
+	// SupplyReleases RPC.
+	OpeningServiceSupplyReleasesProcedure = "/tuvalo.v1.OpeningService/SupplyReleases"
 	// OpenerServiceDeriveBidKeysProcedure is the fully-qualified name of the OpenerService's
 	// DeriveBidKeys RPC.
 	OpenerServiceDeriveBidKeysProcedure = "/tuvalo.v1.OpenerService/DeriveBidKeys"
@@ -58,6 +61,9 @@ type OpeningServiceClient interface {
 	WatchOpening(context.Context, *connect.Request[v1.WatchOpeningRequest]) (*connect.ServerStreamForClient[v1.WatchOpeningResponse], error)
 	// Waits until the gateway holds the bids. Fails with NOT_FOUND if the round closes without them.
 	GetSealedBids(context.Context, *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error)
+	// Gives the gateway releases that the caller has from a keyper, for when no other node reaches the keypers.
+	// The gateway verifies them unless it holds them all, and keeps those whose triggers it has seen.
+	SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error)
 }
 
 // NewOpeningServiceClient constructs a client for the tuvalo.v1.OpeningService service. By default,
@@ -83,13 +89,20 @@ func NewOpeningServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(openingServiceMethods.ByName("GetSealedBids")),
 			connect.WithClientOptions(opts...),
 		),
+		supplyReleases: connect.NewClient[v1.SupplyReleasesRequest, v1.SupplyReleasesResponse](
+			httpClient,
+			baseURL+OpeningServiceSupplyReleasesProcedure,
+			connect.WithSchema(openingServiceMethods.ByName("SupplyReleases")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // openingServiceClient implements OpeningServiceClient.
 type openingServiceClient struct {
-	watchOpening  *connect.Client[v1.WatchOpeningRequest, v1.WatchOpeningResponse]
-	getSealedBids *connect.Client[v1.GetSealedBidsRequest, v1.GetSealedBidsResponse]
+	watchOpening   *connect.Client[v1.WatchOpeningRequest, v1.WatchOpeningResponse]
+	getSealedBids  *connect.Client[v1.GetSealedBidsRequest, v1.GetSealedBidsResponse]
+	supplyReleases *connect.Client[v1.SupplyReleasesRequest, v1.SupplyReleasesResponse]
 }
 
 // WatchOpening calls tuvalo.v1.OpeningService.WatchOpening.
@@ -102,6 +115,11 @@ func (c *openingServiceClient) GetSealedBids(ctx context.Context, req *connect.R
 	return c.getSealedBids.CallUnary(ctx, req)
 }
 
+// SupplyReleases calls tuvalo.v1.OpeningService.SupplyReleases.
+func (c *openingServiceClient) SupplyReleases(ctx context.Context, req *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error) {
+	return c.supplyReleases.CallUnary(ctx, req)
+}
+
 // OpeningServiceHandler is an implementation of the tuvalo.v1.OpeningService service.
 type OpeningServiceHandler interface {
 	// Reports a round's size, close, key and release as they happen, and ends with the summary.
@@ -109,6 +127,9 @@ type OpeningServiceHandler interface {
 	WatchOpening(context.Context, *connect.Request[v1.WatchOpeningRequest], *connect.ServerStream[v1.WatchOpeningResponse]) error
 	// Waits until the gateway holds the bids. Fails with NOT_FOUND if the round closes without them.
 	GetSealedBids(context.Context, *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error)
+	// Gives the gateway releases that the caller has from a keyper, for when no other node reaches the keypers.
+	// The gateway verifies them unless it holds them all, and keeps those whose triggers it has seen.
+	SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error)
 }
 
 // NewOpeningServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -130,12 +151,20 @@ func NewOpeningServiceHandler(svc OpeningServiceHandler, opts ...connect.Handler
 		connect.WithSchema(openingServiceMethods.ByName("GetSealedBids")),
 		connect.WithHandlerOptions(opts...),
 	)
+	openingServiceSupplyReleasesHandler := connect.NewUnaryHandler(
+		OpeningServiceSupplyReleasesProcedure,
+		svc.SupplyReleases,
+		connect.WithSchema(openingServiceMethods.ByName("SupplyReleases")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.v1.OpeningService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OpeningServiceWatchOpeningProcedure:
 			openingServiceWatchOpeningHandler.ServeHTTP(w, r)
 		case OpeningServiceGetSealedBidsProcedure:
 			openingServiceGetSealedBidsHandler.ServeHTTP(w, r)
+		case OpeningServiceSupplyReleasesProcedure:
+			openingServiceSupplyReleasesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -151,6 +180,10 @@ func (UnimplementedOpeningServiceHandler) WatchOpening(context.Context, *connect
 
 func (UnimplementedOpeningServiceHandler) GetSealedBids(context.Context, *connect.Request[v1.GetSealedBidsRequest]) (*connect.Response[v1.GetSealedBidsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpeningService.GetSealedBids is not implemented"))
+}
+
+func (UnimplementedOpeningServiceHandler) SupplyReleases(context.Context, *connect.Request[v1.SupplyReleasesRequest]) (*connect.Response[v1.SupplyReleasesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.OpeningService.SupplyReleases is not implemented"))
 }
 
 // OpenerServiceClient is a client for the tuvalo.v1.OpenerService service.
