@@ -65,7 +65,7 @@ export class UnknownRosterError extends VerificationError {}
 /** An HTTP error that no node has written, such as a proxy's. */
 export class HttpStatusError extends Error {
   constructor(readonly status: number) {
-    super(`HTTP ${status}`);
+    super(`HTTP ${status} without the header Tuvalo-Node, probably from a proxy`);
   }
 }
 

@@ -5,12 +5,13 @@ import { CAN_GATE_UPLOADS, defaultFetch, gateUpload } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
-import { HttpStatusError, UnknownRosterError, VerificationError } from "./errors.js";
+import { UnknownRosterError, VerificationError } from "./errors.js";
 import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
 import { BidService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
 import { PollScheduler } from "./polls.js";
+import { filterResponse } from "./proxy-errors.js";
 import type { Role } from "./roster.js";
 
 /** How long all asked nodes may be silent before another one is asked too. */
@@ -134,11 +135,7 @@ export class NodePool {
       // A node must not be able to send a request elsewhere. With "error", Node ignores the abort of a response after a garbage collection.
       // With "manual", it may copy a streamed body before it has connected, which would open the upload gate.
       const response = await send(input, { ...init, redirect: init?.body instanceof ReadableStream ? "error" : "manual" });
-      if (response.ok) return response;
-      // Connect would derive a missing code from the status, which could then pass for the node's refusal.
-      const body: { code?: unknown } | undefined = await response.json().catch(() => undefined);
-      if (response.status >= 400 && response.status !== 413 && typeof body?.code === "string") return Response.json(body, { status: response.status, headers: response.headers });
-      throw new HttpStatusError(response.status);
+      return filterResponse(response);
     };
   }
 

@@ -33,7 +33,7 @@ for (const [kind, saved] of Object.entries({
 })) {
   test(`every field of a saved ${kind} is checked`, async () => {
     // Only an altered roster version makes the client ask a node.
-    const client = new Client(genesis, { fetch: async () => Response.json({ code: "not_found" }, { status: 404 }) });
+    const client = new Client(genesis, { fetch: async () => Response.json({ code: "not_found" }, { status: 404, headers: { "Tuvalo-Node": "true" } }) });
     await client.verifyReceipt(JSON.stringify(saved));
     for (const [description, altered] of listAlterations(JSON.stringify(saved))) await assert.rejects(client.verifyReceipt(altered), Error, description);
   });

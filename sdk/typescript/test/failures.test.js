@@ -29,6 +29,11 @@ const refuseBids = (reason) => (request) => ({ verdicts: request.bids.map(() => 
 const encodeResponse = (schema, fields) => new Response(toBinary(schema, create(schema, fields)), { headers: { "Content-Type": "application/proto" } });
 const failCall = () => Promise.reject(new ConnectError("lost", Code.Unavailable));
 
+function markResponse(response) {
+  response.headers.set("Tuvalo-Node", "true");
+  return response;
+}
+
 function getAssignment({ round }) {
   const { assignment, epoch } = network.rounds[round > 100n ? 1 : 0];
   return convertMessage(GetAssignmentResponseSchema, { assignment, epoch: { ...epoch.record, ...epoch } });
@@ -47,7 +52,7 @@ function createClient(behaviours, networkFile = genesis, proxyResponses = []) {
       new Promise((resolve, reject) => {
         init.signal.addEventListener("abort", () => reject(init.signal.reason));
         if (proxyResponses.length > 0) resolve(proxyResponses.shift());
-        else createFetchHandler(handlers.find((handler) => url.endsWith(handler.requestPath)))(new Request(url, init)).then(resolve, reject);
+        else createFetchHandler(handlers.find((handler) => url.endsWith(handler.requestPath)))(new Request(url, init)).then(markResponse).then(resolve, reject);
       }),
   });
 }
@@ -113,9 +118,9 @@ for (const status of [401, 403]) {
 }
 
 for (const code of ["invalid_argument", "not_found", "out_of_range", "failed_precondition"]) {
-  test(`${code} from one proxy or node causes a failover, and from a majority ends the call`, async () => {
+  test(`${code} from one node causes a failover, and from a majority ends the call`, async () => {
     const submitPast = (count) => {
-      const responses = Array.from({ length: count }, () => Response.json({ code, message: "denied" }, { status: 400 }));
+      const responses = Array.from({ length: count }, () => Response.json({ code, message: "denied" }, { status: 400, headers: { "Tuvalo-Node": "true" } }));
       return createClient({ submitBids: [refuseBids(RefusalReason.TOO_LATE)] }, genesis, responses).submit(bid, { timeoutMs: 60_000 });
     };
     const minorityCount = Math.floor(genesis.roster.gateways.length / 2);

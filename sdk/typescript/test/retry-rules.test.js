@@ -29,9 +29,9 @@ function createResponse(answer, signal) {
       return new Response(body, { headers: { "Content-Type": "application/proto" } });
     }
     case "nothing_stored":
-      return Response.json({ code: "unavailable" }, { status: 503, headers: { "Tuvalo-Nothing-Stored": "true" } });
+      return Response.json({ code: "unavailable" }, { status: 503, headers: { "Tuvalo-Node": "true", "Tuvalo-Nothing-Stored": "true" } });
     default:
-      return Response.json({ code: value }, { status: 500 });
+      return Response.json({ code: value }, { status: 500, headers: { "Tuvalo-Node": "true" } });
   }
 }
 

@@ -32,7 +32,7 @@ test("after its key, a parsed bid is sent only if its round holds it", async () 
   assert.equal(requestCount, 0);
   assert.equal((await restarted.submit(await parseBid(stored.bytes), options)).bidHash, stored.hash);
 
-  const failure = Response.json({ code: "failed_precondition" }, { status: 400 });
+  const failure = Response.json({ code: "failed_precondition" }, { status: 400, headers: { "Tuvalo-Node": "true" } });
   const expired = new Client(devnet.networkFile, { fetch: async (url, init) => (url.endsWith("/GetInclusion") ? failure.clone() : fetch(url, init)) });
   await assert.rejects(expired.submit(await parseBid(unsent.bytes), options), (error) => error instanceof UnknownOutcomeError && error.cause.reason === "expired");
 });
@@ -99,7 +99,7 @@ test("a refusal by a limit does not deny an earlier copy", async () => {
 test("a parsed bid for a round before the schedule is refused", async () => {
   const first = new Client(devnet.networkFile);
   const { bytes } = await first.seal(trader, (await first.getRelease("latest", options)).round, "1", options);
-  const send = async (url, init) => (url.endsWith("/GetAssignment") ? Response.json({ code: "not_found" }, { status: 404 }) : fetch(url, init));
+  const send = async (url, init) => (url.endsWith("/GetAssignment") ? Response.json({ code: "not_found" }, { status: 404, headers: { "Tuvalo-Node": "true" } }) : fetch(url, init));
   await assert.rejects(new Client(devnet.networkFile, { fetch: send }).submit(await parseBid(bytes), options), { name: "RefusalError", reason: "unscheduled" });
 });
 
