@@ -26,6 +26,7 @@ import (
 	"net/url"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -51,6 +52,9 @@ type Options struct {
 	// ReleaseURL makes the client read releases only from the keyper or gateway
 	// that has this base URL.
 	ReleaseURL string
+	// SendMargin is how long before a round's trigger time the client stops sending the bids that it has sealed or parsed.
+	// It should cover the program's longest pause and the network's delay. 0 selects DefaultSendMargin. See also NoSendMargin.
+	SendMargin time.Duration
 	// AcceptIncomplete returns rounds that may lack acknowledged bids, with
 	// proof.BidRoot.MayBeIncomplete set, instead of failing with ErrIncomplete.
 	AcceptIncomplete bool
@@ -118,7 +122,7 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 		}
 	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
-	c.triggers.querying = semaphore.NewWeighted(1)
+	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
 	c.schedule.fetching = semaphore.NewWeighted(1)
 	c.sealers.sealers = map[network.Round]func() (*bid.Sealer, error){}
 	c.getKeyPool = sync.OnceValue(c.startKeyPool)

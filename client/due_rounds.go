@@ -34,7 +34,9 @@ const (
 
 // triggerTracker remembers the network's progress, so that sealing and submitting rarely have to ask for it.
 type triggerTracker struct {
-	latest atomic.Pointer[triggerObservation]
+	// sendMargin is how long before its trigger time a round counts as due for a bid.
+	sendMargin time.Duration
+	latest     atomic.Pointer[triggerObservation]
 	// releasedRound is the highest round whose key this client has verified. No unsigned report overrules it.
 	releasedRound atomic.Uint64
 	// releaseSeenAt is set after each rise of releasedRound.
@@ -146,21 +148,27 @@ func (t *triggerTracker) getReleasedRound() network.Round {
 	return network.Round(t.releasedRound.Load())
 }
 
-// isDueNow reports whether round is due by what the client knows without a query.
+// isDueNow reports whether round is due within the send margin, by what the client knows without a query.
 func (t *triggerTracker) isDueNow(genesis *network.Genesis, round network.Round) bool {
-	if round <= t.getReleasedRound() {
-		return true
-	}
+	return round <= t.getLastDueRound(genesis)
+}
+
+// getLastDueRound returns the highest round for which isDueNow holds.
+func (t *triggerTracker) getLastDueRound(genesis *network.Genesis) network.Round {
 	o := t.latest.Load()
 	if o == nil {
-		return false
+		return t.getReleasedRound()
+	}
+	reported := max(t.getReleasedRound(), o.round)
+	if o.isOffsetApproximate {
+		return reported
 	}
 	offset := o.clockOffset
 	if offset > -maxTriggerDelay-genesis.GetPeriod() && time.Since(o.receivedAt) > smallLeadLifetime {
 		offset = max(offset, 0)
 	}
 	now := o.undoBackwardStep(time.Now(), time.Since(o.receivedAt))
-	return round <= o.round || (!o.isOffsetApproximate && round <= genesis.GetDueRound(now.Add(offset)))
+	return max(reported, genesis.GetDueRound(now.Add(offset).Add(t.sendMargin)))
 }
 
 // undoBackwardStep returns the local time to which clockOffset applies. The wall clock may have
@@ -173,8 +181,8 @@ func (o *triggerObservation) undoBackwardStep(wallTime time.Time, monotonicAge t
 	return receivedAt.Add(max(wallTime.Sub(receivedAt), monotonicAge))
 }
 
-// decideDue reports whether round is due, if the observation and the local clock agree on it.
-func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.Round) (isDue, isDecided bool) {
+// decideDue reports whether round is due within margin, if the observation and the local clock agree on it.
+func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.Round, margin time.Duration) (isDue, isDecided bool) {
 	if o == nil {
 		return false, false
 	}
@@ -185,7 +193,7 @@ func (o *triggerObservation) decideDue(genesis *network.Genesis, round network.R
 	if now.Sub(o.receivedAt) > fastClockLifetime || offset > -maxTriggerDelay-genesis.GetPeriod() {
 		offset = max(offset, 0)
 	}
-	return false, round > genesis.GetDueRound(now.Add(offset))
+	return false, round > genesis.GetDueRound(now.Add(offset).Add(margin))
 }
 
 // isCurrent reports whether o is a node's report from which the local clock has neither stepped nor drifted.
@@ -214,14 +222,14 @@ func (c *Client) refreshObservation(ctx context.Context) error {
 	return err
 }
 
-// isRoundDue reports whether the key of round may be public. The local clock may be
+// isRoundDue reports whether the key of round may be public within the send margin. The local clock may be
 // wrong, so it only selects when to ask: once at first, and whenever the round looks due.
 func (c *Client) isRoundDue(ctx context.Context, round network.Round) (bool, error) {
 	if round <= c.triggers.getReleasedRound() {
 		return true, nil
 	}
 	before := c.triggers.latest.Load()
-	if isDue, isDecided := before.decideDue(c.genesis, round); isDecided {
+	if isDue, isDecided := before.decideDue(c.genesis, round, c.triggers.sendMargin); isDecided {
 		return isDue, nil
 	}
 	queryContext, isLocallyDue := ctx, round <= c.genesis.GetDueRound(time.Now())
@@ -265,6 +273,6 @@ func newExposureError(sealed *bid.Sealed) *RefusalError {
 	return &RefusalError{
 		isExposure: true,
 		Reason:     ErrTooLate,
-		Message:    fmt.Sprintf("round %d is already due, so anyone could read the bid; it was not sent", sealed.Round),
+		Message:    fmt.Sprintf("round %d is already due or within the send margin, so anyone could read the bid; it was not sent", sealed.Round),
 	}
 }

@@ -208,7 +208,7 @@ func (c *Client) fetchNodeProgress(ctx context.Context, node *endpoint) (Progres
 }
 
 // FindRoundAfter returns the round that is offset rounds after the network's latest
-// cutoff: offset 1 is the first round that still takes bids, for less than one period.
+// cutoff: offset 1 is the first round that still takes bids and is outside the send margin, for less than one period.
 // Offset 0 is the latest triggered round. A wrong local clock does not change the result.
 // Only gateways know the cutoff, so with a positive offset it waits until one answers.
 func (c *Client) FindRoundAfter(ctx context.Context, offset uint64) (network.Round, error) {
@@ -234,6 +234,9 @@ func (c *Client) findRoundAfter(ctx context.Context, offset uint64, requiresCuto
 	current := max(progress.TriggeredRound, progress.FirstScheduledRound-1)
 	if offset > 0 {
 		current = max(current, progress.CutoffRound)
+	}
+	if offset > 0 && requiresCutoff {
+		current = max(current, min(c.triggers.getLastDueRound(c.genesis), c.genesis.GetMaxRound()))
 	}
 	if offset > uint64(c.genesis.GetMaxRound()-current) {
 		return 0, fmt.Errorf("round %d + %d is beyond the highest valid round %d", current, offset, c.genesis.GetMaxRound())

@@ -62,7 +62,7 @@ func attachSealing(command *cobra.Command, use func(*session, *bid.Sealed) error
 		payload, err = readInput(command, "-", bid.MaxPayloadSize)
 		return err
 	}
-	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: defaultTimeout, sendsBids: true}, func(s *session, _ []string) error {
 		target, err := s.resolveRoundWith(selected, s.client.FindRoundAfter)
 		if err != nil {
 			return err
@@ -136,7 +136,7 @@ func newBidSendCommand() *cobra.Command {
 		Long: "FILE may also be one JSON object with the field \"sealed\", such as a line of \"bid stream\" whose outcome is unknown.",
 	}
 	keepsSealed := addKeepSealedFlag(command)
-	return attachSession(command, sessionFlags{timeout: defaultTimeout, concernsEarlierBid: true}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{timeout: defaultTimeout, sendsBids: true, concernsEarlierBid: true}, func(s *session, arguments []string) error {
 		text, err := readInput(command, arguments[0], maxBidLineSize)
 		if err != nil {
 			return err

@@ -51,7 +51,7 @@ func newBidStreamCommand() *cobra.Command {
 	}
 	keepsSealed := addKeepSealedFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "give up on each bid after this time")
-	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout}, func(s *session, _ []string) error {
+	return attachSession(command, sessionFlags{key: traderKey, timeout: noTimeout, sendsBids: true}, func(s *session, _ []string) error {
 		if err := endTornLine(command.OutOrStdout()); err != nil {
 			return err
 		}

@@ -62,6 +62,8 @@ type sessionFlags struct {
 	key string
 	// timeout is the default of --timeout. 0 leaves the deadline to waitForRound.
 	timeout time.Duration
+	// sendsBids adds --send-margin.
+	sendsBids bool
 	// pinnable adds --node.
 	pinnable bool
 	// readsBids adds --accept-incomplete, --openers and --trust-gateway-keys.
@@ -121,6 +123,10 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 		command.Flags().StringVar(&keyPath, "key", "", flags.key)
 		requireFlags(command, "key")
 	}
+	if flags.sendsBids {
+		command.Flags().DurationVar(&options.SendMargin, "send-margin", client.DefaultSendMargin,
+			"send no bid this close to its trigger time, so that a delayed one does not arrive after its key")
+	}
 	if flags.pinnable {
 		command.Flags().StringVar(&options.ReleaseURL, "node", "", "read releases only from the keyper or gateway at `URL`")
 	}
@@ -143,6 +149,11 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if given, _ := command.Flags().GetDuration("timeout"); command.Flags().Changed("timeout") && given <= 0 {
 			return fmt.Errorf("--timeout is %s, expected a positive duration", given)
+		}
+		if options.SendMargin < 0 {
+			return fmt.Errorf("--send-margin is %s, expected at least 0", options.SendMargin)
+		} else if flags.sendsBids {
+			options.SendMargin = cmp.Or(options.SendMargin, client.NoSendMargin)
 		}
 		s := &session{command: command, ctx: command.Context(), timeout: timeout}
 		s.startedAt = time.Now()

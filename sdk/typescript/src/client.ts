@@ -43,6 +43,8 @@ export interface ClientOptions {
   market?: string;
   /** The file of `tuvalo committee export`, as text or parsed JSON. It is verified, and needed once no URL of the network file reaches a node. */
   rosters?: string | object;
+  /** How long before a round's trigger time no more bids are sent. It should cover the program's longest pause and the network's delay. The default is 100. */
+  sendMarginMs?: number;
   /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. It must honour the request's `signal`. */
   fetch?: typeof fetch;
 }
@@ -84,6 +86,7 @@ export class Client {
   constructor(networkFile: string | object, options: ClientOptions = {}) {
     getSubtleCrypto();
     if (options.market !== undefined && typeof options.market !== "string") throw new TypeError("market is not a string");
+    if (options.sendMarginMs !== undefined) readInteger("sendMarginMs", options.sendMarginMs, 0, Number.MAX_SAFE_INTEGER);
     this.#genesis = new Genesis(networkFile);
     this.networkId = encodeHex(this.#genesis.networkId);
     this.periodMs = this.#genesis.periodMs;
@@ -93,7 +96,7 @@ export class Client {
     this.#schedule = new Schedule(this.#nodes);
     this.#membership = new MembershipChecker(this.#nodes, ({ signal }, { round, hash }) =>
       this.checkInclusion({ round, bidHash: hash }, { signal, timeoutMs: Infinity, acceptIncomplete: true }));
-    this.#submitter = new Submitter(this.#nodes);
+    this.#submitter = new Submitter(this.#nodes, options.sendMarginMs);
     this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
   }
 
@@ -108,7 +111,7 @@ export class Client {
 
   /**
    * Returns the round `offset` rounds after the latest cutoff that a node reports, so 1 is the first round that
-   * still takes bids. 0 is the latest triggered round. It does not use the local clock.
+   * still takes bids and is outside the send margin. 0 is the latest triggered round. It does not use the local clock.
    * Only gateways know the cutoff, so with a positive `offset` it waits until one answers.
    */
   async findRoundAfter(offset: number, options?: CallOptions): Promise<number> {
@@ -118,7 +121,7 @@ export class Client {
     const fetchAnswer = (scope: Scope) => (offset > 0 ? this.#triggers.waitConclusiveStatus(scope, query) : this.#schedule.fetchTrigger(scope));
     const answer = await this.#run(options, (scope) => this.#getStatusBatcher(offset > 0, cutoffWaitMs).runQuery(scope, fetchAnswer));
     const { status } = answer;
-    const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer), this.#triggers.recordStatus(answer)) : 0;
+    const cutoffRound = offset > 0 ? Math.max(this.#schedule.estimateCutoffRound(answer, this.#submitter.sendMarginMs), this.#triggers.recordStatus(answer)) : 0;
     const current = Math.max(Number(status.triggeredRound), Number(status.firstScheduledRound) - 1, cutoffRound);
     return this.#genesis.checkRound(current + offset);
   }
@@ -164,7 +167,7 @@ export class Client {
   async submit(bid: SealedBid, options?: CallOptions): Promise<Receipt> {
     // Concurrent calls share a request, which one wrong argument would otherwise fail for all.
     if (!ArrayBuffer.isView(bid?.bytes)) throw new TypeError("bid is not a SealedBid; pass the awaited result of seal or parseBid");
-    const delivery = deliveries.get(bid) ?? { isDue: (leadMs: number) => this.#triggers.isDueNow(bid.round, leadMs), possibleStoreCount: 1, sentCopyCount: 0, unconfirmedCopyCount: 1 };
+    const delivery = deliveries.get(bid) ?? { isDue: (leadMs = this.#submitter.sendMarginMs) => this.#triggers.isDueNow(bid.round, leadMs), possibleStoreCount: 1, sentCopyCount: 0, unconfirmedCopyCount: 1 };
     deliveries.set(bid, delivery);
     delivery.possibleStoreCount++;
     const outcome = this.#run(options, async (scope) => {
@@ -187,7 +190,7 @@ export class Client {
   }
 
   async #submitUnlessExposed(scope: Scope, bid: SealedBid): Promise<Receipt> {
-    if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round, this.#submitter.getAbortLeadMs())) && isUnsent(bid)) {
+    if (isUnsent(bid) && (await this.#triggers.confirmDue(scope, bid.round, this.#submitter.sendMarginMs)) && isUnsent(bid)) {
       throw createExposureError(bid);
     }
     checkSecrecy(bid);
@@ -356,7 +359,7 @@ export class Client {
     const isDue = this.#triggers.decideDue(round) ?? (await this.#run(options, (scope) => this.#triggers.queryDue(scope, round)));
     return async (plaintext, id) => {
       const bid = await sealPlaintext(plaintext, id);
-      deliveries.set(bid, { isDue: (leadMs) => isDue || this.#triggers.isDueNow(round, leadMs), possibleStoreCount: 0, sentCopyCount: 0, unconfirmedCopyCount: 0 });
+      deliveries.set(bid, { isDue: (leadMs = this.#submitter.sendMarginMs) => isDue || this.#triggers.isDueNow(round, leadMs), possibleStoreCount: 0, sentCopyCount: 0, unconfirmedCopyCount: 0 });
       return bid;
     };
   }

@@ -23,8 +23,8 @@ const CLOCK_TOLERANCE_MS = 200;
 const OBSERVATION_LIFETIME_MS = 600_000;
 
 interface Delivery {
-  /** Reports whether the bid's round is due, or will be within `leadMs`. */
-  isDue: (leadMs: number) => boolean;
+  /** Reports whether the bid's round is due, or will be within `leadMs`. The default is the send margin of the bid's client. */
+  isDue: (leadMs?: number) => boolean;
   /** The calls that are pending, or have ended with a receipt or an unknown outcome. A parsed bid starts with 1. */
   possibleStoreCount: number;
   /** The copies that have left the client, and that a gateway may have acted on. */
@@ -45,16 +45,16 @@ export function isUnsent(bid: SealedBid): boolean {
 export class ExposureError extends RefusalError {}
 
 export function createExposureError(bid: SealedBid): RefusalError {
-  return new ExposureError("too_late", `round ${bid.round} is already due or about to be, so anyone could read the bid; it was not sent`);
+  return new ExposureError("too_late", `round ${bid.round} is already due or within the send margin, so anyone could read the bid; it was not sent`);
 }
 
 /** Reports whether sending `bid` would disclose its payload, now or within `leadMs`. */
-export function isExposed(bid: SealedBid, leadMs = 0): boolean {
+export function isExposed(bid: SealedBid, leadMs?: number): boolean {
   return isUnsent(bid) && deliveries.get(bid)?.isDue(leadMs) === true;
 }
 
 /**
- * Throws a `RefusalError` if the round of `bid` is due and the bid has not been sent before. `submit` makes this check.
+ * Throws a `RefusalError` if the round of `bid` is due within the send margin, and the bid has not been sent before. `submit` makes this check.
  * Make it too just before passing on `bid.bytes` to a program that may not check. It knows no due round for a result of `parseBid`.
  */
 export function checkSecrecy(bid: SealedBid): void {

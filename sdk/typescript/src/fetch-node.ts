@@ -55,8 +55,6 @@ export const defaultFetch: typeof fetch = async (input, init) => {
   return new Response(response.body?.pipeThrough(new TransformStream(), { signal: init.signal ?? undefined }), response);
 };
 
-export const CAN_GATE_UPLOADS: boolean = true;
-
 /** Returns `init` for a request whose body is sent only if `beforeUpload` does not throw. Node reads a stream only once it has connected. */
 export function gateUpload(init: RequestInit, beforeUpload: () => void): RequestInit {
   const [bytes, headers] = [init.body as Uint8Array, new Headers(init.headers)];

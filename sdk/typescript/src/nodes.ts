@@ -1,7 +1,7 @@
 // The nodes of the latest roster, and calls that retry, hedge and fail over among them.
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { CAN_GATE_UPLOADS, defaultFetch, gateUpload } from "#fetch";
+import { defaultFetch, gateUpload } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
@@ -149,11 +149,6 @@ export class NodePool {
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;
-  }
-
-  /** Reports whether `createUploadClient` calls `beforeUpload` only once the connection has been established. */
-  hasUploadGate(): boolean {
-    return CAN_GATE_UPLOADS && this.send === defaultFetch;
   }
 
   /** Returns a client for one request, which calls `beforeUpload` as late as possible, and sends no body if that throws. */

@@ -80,11 +80,11 @@ export class Schedule {
   }
 
   /** Returns the highest round that is past its cutoff now. The gateway may lag, and the queries that followed its answer took time. */
-  estimateCutoffRound({ status, receivedAtMs }: TimedStatus): number {
+  estimateCutoffRound({ status, receivedAtMs }: TimedStatus, sendMarginMs: number): number {
     const [{ genesis }, { triggeredRound, triggerAgeMs, cutoffRound, cutoffMarginMs }] = [this.nodes.chain, status];
     if (triggeredRound === 0n || triggerAgeMs === undefined) return Number(cutoffRound);
     const networkTimeMs = genesis.getTriggerTimeMs(Number(triggeredRound)) + Number(triggerAgeMs) + performance.now() - receivedAtMs;
-    return Math.max(Number(cutoffRound), genesis.getDueRound(networkTimeMs + cutoffMarginMs));
+    return Math.max(Number(cutoffRound), genesis.getDueRound(networkTimeMs + Math.max(cutoffMarginMs, sendMarginMs)));
   }
 
   /** An unready follower may have an old margin. The leader's is current whatever else fails, such as the keypers. */

@@ -24,8 +24,8 @@ const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
 /** How often an unanswered request checks whether a round of its bids has become due. */
 const EXPOSURE_CHECK_INTERVAL_MS = 4;
-/** How long before the trigger time a request without an upload gate is aborted, because the check and the abort take time. It is half the default cutoff margin. */
-const ABORT_LEAD_MS = 100;
+/** Half the default cutoff margin, so it withholds no bid that such a market would accept. See journal/send-margin.md. */
+const DEFAULT_SEND_MARGIN_MS = 100;
 /** 128 kbit/s. A request is not repeated while its bytes may still be crossing such a link. */
 const SLOW_LINK_BYTES_PER_MS = 16;
 
@@ -84,7 +84,10 @@ export class Submitter {
   #maxBatchBytes = MAX_BATCH_BYTES;
   #warnedAtMs = -Infinity;
 
-  constructor(private readonly nodes: NodePool) {}
+  constructor(
+    private readonly nodes: NodePool,
+    readonly sendMarginMs = DEFAULT_SEND_MARGIN_MS,
+  ) {}
 
   submit(scope: Scope, bid: SealedBid): Promise<Receipt> {
     return new Promise((resolve, reject) => {
@@ -165,13 +168,8 @@ export class Submitter {
     return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half)))).includes(true);
   }
 
-  /** Returns how long before its trigger time a bid is no longer sent. */
-  getAbortLeadMs(): number {
-    return this.nodes.hasUploadGate() ? 0 : ABORT_LEAD_MS;
-  }
-
   #mayExpose(bid: SealedBid): boolean {
-    return isExposed(bid, this.getAbortLeadMs());
+    return isExposed(bid, this.sendMarginMs);
   }
 
   async #sendRequest(gateway: Endpoint, signal: AbortSignal, waiting: Set<Submission>): Promise<Verdict[]> {
@@ -199,8 +197,7 @@ export class Submitter {
 
   /**
    * Returns undefined if the body was withheld, because a bid became exposed or lost its caller while the connection was being established.
-   * Without an upload gate, a request may still be connecting until its answer arrives, so it is aborted before a bid becomes exposed.
-   * With one, it is aborted at that time, so that the kernel stops retransmitting it.
+   * An unanswered request is aborted at the send margin: in a browser it may still be connecting, and in Node the kernel may be retransmitting it.
    * A copy counts as sent only once it is answered, because its connection may have been dropped silently.
    */
   async #uploadBids(gateway: Endpoint, signal: AbortSignal, sent: Submission[], waiting: Set<Submission>): Promise<SubmitBidsResponse | undefined> {

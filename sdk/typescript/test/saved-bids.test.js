@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { GetBidHashesResponseSchema, Limit, RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
-import { Client, parseBid, TraderKey, UnknownOutcomeError } from "../dist/index.js";
+import { Client, checkSecrecy, parseBid, TraderKey, UnknownOutcomeError } from "../dist/index.js";
 import { startDevnet, waitUntil } from "./support/devnet.js";
 
 const devnet = await startDevnet({ gatewayCount: 1 });
@@ -163,4 +163,16 @@ test("a burst of inclusion checks has a bounded number of calls under way", asyn
   const inclusions = await Promise.all(subjects.map((subject) => client.checkInclusion(subject, options)));
   assert.deepEqual(inclusions.map(({ bidHash }) => bidHash), subjects.map(({ bidHash }) => bidHash));
   assert.ok(Math.max(...maxima) <= 40, `${Math.max(...maxima)} calls were under way`);
+});
+
+test("no bid leaves within the send margin", async () => {
+  assert.throws(() => new Client(devnet.networkFile, { sendMarginMs: -1 }), /sendMarginMs/);
+  const [plain, cautious] = [new Client(devnet.networkFile), new Client(devnet.networkFile, { sendMarginMs: 600_000 })];
+  const nearRound = await plain.findRoundAfter(300, options);
+  const withheld = await cautious.seal(trader, nearRound, "1", options);
+  assert.throws(() => checkSecrecy(withheld), { reason: "too_late" });
+  await assert.rejects(cautious.submit(withheld, options), { reason: "too_late" });
+  assert.equal((await plain.lookupBid(trader, withheld.id, options)).receipt, undefined);
+  const { round } = await cautious.submit(await cautious.seal(trader, await cautious.findRoundAfter(60, options), "1", options), options);
+  assert.ok(round > nearRound + 300);
 });
