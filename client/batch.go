@@ -80,6 +80,7 @@ type batchOutcome struct {
 type batch struct {
 	submissions  []*submission
 	byteCount    int
+	windowEntry  *windowEntry
 	ctx          context.Context
 	cancel       context.CancelFunc
 	waitingCount atomic.Int32
@@ -182,10 +183,10 @@ func (c *Client) dispatchBatches(ctx context.Context) {
 		if len(slots) > pacedBatchCount/4 {
 			c.distances.requestMeasurement() // Before the first answers, which may be seconds away.
 		}
-		removeBatch := window.addBatch(next.byteCount)
+		next.windowEntry = window.addBatch(next.byteCount)
 		senders.Go(func() {
 			sender.sendBids(next, next.submissions)
-			removeBatch(next.isAnswered.Load())
+			next.windowEntry.removeBatch(next.isAnswered.Load())
 			next.cancel()
 			<-slots
 			if sender.latency.getMean() > 2*nearMargin { // The gateways may be in several regions.
@@ -249,7 +250,9 @@ func (s *batchSender) sendBids(b *batch, items []*submission) {
 		listNodes:  func() []*endpoint { return s.latency.preferNear(s.client.nodes.listGateways()) },
 		extraDelay: 2 * s.latency.getMean(),
 		isUpload:   true,
-		allowHedge: func() bool { return !answers.hasAnswer() && s.allowHedge(len(items), time.Since(start)) },
+		allowHedge: func() bool {
+			return !answers.hasAnswer() && b.windowEntry.tryAddHedge(byteCount, func() bool { return s.allowHedge(len(items), time.Since(start)) })
+		},
 	}
 	pacer := newCopyPacer()
 	result, err := callNodes(b.ctx, s.client, plan, func(ctx context.Context, gateway *endpoint) (_ answer, err error) {

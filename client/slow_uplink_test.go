@@ -18,7 +18,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/bid"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 )
@@ -75,6 +74,5 @@ func countTimeoutsOnSlowUplink(t *testing.T, gatewayCount, bidCount int, bytesPe
 func TestBidsThatNeedHalfOfTheirTimeoutAt512KbitsGetTheirVerdicts(t *testing.T) {
 	const bidCount, bytesPerSecond, timeout = 20, 64_000, 10 * time.Second
 	require.Zero(t, countTimeoutsOnSlowUplink(t, 1, bidCount, bytesPerSecond, timeout), "a single gateway gets no hedges")
-	timeoutCount := countTimeoutsOnSlowUplink(t, 5, bidCount, bytesPerSecond, timeout)
-	knownbug.ExpectFailure(t, "hedged copies fill the uplink", func(t require.TestingT) { require.Zero(t, timeoutCount) })
+	require.Zero(t, countTimeoutsOnSlowUplink(t, 5, bidCount, bytesPerSecond, timeout))
 }

@@ -73,6 +73,8 @@ export interface CallPlan {
    * timeout then doubles each time that it expires, because a repeated request starts from its first byte.
    */
   getUploadTimeMs?: () => number;
+  /** Is asked before a further node joins a silent one, unless another call has seen all the silent ones fail since this one began. */
+  tryAddHedge?: () => boolean;
   excluded?: Endpoint[];
   /** The number of distinct nodes whose equal refusals end the call. The default is a majority. The call also ends once all have refused. */
   refusalCount?: number;
@@ -193,13 +195,14 @@ export class NodePool {
    * all have been silent for the hedge delay. It throws the nodes' refusal, or the reason why `scope` ended.
    */
   call<T>(scope: Scope, plan: CallPlan, attempt: Attempt<T>): Promise<T> {
-    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, excluded, refusalCount } = plan;
+    const { roles, committee, dueAtMs = 0, extraHedgeDelayMs = 0, hedgesSingly, getUploadTimeMs, tryAddHedge, excluded, refusalCount } = plan;
     const listNodes = () => this.listCandidates(roles, committee).filter((endpoint) => !excluded?.includes(endpoint));
     const active = new Map<Endpoint, ActiveAttempt>();
     const [tried, refused] = [new Set<Endpoint>(), new Map<Endpoint, Refusal>()];
     const timeoutsMs = new Map<Endpoint, number>();
     let timer: ReturnType<typeof setTimeout> | undefined;
     let passCount = 0;
+    const initialFailureCount = this.#failureCount;
 
     return new Promise<T>((resolve, reject) => {
       scope.signal.throwIfAborted();
@@ -273,7 +276,9 @@ export class NodePool {
         // One further node per hedge delay would take 4 s to pass the nodes that may be silent.
         const isDoubling = !hedgesSingly && Date.now() > dueAtMs && active.size > 0;
         const width = isDoubling ? Math.min(2 * active.size, MAX_OVERDUE_ATTEMPTS) : Math.min(active.size + 1, MAX_ACTIVE_ATTEMPTS);
-        startAttempts(Math.max(width - active.size, 0));
+        const isFailover = [...active.keys()].every(({ lastFailure }) => lastFailure > initialFailureCount);
+        const count = Math.min(width, listNodes().length) - active.size;
+        startAttempts(count > 0 && !isFailover && tryAddHedge?.() === false ? 0 : Math.max(width - active.size, 0));
       };
       const startAttempts = (count: number) => {
         clearTimeout(timer);

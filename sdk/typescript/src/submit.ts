@@ -7,27 +7,19 @@ import { Limit as WireLimit, type Refusal, RefusalReason as WireReason, type Sub
 import type { Endpoint, NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
 import { decodeReceipt, type Receipt, verifyReceipt } from "./statements.js";
+import { UploadWindow, type WindowEntry } from "./upload-window.js";
 
 /** Below a browser's limit of 6 HTTP/1.1 connections to one host. */
 const MAX_ACTIVE_BATCHES = 4;
 const MAX_BATCH_BIDS = 1024;
 /** Leaves room for one more bid and the framing below 1 MiB, nginx's default limit on a request. */
 const MAX_BATCH_BYTES = (1 << 20) - (32 << 10);
-/** Requests that share a link advance together, so the unanswered bytes are limited to what it has carried in this time. */
-const TARGET_UPLOAD_LATENCY_MS = 2000;
-/** These bytes and their hedges cross a link of 1 Mbit/s within the timeout of an attempt. */
-const MIN_UPLOAD_WINDOW = 128 << 10;
-/** Applies from the first fast answer, so that a burst after a light load leaves at once. */
-const FAST_UPLOAD_WINDOW = 1 << 20;
-const MAX_UPLOAD_GROWTH = 4;
 const MAX_QUEUED_BIDS = 1 << 16;
 const WARNING_INTERVAL_MS = 1000;
 /** How often an unanswered request checks whether a round of its bids has become due. */
 const EXPOSURE_CHECK_INTERVAL_MS = 4;
 /** Half the default cutoff margin, so it withholds no bid that such a market would accept. See journal/send-margin.md. */
 const DEFAULT_SEND_MARGIN_MS = 100;
-/** 128 kbit/s. A request is not repeated while its bytes may still be crossing such a link. */
-const SLOW_LINK_BYTES_PER_MS = 16;
 
 /** Every gateway gives these verdicts from now on, so a copy of the bid that is still in flight cannot be stored either. */
 export const FINAL_REASONS = new Set<RefusalReason>(["malformed", "oversized", "bad_signature", "wrong_epoch", "too_late", "id_conflict", "round_full"]);
@@ -76,8 +68,7 @@ function explainRefusal({ bid, unansweredCount }: Submission, refusal: Refusal):
 export class Submitter {
   readonly #queue = new Set<Submission>();
   #activeCount = 0;
-  #activeBytes = 0;
-  #windowBytes = MIN_UPLOAD_WINDOW;
+  readonly #window = new UploadWindow();
   /** A moving average. The hedge delay grows with it, so that overload is not multiplied. */
   #meanLatencyMs = 0;
   /** Falls when a proxy refuses a smaller request. */
@@ -103,34 +94,26 @@ export class Submitter {
   }
 
   #dispatchBatches(): void {
-    while (this.#activeCount < MAX_ACTIVE_BATCHES && this.#activeBytes < this.#windowBytes && this.#queue.size > 0) {
+    while (this.#activeCount < MAX_ACTIVE_BATCHES && this.#window.getFreeBytes() > 0 && this.#queue.size > 0) {
       const batch: Submission[] = [];
       let byteCount = 0;
       for (const submission of this.#queue) {
         this.#queue.delete(submission);
         byteCount += submission.bid.bytes.length;
-        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= Math.min(this.#maxBatchBytes, this.#windowBytes - this.#activeBytes)) break;
+        if (batch.push(submission) === MAX_BATCH_BIDS || byteCount >= Math.min(this.#maxBatchBytes, this.#window.getFreeBytes())) break;
       }
       this.#activeCount++;
-      const [flightBytes, startMs] = [(this.#activeBytes += byteCount), performance.now()];
-      void this.#sendBatch(batch)
-        .then((isAnswered) => this.#adaptWindow(flightBytes, performance.now() - startMs, isAnswered))
-        .finally(() => {
-          this.#activeCount--;
-          this.#activeBytes -= byteCount;
-          this.#dispatchBatches();
-        });
+      const entry = this.#window.addBatch(byteCount);
+      void this.#sendBatch(batch, entry).then((isAnswered) => {
+        this.#window.removeBatch(entry, isAnswered);
+        this.#activeCount--;
+        return this.#dispatchBatches();
+      });
     }
   }
 
-  #adaptWindow(flightBytes: number, latencyMs: number, isAnswered: boolean): void {
-    const growth = Math.min(TARGET_UPLOAD_LATENCY_MS / latencyMs, MAX_UPLOAD_GROWTH);
-    if (growth < 1) this.#windowBytes = Math.max(flightBytes * growth, MIN_UPLOAD_WINDOW);
-    else if (isAnswered) this.#windowBytes = Math.max(this.#windowBytes, flightBytes * growth, growth === MAX_UPLOAD_GROWTH ? FAST_UPLOAD_WINDOW : 0);
-  }
-
   /** Repeats the request until every submission has a verdict or has ended, and reports whether a gateway has answered. */
-  async #sendBatch(batch: Submission[]): Promise<boolean> {
+  async #sendBatch(batch: Submission[], entry: WindowEntry): Promise<boolean> {
     const waiting = new Set(batch);
     const scope = new Scope();
     let overloaded: Endpoint | undefined;
@@ -142,8 +125,8 @@ export class Submitter {
       });
     }
     try {
-      const getUploadTimeMs = () => this.#activeBytes / SLOW_LINK_BYTES_PER_MS;
-      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, getUploadTimeMs, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
+      const [getUploadTimeMs, tryAddHedge] = [() => this.#window.getMaxUploadTimeMs(), () => this.#window.tryAddHedge(entry)];
+      await this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true, getUploadTimeMs, tryAddHedge, extraHedgeDelayMs: 2 * this.#meanLatencyMs }, async (gateway, signal) => {
         try {
           const verdicts = await this.#sendRequest(gateway, signal, waiting);
           isAnswered ||= verdicts.length > 0;
@@ -165,7 +148,7 @@ export class Submitter {
     this.#maxBatchBytes = Math.min(this.#maxBatchBytes, remaining.reduce((sum, { bid }) => sum + bid.bytes.length, 0) / 2);
     // A single bid may be too large as well, and is then repeated until its caller leaves, so no half waits for the other.
     const halves = [remaining.splice(0, remaining.length / 2), remaining].map((half) => half.filter((submission) => !submission.scope.signal.aborted));
-    return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half)))).includes(true);
+    return (await Promise.all(halves.map(async (half) => half.length > 0 && this.#sendBatch(half, entry)))).includes(true);
   }
 
   #mayExpose(bid: SealedBid): boolean {

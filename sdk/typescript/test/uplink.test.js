@@ -18,7 +18,7 @@ function createSubmit(transmit) {
   const fetch = async (url, { body, signal }) => {
     if (!url.endsWith("/SubmitBids")) return new Response(null, { status: 503 });
     const answer = create(SubmitBidsResponseSchema, { verdicts: fromBinary(SubmitBidsRequestSchema, body).bids.map(() => TOO_LATE) });
-    return (await transmit(body.length, signal)) ?? new Response(toBinary(SubmitBidsResponseSchema, answer), { headers: { "content-type": "application/proto" } });
+    return (await transmit(body.length, signal, url)) ?? new Response(toBinary(SubmitBidsResponseSchema, answer), { headers: { "content-type": "application/proto" } });
   };
   const submitter = new Submitter(new NodePool(new Chain(new Genesis(readVectors("genesis"))), fetch));
   return (size, scope) => scope.run(() => submitter.submit(scope, { bytes: new Uint8Array(size) })).catch((error) => error.reason ?? `${error.name} from ${error.cause?.name}`);
@@ -52,10 +52,23 @@ test("bids that need 80 s of the uplink all get their verdicts", async (context)
   assert.deepEqual(await submitOverSlowLink(context, { bytesPerSecond: 125_000, bidCount: 625, timeoutMs: 200_000 }), new Set(["too_late"]));
 });
 
-test("known bug: hedges make bids time out that need only half of their timeout at 512 kbit/s", async (context) => {
-  const verdicts = await submitOverSlowLink(context, { bytesPerSecond: 64_000, bidCount: 20, timeoutMs: 10_000 });
-  assert.throws(() => assert.deepEqual(verdicts, new Set(["too_late"])), assert.AssertionError, "the bug is fixed; remove this expectation");
-  assert.deepEqual(verdicts, new Set(["too_late", "UnknownOutcomeError from TimeoutError"]));
+for (const bytesPerSecond of [64_000, 128_000, 1_000_000]) {
+  test(`bids that need half of their timeout at ${bytesPerSecond} bytes/s get their verdicts`, async (context) => {
+    const bidCount = Math.floor((5 * bytesPerSecond) / 16_000);
+    assert.deepEqual(await submitOverSlowLink(context, { bytesPerSecond, bidCount, timeoutMs: 10_000 }), new Set(["too_late"]));
+  });
+}
+
+test("a burst that fills the window leaves a silent gateway within a second", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout", "Date"], now: 1 });
+  context.mock.method(performance, "now", () => Date.now());
+  let silentUrl;
+  const submit = createSubmit((_, signal, url) =>
+    ((silentUrl ??= url) === url ? new Promise((_resolve, reject) => signal.addEventListener("abort", () => reject(signal.reason))) : undefined));
+  const verdicts = [];
+  for (let index = 0; index < 40; index++) void submit(16_000, new Scope().setTimeout(1000)).then((verdict) => verdicts.push(verdict));
+  for (; verdicts.length < 40; await yieldToEventLoop()) context.mock.timers.tick(10);
+  assert.deepEqual(new Set(verdicts), new Set(["too_late"]));
 });
 
 test("a bid that is too large for a proxy blocks no other", async () => {
