@@ -45,8 +45,10 @@ export interface ClientOptions {
   rosters?: string | object;
   /** How long before a round's trigger time no more bids are sent. It should cover the program's longest pause and the network's delay. The default is 100. */
   sendMarginMs?: number;
-  /** Replaces the global `fetch`. In Node the default follows HTTPS_PROXY and NO_PROXY. It must honour the request's `signal`. */
+  /** Replaces the default, which is the global `fetch`, or in Node the SDK's own, which follows HTTPS_PROXY and NO_PROXY. It must honour the request's `signal`. */
   fetch?: typeof fetch;
+  /** Returns the base URL at which to reach the node that has `url` in the roster, such as one that offers only HTTP/1.1. */
+  mapUrl?: (url: string) => string;
 }
 
 /** What the gateways know about one bid ID. A bid without a receipt is never stored if `expiredRound < round <= closedRound`. */
@@ -86,11 +88,12 @@ export class Client {
   constructor(networkFile: string | object, options: ClientOptions = {}) {
     getSubtleCrypto();
     if (options.market !== undefined && typeof options.market !== "string") throw new TypeError("market is not a string");
+    if (options.mapUrl !== undefined && typeof options.mapUrl !== "function") throw new TypeError("mapUrl is not a function");
     if (options.sendMarginMs !== undefined) readInteger("sendMarginMs", options.sendMarginMs, 0, Number.MAX_SAFE_INTEGER);
     this.#genesis = new Genesis(networkFile);
     this.networkId = encodeHex(this.#genesis.networkId);
     this.periodMs = this.#genesis.periodMs;
-    this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch);
+    this.#nodes = new NodePool(new Chain(this.#genesis, options.market), options.fetch, options.mapUrl);
     this.#rostersLoaded = options.rosters === undefined ? Promise.resolve() : extendChainFromFile(this.#nodes.chain, options.rosters);
     this.#rostersLoaded.catch(() => {}); // Every call reports the error.
     this.#schedule = new Schedule(this.#nodes);

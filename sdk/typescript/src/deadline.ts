@@ -7,6 +7,24 @@ const MAX_TIMER_MS = 2 ** 31 - 1;
 /** Shared memory that never changes, so every wait for it times out. */
 let waitCell: Int32Array | undefined;
 
+/** The scopes that follow each signal. They share one listener, because Node reports a leak from the eleventh on. */
+const followers = new WeakMap<EventTarget, Set<Scope>>();
+
+function endFollowers(this: AbortSignal): void {
+  for (const scope of followers.get(this) ?? []) scope.end(this.reason);
+}
+
+function addFollower(signal: AbortSignal, scope: Scope): void {
+  const scopes = followers.get(signal) ?? new Set();
+  followers.set(signal, scopes.add(scope));
+  if (scopes.size === 1) signal.addEventListener("abort", endFollowers);
+}
+
+function removeFollower(signal: AbortSignal, scope: Scope): void {
+  const scopes = followers.get(signal);
+  if (scopes?.delete(scope) && scopes.size === 0) signal.removeEventListener("abort", endFollowers);
+}
+
 /** The signal of one call, which aborts with its parent, on a timeout or on `end`. */
 export class Scope {
   /** The latest failure of a node, which a timeout reports. */
@@ -14,13 +32,12 @@ export class Scope {
   #failureSource: Scope | undefined;
   readonly #controller = new AbortController();
   readonly #parent: AbortSignal | undefined;
-  readonly #followParent = () => this.end(this.#parent?.reason);
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(parent?: AbortSignal) {
     this.#parent = parent;
-    if (parent?.aborted) this.#followParent();
-    else parent?.addEventListener("abort", this.#followParent);
+    if (parent?.aborted) this.end(parent.reason);
+    else if (parent) addFollower(parent, this);
   }
 
   get signal(): AbortSignal {
@@ -52,7 +69,7 @@ export class Scope {
 
   end(reason: unknown = "the call has ended"): void {
     clearTimeout(this.#timer);
-    this.#parent?.removeEventListener("abort", this.#followParent);
+    if (this.#parent) removeFollower(this.#parent, this);
     this.#controller.abort(reason);
   }
 

@@ -1,68 +1,106 @@
-// The default `fetch` in Node, whose own ignores HTTPS_PROXY and NO_PROXY.
-import type { buildConnector } from "undici";
-import { sendWithReset } from "./reset-node.js";
+// The default `fetch` in Node. Node's own cannot say when it has connected, cannot reset a connection,
+// and may use HTTP/2, which keeps all requests on a connection that was dropped. See journal/node-transport.md.
+import { Agent, type ClientRequest, type ClientRequestArgs, type IncomingMessage, request as createRequest } from "node:http";
+import type { Socket } from "node:net";
+import type { Duplex } from "node:stream";
+import { ReadableStream } from "node:stream/web";
+import { Scope } from "./deadline.js";
+import { type Connection, dialUrl } from "./dial-node.js";
 
-declare const process: { env: Record<string, string | undefined>; versions: { undici?: string } };
+const IDLE_TIMEOUT_MS = 5000;
+/** How long a dial outlives its request. Short attempts on a long link would otherwise never get a connection. */
+const DIAL_GRACE_MS = 1000;
 
-let proxiedFetch: Promise<typeof fetch> | undefined;
-
-async function createProxiedFetch(): Promise<typeof fetch> {
-  const undici = await import("undici");
-  // undici 7 passes a proxy's IP address as the TLS server name, which Node 26 refuses. Its connector derives a valid one from the host.
-  const clientFactory = (origin: URL, options: object) => {
-    const { connect } = options as { connect: buildConnector.connector };
-    return new undici.Pool(origin, { ...options, connect: (target, callback) => connect({ ...target, servername: undefined }, callback) });
-  };
-  const dispatcher = new undici.EnvHttpProxyAgent({ clientFactory });
-  return (input, init) => (undici.fetch as unknown as typeof fetch)(input, { ...init, dispatcher } as RequestInit);
+interface DialOptions extends ClientRequestArgs {
+  url: URL;
+  dialSignal: AbortSignal;
 }
 
-interface Dispatcher {
-  isMockActive?: boolean;
-  dispatch(options: object, handler: { onRequestStart?: unknown }): boolean;
+const tcpSockets = new WeakMap<Duplex, Socket>();
+
+/** Gives a request its socket only once that is connected, through any proxy and with any TLS. */
+class DialingAgent extends Agent {
+  constructor(readonly protocol: string) {
+    super({ keepAlive: true, timeout: IDLE_TIMEOUT_MS });
+  }
+
+  override createConnection({ url, dialSignal }: DialOptions, callback: (error: Error | null, socket: Duplex) => void): undefined {
+    const deliverSocket = ({ socket, tcp }: Connection) => {
+      tcpSockets.set(socket, tcp);
+      callback(null, socket);
+    };
+    dialUrl(url, dialSignal).then(deliverSocket, callback as (error: Error) => void);
+  }
 }
 
-/** Node defines it when `fetch` is first called. Importing undici for it would break an ES module bundle. */
-const getGlobalDispatcher = (version: 1 | 2) => Reflect.get(globalThis, Symbol.for(`undici.globalDispatcher.${version}`)) as Dispatcher;
+const agents: Record<string, Agent> = { "http:": new DialingAgent("http:"), "https:": new DialingAgent("https:") };
 
-const http1Dispatcher: Dispatcher = {
-  get isMockActive() {
-    return (getGlobalDispatcher(2) ?? getGlobalDispatcher(1)).isMockActive === true;
-  },
-  // A program may have installed the `fetch` of undici 7 or older, whose handlers only version 1 accepts.
-  dispatch: (options, handler) => getGlobalDispatcher(handler.onRequestStart ? 2 : 1).dispatch({ ...options, allowH2: false }, handler),
-};
+/** The sockets of uploads without verdicts. After an ordinary close, the kernel would retransmit their bids, also once the key is public. */
+const unansweredUploads = new Set<Socket>();
 
-/**
- * From undici 8 on, Node's own `fetch` negotiates HTTP/2. All requests to a node would then share a connection that
- * the SDK can neither leave nor reset.
- */
-const fetchOverHttp1: typeof fetch = (input, init) =>
-  fetch(input, Number.parseInt(process.versions.undici ?? "0") < 8 ? init : ({ ...init, dispatcher: http1Dispatcher } as RequestInit));
+function resetAllUploads(): void {
+  for (const socket of unansweredUploads) socket.destroy();
+}
 
-/** As in the Go SDK, plain HTTP never uses a proxy, because it is allowed only on loopback. */
-const fetchThroughProxy: typeof fetch = async (input, init) => {
-  if (!String(input).startsWith("https:")) return fetch(input, init);
-  if (!(process.env.HTTPS_PROXY || process.env.https_proxy)) return fetchOverHttp1(input, init);
-  return (await (proxiedFetch ??= createProxiedFetch()))(input, init);
-};
-
-/** Only `gateUpload` makes a body a stream. */
-export const defaultFetch: typeof fetch = async (input, init) => {
-  if (!(init?.body instanceof ReadableStream)) return fetchThroughProxy(input, init);
-  const response = await sendWithReset(init, (marked) => fetchThroughProxy(input, marked));
-  // After a garbage collection, Node ignores the abort of such a request. The pipe cancels the response instead.
-  return new Response(response.body?.pipeThrough(new TransformStream(), { signal: init.signal ?? undefined }), response);
-};
-
-/** Returns `init` for a request whose body is sent only if `beforeUpload` does not throw. Node reads a stream only once it has connected. */
-export function gateUpload(init: RequestInit, beforeUpload: () => void): RequestInit {
-  const [bytes, headers] = [init.body as Uint8Array, new Headers(init.headers)];
-  headers.set("Content-Length", String(bytes.length));
-  const pull = (controller: ReadableStreamDefaultController<Uint8Array>) => {
-    beforeUpload();
-    controller.enqueue(bytes);
-    controller.close();
+/** Node has no SO_LINGER, and closes a socket by itself after many faults. So until the verdicts arrive, `destroy` is a reset. */
+function resetUnlessAnswered(request: ClientRequest, socket: Socket): void {
+  const settleUpload = () => {
+    Reflect.deleteProperty(socket, "destroy");
+    if (unansweredUploads.delete(socket) && unansweredUploads.size === 0) process.off("exit", resetAllUploads);
   };
-  return { ...init, headers, body: new ReadableStream({ pull }, { highWaterMark: 0 }), duplex: "half" } as RequestInit;
+  if (unansweredUploads.add(socket).size === 1) process.on("exit", resetAllUploads);
+  socket.destroy = (error) => {
+    settleUpload();
+    tcpSockets.get(socket)?.resetAndDestroy();
+    return socket.destroy(error);
+  };
+  request.once("response", (response) => {
+    // Any other answer may be sent before the body has been read. The listener precedes Node's, which would reuse or shut down the socket.
+    if (response.statusCode === 200 && response.headers["content-type"] === "application/proto") settleUpload();
+    else response.prependListener("end", () => socket.destroy());
+  });
+}
+
+function convertResponse(response: IncomingMessage): Response {
+  const headers = Object.entries(response.headers).map(([name, value]): [string, string] => [name, String(value)]);
+  return new Response(ReadableStream.from(response) as BodyInit, { status: response.statusCode, headers });
+}
+
+/** Is `fetch` without redirects. If `beforeUpload` is given, it is called once the connection is established, and nothing is sent if it throws. */
+export async function defaultFetch(input: RequestInfo | URL, { method, headers, body, signal }: RequestInit = {}, beforeUpload?: () => void): Promise<Response> {
+  signal?.throwIfAborted();
+  const [url, dial] = [new URL(String(input)), new Scope()];
+  const options: DialOptions = { method, headers: Object.fromEntries(new Headers(headers)), agent: agents[url.protocol], url, dialSignal: dial.signal };
+  const request = createRequest(url, { ...options, defaultPort: url.protocol === "https:" ? 443 : 80 }).setHeader("Accept-Encoding", "identity");
+  const lifetime = new Scope(signal ?? undefined);
+  const response = new Promise<IncomingMessage>((resolve, reject) => {
+    lifetime.signal.addEventListener("abort", () => {
+      if (!request.socket) dial.setTimeout(DIAL_GRACE_MS);
+      request.destroy(); // A finished request has returned its socket to the agent.
+      reject(lifetime.signal.reason);
+    });
+    request.on("response", resolve).on("error", (error) => lifetime.end(error));
+    request.on("close", () => {
+      dial.end();
+      lifetime.end();
+    });
+    request.on("socket", (socket) => {
+      try {
+        lifetime.signal.throwIfAborted();
+        beforeUpload?.();
+        if (beforeUpload) resetUnlessAnswered(request, socket);
+        request.end(body ?? undefined);
+      } catch (error) {
+        lifetime.end(error);
+      }
+    });
+  });
+  return response.then(convertResponse).catch((error: unknown) => {
+    lifetime.end(error);
+    throw error;
+  });
+}
+
+export function yieldToEventLoop(): Promise<void> {
+  return new Promise((resolve) => setImmediate(resolve));
 }

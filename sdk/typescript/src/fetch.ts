@@ -1,8 +1,17 @@
 // The default `fetch` outside Node. A browser applies its own proxy settings.
-export const defaultFetch: typeof fetch = (input, init) => fetch(input, init);
 
-/** Returns `init` for a request whose body is sent only if `beforeUpload` does not throw. A browser cannot delay that until it has connected. */
-export function gateUpload(init: RequestInit, beforeUpload: () => void): RequestInit {
-  beforeUpload();
-  return init;
+/** Sends nothing if `beforeUpload` throws. A browser cannot delay that call until it has connected. */
+export async function defaultFetch(input: RequestInfo | URL, init?: RequestInit, beforeUpload?: () => void): Promise<Response> {
+  beforeUpload?.();
+  return fetch(input, init);
+}
+
+/** A hidden tab delays timers, but not messages. */
+export function yieldToEventLoop(): Promise<void> {
+  const { port1, port2 } = new MessageChannel();
+  return new Promise((resolve) => {
+    port1.addEventListener("message", () => resolve(port1.close()));
+    port1.start();
+    port2.postMessage(undefined, []);
+  });
 }

@@ -1,7 +1,7 @@
 // The nodes of the latest roster, and calls that retry, hedge and fail over among them.
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
-import { defaultFetch, gateUpload } from "#fetch";
+import { defaultFetch } from "#fetch";
 import type { Chain } from "./chain.js";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
@@ -119,7 +119,7 @@ export class NodePool {
   readonly inclusionPolls = new PollScheduler(() => this.chain.genesis.getDueRound(Date.now()));
   readonly releasePolls = new PollScheduler(() => this.chain.genesis.getDueRound(Date.now()));
   readonly #endpoints = new Map<string, Endpoint>();
-  readonly #fetch: typeof fetch;
+  readonly #fetch: typeof defaultFetch;
   /** A browser opens only 6 HTTP/1.1 connections to a node, so the long polls of an outage take turns with their repetitions. */
   readonly #repeatedPolls = new Set<Endpoint>();
   #failureCount = 0;
@@ -131,20 +131,22 @@ export class NodePool {
 
   constructor(
     readonly chain: Chain,
-    private readonly send: typeof fetch = defaultFetch,
+    customFetch?: typeof fetch,
+    private readonly mapUrl = (url: string) => url,
   ) {
-    this.#fetch = async (input, init) => {
-      // A node must not be able to send a request elsewhere. With "error", Node ignores the abort of a response after a garbage collection.
-      // With "manual", it may copy a streamed body before it has connected, which would open the upload gate.
-      const response = await send(input, { ...init, redirect: init?.body instanceof ReadableStream ? "error" : "manual" });
-      return filterResponse(response);
+    this.#fetch = async (input, init, beforeUpload) => {
+      // A node must not be able to send a request elsewhere. With "error", Node's own fetch ignores the abort of a response after a garbage collection.
+      const options: RequestInit = { ...init, redirect: "manual" };
+      if (!customFetch) return filterResponse(await defaultFetch(input, options, beforeUpload));
+      beforeUpload?.();
+      return filterResponse(await customFetch(input, options));
     };
   }
 
   getEndpoint({ name, url }: Member): Endpoint {
     let endpoint = this.#endpoints.get(url);
     if (!endpoint) {
-      const transport = createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: this.#fetch });
+      const transport = createConnectTransport({ baseUrl: this.mapUrl(url), useBinaryFormat: true, fetch: this.#fetch });
       const [node, schedule] = [createClient(NodeService, transport), createClient(ScheduleService, transport)];
       const [rounds, bids] = [createClient(RoundService, transport), createClient(BidService, transport)];
       endpoint = { name, url, node, schedule, rounds, bids, anchors: createClient(AnchorService, transport), rank: Math.random(), lastFailure: 0 };
@@ -155,12 +157,8 @@ export class NodePool {
 
   /** Returns a client for one request, which calls `beforeUpload` as late as possible, and sends no body if that throws. */
   createUploadClient({ url }: Endpoint, beforeUpload: () => void): Client<typeof BidService> {
-    const gatedFetch: typeof fetch = async (input, init = {}) => {
-      if (this.send === defaultFetch) return this.#fetch(input, gateUpload(init, beforeUpload));
-      beforeUpload(); // A caller's function may not accept a stream.
-      return this.#fetch(input, init);
-    };
-    return createClient(BidService, createConnectTransport({ baseUrl: url, useBinaryFormat: true, fetch: gatedFetch }));
+    const gatedFetch: typeof fetch = (input, init) => this.#fetch(input, init, beforeUpload);
+    return createClient(BidService, createConnectTransport({ baseUrl: this.mapUrl(url), useBinaryFormat: true, fetch: gatedFetch }));
   }
 
   /** Lists healthy nodes by role and rank, then failed ones, the oldest failure first. `committee` precedes the other keypers. */

@@ -1,4 +1,5 @@
 // Fetches and streams verified releases.
+import { yieldToEventLoop } from "#fetch";
 import { getBackoffMs, Scope } from "./deadline.js";
 import { getMessage, VerificationError } from "./errors.js";
 import { clampTimeUntil, type Endpoint, HEDGE_DELAY_MS, MAX_HEDGE_WAIT_MS, type NodePool, RELEASE_ROLES } from "./nodes.js";
@@ -114,6 +115,8 @@ async function* readStreams(nodes: NodePool, schedule: Schedule, scope: Scope, g
           stream.setTimeout(Infinity); // A slow consumer is no fault of the node.
           scope.signal.throwIfAborted();
           if (round + 1 >= getNextRound()) yield verifyRelease(release);
+          // A backlog arrives at once, and verifying it takes seconds.
+          await yieldToEventLoop();
           failureCount = 0;
           round++;
           verifyRelease = await prepareRound();

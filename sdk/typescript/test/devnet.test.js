@@ -29,6 +29,26 @@ describe("with every node up", { concurrency: true, timeout: 180_000 }, () => {
     await checkTrader(devnet, await runTrader({ ...devnet, epochRounds: EPOCH_ROUNDS }));
   });
 
+  test("a backlog of releases leaves the event loop running", async () => {
+    const { round: first } = await client.getRelease("latest", options);
+    await client.getRelease(first + 5, options);
+    let hasLoopRun = true;
+    for await (const { round } of client.watchReleases(first)) {
+      assert.ok(hasLoopRun, `round ${round}`);
+      if (round === first + 5) break;
+      hasLoopRun = false;
+      setImmediate(() => (hasLoopRun = true));
+    }
+  });
+
+  test("mapUrl selects the URL of every request", async () => {
+    const origins = new Set();
+    const send = (url, init) => origins.add(new URL(url).origin) && fetch(url.replace("https://mapped.invalid/", ""), init);
+    const mapped = new sdk.Client(devnet.networkFile, { fetch: send, mapUrl: (url) => `https://mapped.invalid/${url}` });
+    await mapped.submit(await mapped.seal(trader, await findBidRound(), "1", options), options);
+    assert.deepEqual([...origins], ["https://mapped.invalid"]);
+  });
+
   test("the example in the docs compiles against the tarball, runs and exits", async () => {
     const [, example] = /```ts\n(.*?)```/s.exec(await readFile(join(PACKAGE_DIRECTORY, "../../docs/reference/typescript-sdk.md"), "utf8"));
     await writeFile(join(installed.directory, "example.ts"), example);

@@ -1,5 +1,6 @@
 // A NAT forgets every flow of a client at once. New connections work, but the pooled ones never answer again.
 import assert from "node:assert/strict";
+import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
@@ -7,6 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Scope } from "../dist/deadline.js";
+import { defaultFetch } from "../dist/fetch-node.js";
 import { RefusalReason, SubmitBidsResponseSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { ATTEMPT_TIMEOUT_MS, NodePool } from "../dist/nodes.js";
 import { Submitter } from "../dist/submit.js";
@@ -30,7 +32,7 @@ async function createPoolWithDroppedConnections(context, gatewayCount) {
     await once(server.listen(0, "127.0.0.1"), "listening");
     context.after(() => server.close().closeAllConnections());
     const url = `http://127.0.0.1:${server.address().port}`;
-    await Promise.all(Array.from({ length: POOLED_CONNECTION_COUNT }, async () => (await fetch(`${url}/warm-up`)).text()));
+    await Promise.all(Array.from({ length: POOLED_CONNECTION_COUNT }, async () => (await defaultFetch(`${url}/warm-up`)).text()));
     gateways.push({ name: `gateway-${index}`, url });
   }
   await new Promise(setImmediate); // The connections return to the pool.
@@ -71,10 +73,9 @@ test("an abort closes the connection of an unfinished response to a submission a
   const server = createServer((request, response) => request.resume().on("end", () => response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders()));
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
-  const [nativeFetch, scope] = [fetch, new Scope()];
-  // A mock would retain the response.
-  globalThis.fetch = (url, init) => nativeFetch(url, init).finally(() => setImmediate(() => server.emit("answered")));
-  context.after(() => (globalThis.fetch = nativeFetch));
+  const [scope, reportAnswer] = [new Scope(), () => setImmediate(() => server.emit("answered"))];
+  subscribe("http.client.response.finish", reportAnswer);
+  context.after(() => unsubscribe("http.client.response.finish", reportAnswer));
   new NodePool({}).createUploadClient({ url: `http://127.0.0.1:${server.address().port}` }, () => {}).submitBids({ bids: [new Uint8Array(1)] }, { signal: scope.signal }).catch(() => {});
   const [[, response]] = await Promise.all([once(server, "request"), once(server, "answered")]);
   setFlagsFromString("--expose-gc");

@@ -3,11 +3,11 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { subscribe, unsubscribe } from "node:diagnostics_channel";
 import { once } from "node:events";
+import { globalAgent } from "node:https";
 import { createServer } from "node:net";
 import { test } from "node:test";
 import { createSecureContext, TLSSocket } from "node:tls";
 import { Worker } from "node:worker_threads";
-import { Agent, getGlobalDispatcher, setGlobalDispatcher } from "undici";
 import { Scope } from "../dist/deadline.js";
 import { deliveries } from "../dist/due-rounds.js";
 import { UnknownOutcomeError } from "../dist/index.js";
@@ -24,9 +24,7 @@ async function startStalledPeer(context, scheme) {
   if (scheme === "https") {
     const options = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1 -keyout -".split(" ");
     const { stdout: pem } = await runCommand("openssl", options);
-    const [original, trusting] = [getGlobalDispatcher(), new Agent({ connect: { ca: pem } })];
-    setGlobalDispatcher(trusting);
-    context.after(() => setGlobalDispatcher(original));
+    globalAgent.options.ca = pem;
     wrapSocket = (socket) => new TLSSocket(socket, { isServer: true, secureContext: createSecureContext({ key: pem, cert: pem }) });
   }
   const [sockets, uploads] = [[], []];
@@ -52,13 +50,13 @@ async function startStalledPeer(context, scheme) {
     await upload.closed;
     return upload.size;
   };
-  return { url: `${scheme}://127.0.0.1:${server.address().port}`, uploadStarted: once(server, "upload"), readUpload };
+  return { url: `${scheme}://127.0.0.1:${server.address().port}`, uploadStarted: once(server, "upload"), readUpload, getSocket: () => uploads[0].socket };
 }
 
-function waitForWrittenBody() {
+function waitForWrittenBody(channel = "http.client.request.start") {
   return new Promise((resolve) => {
-    const handleBody = ({ request }) => request.path.endsWith("/SubmitBids") && unsubscribe("undici:request:bodySent", handleBody) && resolve();
-    subscribe("undici:request:bodySent", handleBody);
+    const handleBody = ({ request }) => request.path.endsWith("/SubmitBids") && unsubscribe(channel, handleBody) && resolve();
+    subscribe(channel, handleBody);
   });
 }
 
@@ -83,12 +81,31 @@ for (const [scheme, event] of [["http", "its round is due"], ["https", "its roun
   });
 }
 
+for (const scheme of ["http", "https"]) {
+  for (const [event, endUpload] of Object.entries({
+    "an early error": (socket) => socket.write("HTTP/1.1 503 \r\nContent-Length: 0\r\nConnection: close\r\n\r\n"),
+    "an early error that keeps the connection": (socket) => socket.write("HTTP/1.1 429 \r\nContent-Length: 2\r\n\r\n{}"),
+    "an early page": (socket) => socket.write("HTTP/1.1 200 \r\nContent-Type: text/html\r\nContent-Length: 0\r\n\r\n"),
+    "a malformed response": (socket) => socket.write("invalid\r\n\r\n"),
+    "a half-close": (socket) => socket.end(),
+  })) {
+    test(`the kernel does not send a bid over ${scheme} after ${event}`, async (context) => {
+      const [peer, written] = [await startStalledPeer(context, scheme), waitForWrittenBody()];
+      const failure = assert.rejects(createPool(peer.url).createUploadClient(peer, () => {}).submitBids({ bids: [new Uint8Array(BID_SIZE)] }));
+      await Promise.all([written, peer.uploadStarted]);
+      endUpload(peer.getSocket());
+      await failure;
+      assert.ok((await peer.readUpload()) < BID_SIZE, "the kernel has sent the bid");
+    });
+  }
+}
+
 test("known bug: the kernel sends the bid of a caller's fetch once its round is due", async (context) => {
   const peer = await startStalledPeer(context, "http");
   const bid = { round: 7, bytes: new Uint8Array(BID_SIZE) };
   const delivery = { isDue: () => false, sentCopyCount: 0, unconfirmedCopyCount: 0 };
   deliveries.set(bid, delivery);
-  const written = waitForWrittenBody();
+  const written = waitForWrittenBody("undici:request:bodySent");
   const outcome = new Scope().setTimeout(60_000).run((scope) => new Submitter(createPool(peer.url, (input, init) => fetch(input, init))).submit(scope, bid));
   await Promise.all([written, peer.uploadStarted]);
   delivery.isDue = () => true;
@@ -104,7 +121,7 @@ test("the kernel does not send a bid once its process has exited", async (contex
     import { Scope } from "../dist/deadline.js";
     import { Submitter } from "../dist/submit.js";
     import { createPool } from "./support/internals.js";
-    subscribe("undici:request:bodySent", () => process.stdin.once("data", () => process.exit(7)));
+    subscribe("http.client.request.start", () => process.stdin.once("data", () => process.exit(7)));
     await new Submitter(createPool("${peer.url}")).submit(new Scope(), { round: 7, bytes: new Uint8Array(${BID_SIZE}) });`;
   const trader = spawn(process.execPath, ["--input-type=module", "--eval", script], { cwd: import.meta.dirname, stdio: ["pipe", "inherit", "inherit"] });
   context.after(() => trader.kill());
@@ -123,7 +140,7 @@ test("known bug: the kernel sends the bid of a worker thread that was terminated
     import { Scope } from ${resolvePath("../dist/deadline.js")};
     import { Submitter } from ${resolvePath("../dist/submit.js")};
     import { createPool } from ${resolvePath("./support/internals.js")};
-    subscribe("undici:request:bodySent", () => setImmediate(() => parentPort.postMessage("written")));
+    subscribe("http.client.request.start", () => setImmediate(() => parentPort.postMessage("written")));
     await new Submitter(createPool("${peer.url}")).submit(new Scope(), { round: 7, bytes: new Uint8Array(${BID_SIZE}) });`;
   const worker = new Worker(new URL(`data:text/javascript,${encodeURIComponent(script)}`));
   context.after(() => worker.terminate());

@@ -5,7 +5,6 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Agent, buildConnector, fetch as undiciFetch } from "undici";
 import { Scope } from "../dist/deadline.js";
 import { deliveries } from "../dist/due-rounds.js";
 import { NodePool } from "../dist/nodes.js";
@@ -26,14 +25,14 @@ async function submitDuringDial(context, send) {
   await once(server, "listening");
   let isDue = false;
   const markDue = () => (isDue = true);
-  subscribe("undici:client:beforeConnect", markDue);
+  subscribe("net.client.socket", markDue);
   context.after(() => {
-    unsubscribe("undici:client:beforeConnect", markDue);
+    unsubscribe("net.client.socket", markDue);
     server.close().closeAllConnections();
   });
   const bid = { round: 7, bytes: new Uint8Array(200) };
   deliveries.set(bid, { isDue: () => isDue, sentCopyCount: 0, unconfirmedCopyCount: 0 });
-  result.error = await scope.run(() => new Submitter(new NodePool(createChain(server), send)).submit(scope, bid)).catch((error) => error);
+  result.error = await scope.run(() => new Submitter(new NodePool(createChain(server), send && ((input, init) => send(input, init, markDue)))).submit(scope, bid)).catch((error) => error);
   return result;
 }
 
@@ -45,16 +44,10 @@ test("a bid is not sent over a connection that opens after its round is due", as
 
 test("a caller's fetch is aborted if the round becomes due while it connects", async (context) => {
   // The connection opens a second after the round is due, or as soon as the request has been aborted.
-  let requestSignal;
-  const connectAtOnce = buildConnector({});
-  const connect = (options, callback) => {
-    void sleep(1000, undefined, { signal: requestSignal }).catch(() => {}).then(() => connectAtOnce(options, callback));
-  };
-  const dispatcher = new Agent({ connect });
-  context.after(() => dispatcher.destroy());
-  const { error, receivedSize } = await submitDuringDial(context, (input, init) => {
-    requestSignal ??= init.signal;
-    return undiciFetch(input, { ...init, dispatcher });
+  const { error, receivedSize } = await submitDuringDial(context, async (input, init, markDue) => {
+    markDue();
+    await sleep(1000, undefined, { signal: init.signal }).catch(() => {});
+    return fetch(input, init);
   });
   assert.equal(receivedSize, 0);
   assert.equal(error.reason, "too_late");

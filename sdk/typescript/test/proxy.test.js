@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { createServer } from "node:tls";
+import { defaultFetch } from "../dist/fetch-node.js";
 import { runCommand } from "./support/devnet.js";
 
 // Node 26 refuses to connect with an IP address as the server name.
@@ -19,10 +20,7 @@ for (const [host, expectedNames] of [["127.0.0.1", []], ["localhost", ["localhos
     const originalEnvironment = process.env;
     context.after(() => proxy.close() && (process.env = originalEnvironment));
     process.env = { HTTPS_PROXY: `https://${host}:${proxy.address().port}` };
-    // Each instance of the module reads the environment once.
-    const { defaultFetch } = await import(`../dist/fetch-node.js?${host}`);
-    const { cause } = await defaultFetch("https://gateway.invalid").catch((error) => error);
-    assert.match(cause.code, /HANDSHAKE_FAILURE/);
+    await assert.rejects(defaultFetch("https://gateway.invalid"), /handshake failure/);
     assert.deepEqual(serverNames, expectedNames);
   });
 }
@@ -54,7 +52,7 @@ for (const [description, { proxyName = "IP:127.0.0.1", gatewayName = "DNS:gatewa
     await writeFile(env.NODE_EXTRA_CA_CERTS, Object.entries(certificates).flatMap(([role, pem]) => (role === untrustedRole ? [] : pem)));
     const program = `
       const { defaultFetch } = await import(${JSON.stringify(import.meta.resolve("../dist/fetch-node.js"))});
-      console.log(await defaultFetch("https://gateway.invalid").then((response) => response.text(), ({ cause }) => (cause.cause ?? cause).code));`;
+      console.log(await defaultFetch("https://gateway.invalid").then((response) => response.text(), ({ code }) => code));`;
     const { stdout } = await runCommand(process.execPath, ["--input-type=module", "--eval", program], { env });
     assert.equal(stdout.trim(), expectedOutput);
   });
