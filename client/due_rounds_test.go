@@ -219,6 +219,7 @@ func TestParsedBidIsNotSentAfterItsKey(t *testing.T) {
 func TestParsedBidOfAnUnreadableRoundHasAnUnknownOutcome(t *testing.T) {
 	ctx, m := devnettest.NewContext(t), startMockNetwork(t, nil, 0)
 	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		writer.Header().Set(tuvalov1.NodeHeader, "true")
 		failure := connect.NewError(connect.CodeFailedPrecondition, errors.New("past retention"))
 		return strings.HasSuffix(request.URL.Path, "/GetInclusion") && connect.NewErrorWriter().Write(writer, request, failure) == nil
 	}))

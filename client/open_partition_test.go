@@ -73,11 +73,10 @@ func TestRoundOpensIfOnlyTheClientReachesItsRelease(t *testing.T) {
 	t.Parallel()
 	ctx := devnettest.NewContext(t)
 	cluster, connection, exchange, round := submitToNewCluster(ctx, t)
-	gateway := cluster.GetNodes(network.RoleGateway)[0]
-	gateway.Stop()
+	gatewayAddress := cluster.GetNodes(network.RoleGateway)[0].PeerAddress
+	cluster.Links.Block(func(from, _ string) bool { return from == gatewayAddress })
 	release := check(connection.GetRelease(ctx, round))
 	isolateKeypers(cluster, network.RoleGateway, network.RoleRegistry)
-	gateway.Start()
 
 	opened, err := exchange.OpenRound(ctx, round)
 	require.NoError(t, err)

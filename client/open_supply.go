@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -32,30 +33,37 @@ const (
 // supplyOverdueRelease runs until ctx ends. Only the oldest round of OpenRounds asks, also for its successors.
 func (o *opening) supplyOverdueRelease(ctx context.Context) {
 	// A round of a replay or a backlog gets the time of a few round trips.
-	delay := max(o.estimateTimeUntilDue()+supplyDelay, 2*hedgeDelay)
+	first, delay := o.target.Round, max(o.estimateTimeUntilDue()+supplyDelay, 2*hedgeDelay)
 	for ; wakeup.Sleep(ctx, delay) && !o.verifier.hasRelease(); delay = hedgeDelay {
-		if !o.throttle.isOldest() {
-			continue
-		}
-		if releases := o.fetchKeyperReleases(ctx); len(releases) > 0 && !o.verifier.hasRelease() {
-			o.supplyReleases(ctx, releases)
+		for hasAdvanced := o.throttle.isOldest(); hasAdvanced; {
+			releases := o.fetchKeyperReleases(ctx, first)
+			if len(releases) == 0 || o.verifier.hasRelease() {
+				break
+			}
+			// The gateways serve releases in order, so they may need earlier ones too.
+			next := min(cmp.Or(o.supplyReleases(ctx, releases), o.target.Round), o.target.Round)
+			first, hasAdvanced = next, next > first
 		}
 	}
 }
 
-// fetchKeyperReleases returns verified releases from the opening's round on, or none after supplyTimeout.
-func (o *opening) fetchKeyperReleases(ctx context.Context) []network.Release {
+// fetchKeyperReleases returns verified releases from first on, or none after supplyTimeout.
+func (o *opening) fetchKeyperReleases(ctx context.Context, first network.Round) []network.Release {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, supplyTimeout)
 	defer cancel()
 	c := o.exchange.client
+	entry, err := c.fetchScheduleEntry(ctx, first)
+	if err != nil {
+		return nil
+	}
 	// The committee of an old round may be gone, and that of a new round may have no successor with its releases.
-	keypers := slices.Concat(o.entry.Epoch.Roster.Keypers, c.GetChain().GetLatestRoster().Keypers)
+	keypers := slices.Concat(entry.Epoch.Roster.Keypers, c.GetChain().GetLatestRoster().Keypers)
 	results := make(chan []network.Release, supplyKeyperCount)
 	for _, index := range rand.Perm(len(keypers))[:min(len(keypers), supplyKeyperCount)] {
 		calls.Go(func() {
-			if releases, err := o.readFirstReleases(ctx, c.nodes.getEndpoint(keypers[index])); err == nil {
+			if releases, err := c.readFirstReleases(ctx, c.nodes.getEndpoint(keypers[index]), entry, first); err == nil {
 				results <- releases
 			}
 		})
@@ -68,10 +76,10 @@ func (o *opening) fetchKeyperReleases(ctx context.Context) []network.Release {
 	}
 }
 
-func (o *opening) readFirstReleases(ctx context.Context, keyper *endpoint) ([]network.Release, error) {
+func (c *Client) readFirstReleases(ctx context.Context, keyper *endpoint, entry *network.ScheduleEntry, first network.Round) ([]network.Release, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := keyper.rounds.WatchRounds(ctx, connect.NewRequest(&tuvalov1.WatchRoundsRequest{FirstRound: uint64(o.target.Round)}))
+	stream, err := keyper.rounds.WatchRounds(ctx, connect.NewRequest(&tuvalov1.WatchRoundsRequest{FirstRound: uint64(first)}))
 	if err != nil {
 		return nil, err
 	}
@@ -80,34 +88,40 @@ func (o *opening) readFirstReleases(ctx context.Context, keyper *endpoint) ([]ne
 		return nil, getStreamError(stream.Err())
 	}
 	messages := stream.Msg().GetReleases()
-	count := min(network.Round(len(messages)), maxSuppliedReleases, o.entry.Assignment.LastRound+1-o.target.Round)
+	count := min(network.Round(len(messages)), maxSuppliedReleases, entry.Assignment.LastRound+1-first)
 	var reader convert.Reader
 	releases := convert.Map(messages[:count], reader.ReadRelease)
 	if reader.Err != nil || count == 0 {
 		return nil, errors.Join(ErrInvalidAnswer, reader.Err)
 	}
 	for index, release := range releases {
-		if release.Round != o.target.Round+network.Round(index) {
+		if release.Round != first+network.Round(index) {
 			return nil, ErrInvalidAnswer
 		}
 	}
-	return releases, proof.VerifyReleases(o.exchange.client.GetChain(), o.entry, releases)
+	return releases, proof.VerifyReleases(c.GetChain(), entry, releases)
 }
 
-// supplyReleases reports no error: the watches show whether a gateway has taken the releases.
-func (o *opening) supplyReleases(ctx context.Context, releases []network.Release) {
+// supplyReleases returns the first round that the most advanced gateway still lacks, or 0. It reports
+// no error, because the watches show whether a gateway has taken the releases.
+func (o *opening) supplyReleases(ctx context.Context, releases []network.Release) network.Round {
 	ctx, cancel := context.WithTimeout(ctx, supplyTimeout)
 	defer cancel()
 	message := &tuvalov1.SupplyReleasesRequest{Releases: convert.Map(releases, convert.EncodeRelease)}
 	var calls sync.WaitGroup
-	for _, gateway := range o.exchange.client.nodes.getMembers(network.RoleGateway) {
+	gateways := o.exchange.client.nodes.getMembers(network.RoleGateway)
+	missingRounds := make([]network.Round, len(gateways))
+	for index, gateway := range gateways {
 		calls.Go(func() {
 			if request, err := newAuthorizedRequest(o.exchange, gateway, message); err == nil {
-				_, _ = gateway.opening.SupplyReleases(ctx, request)
+				if response, err := gateway.opening.SupplyReleases(ctx, request); err == nil {
+					missingRounds[index] = network.Round(response.Msg.GetFirstMissingRound())
+				}
 			}
 		})
 	}
 	calls.Wait()
+	return slices.Max(append(missingRounds, 0))
 }
 
 func (v *answerVerifier) hasRelease() bool {

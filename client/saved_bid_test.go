@@ -121,6 +121,7 @@ func TestParsedBidForARoundBeforeTheScheduleIsRefused(t *testing.T) {
 	t.Parallel()
 	m := startMockNetwork(t, nil, 0)
 	m.proxy.Store(new(func(writer http.ResponseWriter, request *http.Request) bool {
+		writer.Header().Set(tuvalov1.NodeHeader, "true")
 		return request.URL.Path == tuvalov1connect.ScheduleServiceGetAssignmentProcedure &&
 			connect.NewErrorWriter().Write(writer, request, connect.NewError(connect.CodeNotFound, nil)) == nil
 	}))

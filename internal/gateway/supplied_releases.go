@@ -23,6 +23,6 @@ func (s openingService) SupplyReleases(ctx context.Context, request *connect.Req
 		if errors.Is(err, releaserelay.ErrInvalid) {
 			err = newArgumentError("%w", err)
 		}
-		return &tuvalov1.SupplyReleasesResponse{}, err
+		return &tuvalov1.SupplyReleasesResponse{FirstMissingRound: uint64(s.releaser.GetFirstUnfinished())}, err
 	})
 }

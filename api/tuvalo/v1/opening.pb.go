@@ -592,9 +592,11 @@ func (x *SupplyReleasesRequest) GetReleases() []*Release {
 }
 
 type SupplyReleasesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first due round whose release the gateway still lacks, or 0. It serves no later release before that one.
+	FirstMissingRound uint64 `protobuf:"varint,1,opt,name=first_missing_round,json=firstMissingRound,proto3" json:"first_missing_round,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SupplyReleasesResponse) Reset() {
@@ -625,6 +627,13 @@ func (x *SupplyReleasesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SupplyReleasesResponse.ProtoReflect.Descriptor instead.
 func (*SupplyReleasesResponse) Descriptor() ([]byte, []int) {
 	return file_tuvalo_v1_opening_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SupplyReleasesResponse) GetFirstMissingRound() uint64 {
+	if x != nil {
+		return x.FirstMissingRound
+	}
+	return 0
 }
 
 var File_tuvalo_v1_opening_proto protoreflect.FileDescriptor
@@ -670,8 +679,9 @@ const file_tuvalo_v1_opening_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\v2\x16.tuvalo.v1.OpenerRoundR\x05round\"\x15\n" +
 	"\x13SetRoundKeyResponse\"G\n" +
 	"\x15SupplyReleasesRequest\x12.\n" +
-	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\"\x18\n" +
-	"\x16SupplyReleasesResponse2\x8e\x02\n" +
+	"\breleases\x18\x01 \x03(\v2\x12.tuvalo.v1.ReleaseR\breleases\"H\n" +
+	"\x16SupplyReleasesResponse\x12.\n" +
+	"\x13first_missing_round\x18\x01 \x01(\x04R\x11firstMissingRound2\x8e\x02\n" +
 	"\x0eOpeningService\x12Q\n" +
 	"\fWatchOpening\x12\x1e.tuvalo.v1.WatchOpeningRequest\x1a\x1f.tuvalo.v1.WatchOpeningResponse0\x01\x12R\n" +
 	"\rGetSealedBids\x12\x1f.tuvalo.v1.GetSealedBidsRequest\x1a .tuvalo.v1.GetSealedBidsResponse\x12U\n" +

@@ -25,34 +25,42 @@ func (r *Releaser) getRelay() releaserelay.Fetcher {
 // registerRelay makes a gateway fetch through the registry what its own peers do not deliver.
 func (r *Releaser) registerRelay() {
 	r.config.Go("relay of unfinished rounds", func(ctx context.Context) error {
-		r.runRelay(ctx, unfinishedRoundInterval, func() network.Round {
-			if rounds := r.machine.GetUnfinished(); len(rounds) > 0 {
-				return rounds[0].First
-			}
-			return 0
-		})
+		r.runRelay(ctx, unfinishedRoundInterval, r.GetFirstUnfinished)
 		return nil
 	})
 	r.config.Go("relay of old rounds", func(ctx context.Context) error {
-		r.runRelay(ctx, holeInterval, func() network.Round {
-			if holes := r.machine.FindUnadvertisedHoles(); len(holes) > 0 && r.store.countUnsaved() <= syncPauseRecords {
-				newest := holes[len(holes)-1]
-				return newest.Last + 1 - network.Round(min(newest.Count(), releaserelay.BatchSize))
-			}
-			return 0
-		})
+		r.runRelay(ctx, holeInterval, r.selectOldRound)
 		return nil
 	})
 }
 
+// GetFirstUnfinished returns the first triggered round that the node lacks and that later rounds wait for, or 0.
+func (r *Releaser) GetFirstUnfinished() network.Round {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if rounds := r.machine.GetUnfinished(); len(rounds) > 0 {
+		return rounds[0].First
+	}
+	return 0
+}
+
+// selectOldRound returns the start of the newest batch that range sync has no source for, or 0.
+func (r *Releaser) selectOldRound() network.Round {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if holes := r.machine.FindUnadvertisedHoles(); len(holes) > 0 && r.store.countUnsaved() <= syncPauseRecords {
+		newest := holes[len(holes)-1]
+		return newest.Last + 1 - network.Round(min(newest.Count(), releaserelay.BatchSize))
+	}
+	return 0
+}
+
 // runRelay fetches the releases from selectRound on whenever that has not changed for interval, and continues
-// while it gets some. It calls selectRound, which returns 0 for no round, with the mutex held.
+// while it gets some. selectRound returns 0 for no round.
 func (r *Releaser) runRelay(ctx context.Context, interval time.Duration, selectRound func() network.Round) {
 	var previous network.Round
 	for hasAdvanced := false; hasAdvanced || wakeup.Sleep(ctx, interval); {
-		r.mutex.Lock()
 		first := selectRound()
-		r.mutex.Unlock()
 		var releases []network.Release
 		// After a success the round must have changed, and after a wait it must not have.
 		if first != 0 && hasAdvanced == (first != previous) {
