@@ -1,7 +1,6 @@
 package nodesim
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -33,16 +32,30 @@ var actions = []action{
 	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
 	{name: "slow disk", weight: 2, run: (*simulation).slowDisks},
 	{name: "full disk", weight: 2, run: (*simulation).fillDisks},
+	{name: "damage", weight: 3, run: (*simulation).damageMinority},
+	{name: "lost minority", weight: 3, run: (*simulation).loseMinority},
+	{name: "lost majority", weight: 3, run: (*simulation).loseMajority, mayRecover: true},
+	{name: restoreOfBothGroups, weight: 1, run: (*simulation).restoreBothGroups, mayRecover: true},
+
+	{name: "node replacement", weight: 3, run: (*simulation).replaceNode},
+	{name: "new market", weight: 1, run: (*simulation).addMarket},
+	{name: "trader revocation", weight: 2, run: (*simulation).revokeTrader},
+	{name: "credential revocation", weight: 2, run: (*simulation).revokeCredential},
+	{name: "unadvised recovery", weight: 1, run: (*simulation).requestRecoveries},
+	{name: "DKG request", weight: 1, run: (*simulation).requestDKG},
 }
 
-// runSteps returns once every step has ended and the operator has nothing left to do.
+// runSteps returns once every step has ended. The operator goes on watching the nodes.
 func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(market string)) {
 	time.Sleep(start.Sub(checker.Now()))
 	s.printEvent("the load starts")
 	s.healsAt, s.recordHeldProofs = time.Now().Add(healingOffset), recordHeldProofs
-	ctx, cancel := context.WithCancel(context.Background())
-	var background, steps sync.WaitGroup
-	background.Go(func() { s.monitorNodes(ctx) })
+	go s.monitorNodes()
+	go s.takeBackups()
+	for _, selected := range append([]*group{s.cluster.registry}, s.cluster.markets...) {
+		go s.followAdvice(selected)
+	}
+	var steps sync.WaitGroup
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
 			time.Sleep(planned.offset)
@@ -51,9 +64,6 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	}
 	steps.Wait()
 	s.printEvent("all steps have ended")
-	time.Sleep(start.Add(loadDuration).Sub(checker.Now()))
-	cancel()
-	background.Wait()
 }
 
 // drawTargets returns a leader, one member, a minority, a majority or all of one group, or members of all groups.

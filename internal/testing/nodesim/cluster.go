@@ -52,8 +52,10 @@ type group struct {
 	// rosters holds the members in each roster that may still be in use, oldest first.
 	rosters []machines
 	// quorum is the threshold or the majority.
-	quorum     int
-	recoveries []checker.Recovery
+	quorum int
+	recoveryLog
+	// operatorBids holds the bids that the scenario has not sent.
+	operatorBids []checker.Bid
 }
 
 // listMembers returns the members of all rosters in use.

@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
-	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -49,6 +48,8 @@ type machine struct {
 	// impairmentCount counts the faults that make a running node unusable.
 	impairmentCount        int
 	hasFullDisk, isRetired bool
+	// hasLostData is set until a node with an empty, old or damaged disk has caught up. isWiped is that for an empty disk.
+	hasLostData, isWiped bool
 }
 
 // process is one run of a node.
@@ -61,9 +62,12 @@ type process struct {
 	// metrics is nil before the node's setup, and for a named market's gateway, whose registerer is wrapped.
 	metrics prometheus.Gatherer
 
-	statusClient tuvalov1connect.NodeServiceClient
+	// localClient connects from the machine itself, so that no fault of the network delays it.
+	localClient *http.Client
 	// status is nil unless the last poll was answered.
 	status *tuvalov1.NodeStatus
+	// caughtUpCount counts the consecutive polls that found the node caught up.
+	caughtUpCount int
 }
 
 // idleCPU is the meter of a simulated machine, whose computations take no virtual time.
@@ -74,11 +78,12 @@ func (idleCPU) ReadProcessTime() time.Duration { return 0 }
 func (idleCPU) ReadIdleSeconds() float64       { return 0 }
 
 func (m *machine) isVoter() bool   { return !m.NonVoting }
+func (m *machine) hasData() bool   { return !m.hasLostData }
 func (m *machine) isRunning() bool { return m.process != nil && !m.process.isPaused }
 func (m *machine) isLeader() bool  { return m.getStatus().GetRaftState() == "leader" }
 
 // isUsable reports whether the node counts as up and connected in the promises.
-func (m *machine) isUsable() bool { return m.isRunning() && m.impairmentCount == 0 }
+func (m *machine) isUsable() bool { return m.isRunning() && m.impairmentCount == 0 && m.hasData() }
 
 // getStatus returns nil if the node does not answer.
 func (m *machine) getStatus() *tuvalov1.NodeStatus {
@@ -96,9 +101,8 @@ func (m *machine) start() {
 	m.host.PowerOn()
 	m.disk.SetSyncDelay(m.syncDelay)
 	ctx, cancel := context.WithCancel(context.Background())
-	// The status is read on the machine itself, so that no fault of the network delays it.
 	local := &http.Client{Transport: &http.Transport{DialContext: m.host.DialContext}}
-	started := &process{cancel: cancel, exited: make(chan struct{}), statusClient: tuvalov1connect.NewNodeServiceClient(local, m.URL)}
+	started := &process{cancel: cancel, exited: make(chan struct{}), localClient: local}
 	config := m.config
 	m.process, m.config.Bootstrap = started, false
 	started.Process = simruntime.StartProcess(func() {

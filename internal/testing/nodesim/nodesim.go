@@ -19,6 +19,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/scenario"
+	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // startTime replaces the year 2000 of package synctest, because the registry derives its Raft terms from the clock.
@@ -48,8 +49,12 @@ type simulation struct {
 	// healsAt is when the last fault ends.
 	healsAt          time.Time
 	recordHeldProofs func(market string)
+	backups          []backup
+	// chain has every roster whose commit the operator has seen.
+	chain            *network.Chain
+	isChangingRoster bool
 	// finalChecks run once the clients' history is complete.
-	finalChecks []func()
+	finalChecks []func() error
 	violations  []checker.Violation
 }
 
@@ -65,6 +70,7 @@ func Run(options Options) (violationCount int, err error) {
 		return 0, err
 	}
 	s.outages = outageLog{gateways: map[string][]checker.Outage{}, fullDisks: map[string][]checker.Outage{}}
+	s.chain = network.NewChain(s.cluster.genesis)
 	s.cluster.machines.start()
 	report, err := scenario.Run(context.Background(), &s.plan.scenario, scenario.Options{
 		Genesis: s.cluster.genesis, ExchangeKey: s.cluster.exchangeKey, Openers: s.cluster.listOpeners(), TrustGatewayKeys: s.plan.trustsGatewayKeys,
@@ -77,13 +83,11 @@ func Run(options Options) (violationCount int, err error) {
 	} else {
 		s.violations = append(s.violations, report.Violations...)
 		s.printSummary(report.Histories)
+		s.printUnhealthyNodes()
 		if err := json.NewEncoder(s.trace).Encode(report.Histories); err != nil {
 			return 0, err
 		}
 		s.checkProgress()
-		for _, runCheck := range s.finalChecks {
-			runCheck()
-		}
 	}
 	s.printViolations()
 	fmt.Fprintf(options.Output, "%x\n", s.trace.Sum(nil))
@@ -93,7 +97,8 @@ func Run(options Options) (violationCount int, err error) {
 func (s *simulation) completeHistory(history *checker.History) {
 	gateways := s.cluster.findMarket(history.Market)
 	history.Outages, history.GatewayOutages, history.FullDisks = s.outages.network, s.outages.gateways[gateways.name], s.outages.fullDisks[gateways.name]
-	history.Recoveries, history.Gateways = gateways.recoveries, nil
+	history.Bids = append(history.Bids, gateways.operatorBids...)
+	history.Recoveries, history.Gateways = gateways.listRecoveries(), nil
 	for _, member := range s.cluster.machines {
 		if member.group == gateways {
 			history.Gateways = append(history.Gateways, member.Identity)

@@ -28,6 +28,8 @@ const namedMarket = "second"
 type plan struct {
 	scenario          scenario.Scenario
 	trustsGatewayKeys bool
+	// ignoresUnreachable is set if the operator recovers a lost majority without waiting for the nodes that are down.
+	ignoresUnreachable bool
 	// latency and syncDelay are those of healthy links and disks.
 	latency, syncDelay time.Duration
 	steps              []*step
@@ -60,9 +62,10 @@ func drawPlan(seed uint64) *plan {
 				LeadTime: node.Duration{Duration: drawElement(random, 0, 300*time.Millisecond)},
 			},
 		},
-		trustsGatewayKeys: random.IntN(2) == 0,
-		latency:           drawDuration(random, 100*time.Microsecond, 30*time.Millisecond),
-		syncDelay:         drawDuration(random, 200*time.Microsecond, 8*time.Millisecond),
+		trustsGatewayKeys:  random.IntN(2) == 0,
+		ignoresUnreachable: random.IntN(3) == 0,
+		latency:            drawDuration(random, 100*time.Microsecond, 30*time.Millisecond),
+		syncDelay:          drawDuration(random, 200*time.Microsecond, 8*time.Millisecond),
 	}
 	for _, market := range append([]string{network.DefaultMarketName}, p.scenario.Network.Markets...) {
 		p.scenario.Loads = append(p.scenario.Loads, drawLoads(random, market)...)
@@ -114,7 +117,7 @@ func drawSteps(random *rand.Rand) (steps []*step) {
 		if index > 0 && random.IntN(3) == 0 {
 			offset = min(offset+drawDuration(random, 10*time.Millisecond, 3*time.Second), lastStepOffset)
 		} else {
-			offset = time.Duration(random.Int64N(lastStepOffset.Milliseconds())) * time.Millisecond
+			offset = time.Duration(1+random.Int64N(lastStepOffset.Milliseconds())) * time.Millisecond
 		}
 		steps = append(steps, &step{
 			action: drawElement(random, enabled...), offset: offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
@@ -123,6 +126,10 @@ func drawSteps(random *rand.Rand) (steps []*step) {
 	}
 	slices.SortStableFunc(steps, func(first, second *step) int { return cmp.Compare(first.offset, second.offset) })
 	return steps
+}
+
+func (p *plan) hasAction(name string) bool {
+	return slices.ContainsFunc(p.steps, func(planned *step) bool { return planned.action.name == name })
 }
 
 func (p *plan) mayRecover() bool {

@@ -19,7 +19,9 @@ const progressTimeout = time.Minute
 func (s *simulation) useMarket(gateways *group, use func(context.Context, *client.Client, *client.Exchange) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), max(time.Until(s.healsAt), 0)+progressTimeout)
 	defer cancel()
-	options := client.Options{Market: gateways.market, Dial: s.cluster.clientHost.DialContext, AcceptIncomplete: s.plan.mayRecover()}
+	options := client.Options{
+		Market: gateways.market, RosterChanges: s.chain.GetChangesAfter(0), Dial: s.cluster.clientHost.DialContext, AcceptIncomplete: s.plan.mayRecover(),
+	}
 	connection, err := client.Connect(ctx, s.cluster.genesis, options)
 	if err != nil {
 		return err
@@ -29,16 +31,43 @@ func (s *simulation) useMarket(gateways *group, use func(context.Context, *clien
 	if err != nil {
 		return err
 	}
-	return use(ctx, connection, exchange)
+	if err := use(ctx, connection, exchange); err != nil {
+		return fmt.Errorf("client of the %s: %w", gateways.name, err)
+	}
+	return nil
 }
 
-// checkProgress demands what no promise has a deadline for: each healed market enrols a trader, acknowledges a bid and opens it.
+// requireProgress reports the error of a task that had until progressTimeout after the healing.
+func (s *simulation) requireProgress(err error) {
+	if err != nil {
+		s.reportViolation("no_progress", "%q", err)
+	}
+}
+
+// checkProgress demands what no promise has a deadline for: the registry extends the schedule
+// and still has every committed roster, and each market enrols a trader, acknowledges a bid and opens it.
 func (s *simulation) checkProgress() {
+	ctx, cancel := context.WithTimeout(context.Background(), progressTimeout)
+	defer cancel()
+	s.requireProgress(retryUntilDone(ctx, s.checkRegistry))
 	for _, gateways := range s.cluster.markets {
-		if err := s.useMarket(gateways, runAuction); err != nil {
-			s.reportViolation("no_progress", "the healed %s: %v", gateways.name, err)
+		s.requireProgress(s.useMarket(gateways, runAuction))
+	}
+	for _, runCheck := range s.finalChecks {
+		s.requireProgress(runCheck())
+	}
+}
+
+func (s *simulation) checkRegistry() error {
+	horizon := uint64(s.cluster.genesis.GetDueRound(time.Now())) + s.cluster.genesis.EpochRounds
+	version := s.chain.GetLatestRoster().Version
+	for _, member := range s.cluster.registry.listMembers() {
+		if status := member.getStatus(); status.GetLastScheduledRound() < horizon || status.GetRosterVersion() < version {
+			return fmt.Errorf("%s has roster %d and a schedule through round %d, expected roster %d and round %d",
+				member.Name, status.GetRosterVersion(), status.GetLastScheduledRound(), version, horizon)
 		}
 	}
+	return nil
 }
 
 func runAuction(ctx context.Context, connection *client.Client, exchange *client.Exchange) error {

@@ -34,7 +34,11 @@ func (r *runner) runFaults(ctx context.Context) error {
 	if r.options.Simulation == nil {
 		return r.timeline.run(ctx)
 	}
-	r.options.Simulation.RunFaults(r.start, func(market string) { r.timeline.recorders[market].recordHeldProofs(ctx) })
+	r.options.Simulation.RunFaults(r.start, func(market string) {
+		if recorder := r.timeline.recorders[market]; recorder != nil {
+			recorder.recordHeldProofs(ctx)
+		}
+	})
 	// The final state is read from the members of the latest roster.
 	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
