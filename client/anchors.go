@@ -21,39 +21,51 @@ import (
 )
 
 const (
-	// witnessTimeout is how long a silent registry node, or another gateway, can delay the answer about an unanchored round.
+	// witnessTimeout is how long a silent registry node, or another gateway, can delay the answer about an undecided round.
 	witnessTimeout          = time.Second
 	maxCountersignatureSize = 4 << 10
-	// registryRoundCount is the number of recent rounds whose countersignatures the registry nodes keep.
-	registryRoundCount = 4096
-	maxAnchorQueries   = 32
+	maxAnchorQueries        = 32
 )
 
 // FetchAnchor assembles the anchor of a closed round from the registry nodes, without the gateways, which
-// could withhold it. It returns nil if too few nodes answer with one. They keep about the last 4,096 rounds.
+// could withhold it. It returns nil if too few nodes answer with one. They answer about the rounds of the last 70 minutes.
 func (c *Client) FetchAnchor(ctx context.Context, round network.Round) (*proof.Anchor, error) {
 	entry, err := c.GetScheduleEntry(ctx, round)
 	if err != nil {
 		return nil, err
 	}
-	return c.collectAnchor(ctx, entry, round)
+	answer, err := c.askRegistry(ctx, entry, round)
+	return answer.Anchor, err
 }
 
-func (c *Client) collectAnchor(ctx context.Context, entry *network.ScheduleEntry, round network.Round) (*proof.Anchor, error) {
-	signed, err := c.collectCountersignatures(ctx, entry, round)
-	if err != nil || signed == nil || len(signed.Signatures) < proof.GetAnchorThreshold(entry.Epoch.Roster) {
-		return nil, err
+// SubmitAnchor gives the gateways a saved anchor, which makes a round anchored again whose anchor the network has lost.
+func (c *Client) SubmitAnchor(ctx context.Context, saved *proof.Anchor) error {
+	request := &tuvalov1.SubmitAnchorRequest{Anchor: convert.EncodeAnchor(saved)}
+	_, err := callNodes(ctx, c, callPlan{listNodes: c.nodes.listGateways}, func(ctx context.Context, gateway *endpoint) (any, error) {
+		return gateway.proofs.SubmitAnchor(ctx, connect.NewRequest(request))
+	})
+	if err != nil {
+		return fmt.Errorf("submit the anchor of round %d: %w", request.GetAnchor().GetBidSet().GetRound(), err)
 	}
-	return signed, nil
+	return nil
 }
 
-// addWithheldAnchors asks the registry about each recent round whose proof has no anchor. Silent
+// filterDenials returns what evidence may hold of verified denials.
+func (c *Client) filterDenials(denials proof.Denials) proof.Denials {
+	if !c.options.IncludeDenials {
+		return nil
+	}
+	return denials
+}
+
+// decideProofs asks the registry about each recent round whose proof has no anchor. Silent
 // registry nodes delay the call by at most twice witnessTimeout, whatever the number of proofs.
-func (c *Client) addWithheldAnchors(ctx context.Context, entry *network.ScheduleEntry, proofs []VerifiedProof) error {
+func (c *Client) decideProofs(ctx context.Context, entry *network.ScheduleEntry, proofs []VerifiedProof) error {
 	now := time.Now()
-	looksOld := func(target VerifiedProof) bool {
-		return target.Proof.Anchor == nil && target.Proof.Release.Round+registryRoundCount < c.genesis.GetDueRound(now)
+	isOld := func(target *proof.Proof) bool {
+		return now.Sub(c.genesis.GetTriggerTime(target.Release.Round)) > anchor.RecentDuration
 	}
+	looksOld := func(target VerifiedProof) bool { return target.Proof.Anchor == nil && isOld(&target.Proof) }
 	if !c.triggers.latest.Load().isCurrent() && slices.ContainsFunc(proofs, looksOld) {
 		clockContext, cancel := context.WithTimeout(ctx, firstProgressTimeout)
 		_, _ = c.fetchProgress(clockContext, 0) // It records its answer. Without one, the local clock counts as correct.
@@ -68,36 +80,37 @@ func (c *Client) addWithheldAnchors(ctx context.Context, entry *network.Schedule
 	queries.SetLimit(maxAnchorQueries)
 	for index := range proofs {
 		target := &proofs[index]
-		round := target.Proof.Release.Round
-		if target.Proof.Anchor != nil || target.Proof.LostAnchor != nil || round+registryRoundCount < c.genesis.GetDueRound(now) {
-			continue
-		}
-		queries.Go(func() error {
-			if signed, _ := c.collectCountersignatures(queryContext, entry, round); signed != nil {
-				return c.addCountersignatures(ctx, entry, target, signed)
+		queries.Go(func() (err error) {
+			if target.Proof.Anchor == nil && target.Proof.LostAnchor == nil && !isOld(&target.Proof) {
+				answer, _ := c.askRegistry(queryContext, entry, target.Proof.Release.Round)
+				err = c.addRegistryAnswer(ctx, entry, target, answer)
 			}
-			return nil
+			target.Proof.AnchorStatus, target.Proof.Denials = target.Opening.AnchorStatus, c.filterDenials(target.Proof.Denials)
+			return err
 		})
 	}
 	return cmp.Or(queries.Wait(), context.Cause(ctx))
 }
 
-// addCountersignatures makes signed the anchor or the lost anchor of target, if it is either.
-func (c *Client) addCountersignatures(ctx context.Context, entry *network.ScheduleEntry, target *VerifiedProof, signed *proof.Anchor) (err error) {
+// addRegistryAnswer gives target the anchor, the lost anchor or the denials that answer shows.
+func (c *Client) addRegistryAnswer(ctx context.Context, entry *network.ScheduleEntry, target *VerifiedProof, answer registryAnswer) (err error) {
 	root := target.Proof.IncompleteRoot
 	switch {
-	case root != nil && !signed.HasRoot(*root):
-		target.Proof.LostAnchor = signed
-	case len(signed.Signatures) < proof.GetAnchorThreshold(entry.Epoch.Roster):
+	case root != nil && answer.majoritySet != nil && !answer.majoritySet.HasRoot(*root):
+		target.Proof.LostAnchor = answer.majoritySet
+	case answer.Anchor == nil:
+		if target.Proof.Denials == nil {
+			target.Proof.Denials, target.Opening.AnchorStatus = answer.Denials, answer.GetStatus()
+		}
 		return nil
 	case root != nil:
-		target.Proof.Anchor = signed
+		target.Proof.Anchor, target.Proof.Denials = answer.Anchor, nil
 	default:
-		// A lying gateway may have had other bids anchored, which leaves the round unanchored.
-		if hasBids, err := c.checkGatewayRoot(ctx, signed.BidSet); err != nil || !hasBids {
+		// A lying gateway may have had other bids anchored, which leaves the round undecided.
+		if hasBids, err := c.checkGatewayRoot(ctx, answer.Anchor.BidSet); err != nil || !hasBids {
 			return err
 		}
-		target.Proof.Anchor = signed
+		target.Proof.Anchor, target.Proof.Denials = answer.Anchor, nil
 	}
 	target.Opening, err = target.Proof.Verify(c.GetChain(), entry)
 	return err
@@ -124,33 +137,40 @@ func (c *Client) checkGatewayRoot(ctx context.Context, set proof.BidSet) (bool, 
 	return set.HasRoot(root) && !root.MayBeIncomplete, nil
 }
 
-// reconcileAnchor compares a gateway's root with what the registry has countersigned. served is the anchor
-// that the gateway has sent, or nil. It returns the anchor of root's bids, if they have one.
+// verifyDenials checks the denials that a gateway has sent, if any.
+func (c *Client) verifyDenials(entry *network.ScheduleEntry, round network.Round, denials proof.Denials) error {
+	if denials == nil {
+		return nil
+	}
+	return markInvalid(denials.Verify(c.GetChain(), entry, round))
+}
+
+// reconcileAnchor compares a gateway's root with what the registry has countersigned. served is
+// what the gateway has sent. It returns the anchor of root's bids, or else the round's denials, if any.
 //
 // A registry majority that has countersigned other bids makes the answer invalid, unless root is marked as
 // incomplete and no gateway has those bids any more. The countersignatures are then returned as lost.
 func (c *Client) reconcileAnchor(
-	ctx context.Context, entry *network.ScheduleEntry, root proof.BidRoot, served *proof.Anchor,
-) (matching, lost *proof.Anchor, err error) {
-	signed := served
-	if served == nil {
-		// A gateway that has changed the round would call it unanchored.
-		signed, err = c.collectCountersignatures(ctx, entry, root.Round)
-	} else {
-		err = markInvalid(served.Verify(c.GetChain(), entry))
+	ctx context.Context, entry *network.ScheduleEntry, root proof.BidRoot, served anchor.Decision,
+) (decision anchor.Decision, lost *proof.Anchor, err error) {
+	answer := registryAnswer{anchor.Decision{Anchor: served.Anchor}, served.Anchor}
+	if served.Anchor != nil {
+		err = markInvalid(served.Anchor.Verify(c.GetChain(), entry))
+	} else if err = c.verifyDenials(entry, root.Round, served.Denials); err == nil {
+		// A gateway that has changed the round would withhold its anchor, and lying registry nodes could give it denials.
+		if answer, err = c.askRegistry(ctx, entry, root.Round); !answer.IsFinal() {
+			answer.Denials = served.Denials
+		}
 	}
-	switch {
-	case err != nil || signed == nil:
-		return nil, nil, err
-	case signed.HasRoot(root) && len(signed.Signatures) < proof.GetAnchorThreshold(entry.Epoch.Roster):
-		return nil, nil, nil
-	case signed.HasRoot(root):
-		return signed, nil, nil
+	if err != nil {
+		return decision, nil, err
+	} else if answer.majoritySet == nil || answer.majoritySet.HasRoot(root) {
+		return answer.Decision, nil, nil
 	}
-	if err := signed.VerifyLost(c.GetChain(), entry, root); err != nil {
-		return nil, nil, markInvalid(err)
+	if err := answer.majoritySet.VerifyLost(c.GetChain(), entry, root); err != nil {
+		return decision, nil, markInvalid(err)
 	}
-	return nil, signed, c.confirmLoss(ctx, signed.BidSet)
+	return anchor.Decision{Denials: answer.Denials}, answer.majoritySet, c.confirmLoss(ctx, answer.majoritySet.BidSet)
 }
 
 // confirmLoss fails if any gateway still serves set. One gateway's mark must not outweigh those bids.
@@ -173,8 +193,15 @@ func (c *Client) confirmLoss(ctx context.Context, set proof.BidSet) error {
 	return cmp.Or(markInvalid(calls.Wait()), context.Cause(ctx))
 }
 
-// collectCountersignatures returns the bid set of round that a registry majority has countersigned, or nil.
-func (c *Client) collectCountersignatures(ctx context.Context, entry *network.ScheduleEntry, round network.Round) (*proof.Anchor, error) {
+// registryAnswer is what the registry nodes have shown of one round. All of it is verified.
+type registryAnswer struct {
+	anchor.Decision
+	// majoritySet is the bid set that a majority has countersigned, which may be too few for an anchor, or nil.
+	majoritySet *proof.Anchor
+}
+
+// askRegistry returns as soon as it has an anchor, or no bid set can have a majority's countersignatures.
+func (c *Client) askRegistry(ctx context.Context, entry *network.ScheduleEntry, round network.Round) (answer registryAnswer, _ error) {
 	bound, unbind := c.bindContext(ctx)
 	defer unbind()
 	callContext, cancel := context.WithTimeout(bound, witnessTimeout)
@@ -185,11 +212,11 @@ func (c *Client) collectCountersignatures(ctx context.Context, entry *network.Sc
 	var calls sync.WaitGroup
 	for _, member := range roster.Registries {
 		calls.Go(func() {
-			signed, err := c.fetchCountersignature(callContext, member, round)
+			response, err := c.fetchCountersignature(callContext, member, round)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err == nil && signed.Offer.Round == round {
-				_ = collector.AddCountersignature(member.Identity, signed) // An invalid signature counts as none.
+			if err == nil {
+				addRegistryResponse(collector, member.Identity, round, response.Msg)
 			}
 			pendingCount--
 			mayReachMajority := len(collector.GetLeadingSet().Signatures)+pendingCount >= roster.GetRegistryMajority()
@@ -199,14 +226,32 @@ func (c *Client) collectCountersignatures(ctx context.Context, entry *network.Sc
 		})
 	}
 	calls.Wait()
-	leading := collector.GetLeadingSet()
-	if len(leading.Signatures) < roster.GetRegistryMajority() {
-		return nil, context.Cause(bound)
+	if leading := collector.GetLeadingSet(); len(leading.Signatures) >= roster.GetRegistryMajority() {
+		answer.majoritySet = &leading
 	}
-	return &leading, context.Cause(bound)
+	answer.Decision = collector.GetDecision()
+	return answer, context.Cause(bound)
 }
 
-func (c *Client) fetchCountersignature(ctx context.Context, member network.Member, round network.Round) (anchor.Countersignature, error) {
+// addRegistryResponse takes an invalid signature for none.
+func addRegistryResponse(collector *anchor.Collector, node network.Identity, round network.Round, response *tuvalov1.GetCountersignatureResponse) {
+	var reader convert.Reader
+	if denial := response.GetDenial(); len(denial) > 0 {
+		_ = collector.AddDenial(node, anchor.Denial{Round: round, Signature: convert.ReadFixed[network.Signature](&reader, "denial", denial)})
+		return
+	}
+	signed := anchor.Countersignature{
+		Offer:     reader.ReadSignedBidSet(response.GetOffer()),
+		Signature: convert.ReadFixed[network.Signature](&reader, "countersignature", response.GetSignature()),
+	}
+	if reader.Err == nil && signed.Offer.Round == round {
+		_ = collector.AddCountersignature(node, signed)
+	}
+}
+
+func (c *Client) fetchCountersignature(
+	ctx context.Context, member network.Member, round network.Round,
+) (*connect.Response[tuvalov1.GetCountersignatureResponse], error) {
 	// The node may have moved since the round's epoch began.
 	latest := c.GetChain().GetLatestRoster()
 	if index, found := latest.FindMember(network.RoleRegistry, member.Identity); found {
@@ -214,14 +259,5 @@ func (c *Client) fetchCountersignature(ctx context.Context, member network.Membe
 	}
 	service := tuvalov1connect.NewAnchorServiceClient(c.nodes.httpClient, member.URL, connect.WithReadMaxBytes(maxCountersignatureSize))
 	request := &tuvalov1.GetCountersignatureRequest{Round: uint64(round), MarketId: c.GetChain().MarketID[:]}
-	response, err := service.GetCountersignature(ctx, connect.NewRequest(request))
-	if err != nil {
-		return anchor.Countersignature{}, err
-	}
-	var reader convert.Reader
-	signed := anchor.Countersignature{
-		Offer:     reader.ReadSignedBidSet(response.Msg.GetOffer()),
-		Signature: convert.ReadFixed[network.Signature](&reader, "countersignature", response.Msg.GetSignature()),
-	}
-	return signed, reader.Err
+	return service.GetCountersignature(ctx, connect.NewRequest(request))
 }

@@ -184,3 +184,37 @@ func TestFastClockDoesNotHideARecentAnchor(t *testing.T) {
 		return assert.ObjectsAreEqual(expected, check(m.client.GetProof(ctx, 2)).Proof.Anchor)
 	}))
 }
+
+func TestRoundIsUnanchoredOnlyWithValidDenials(t *testing.T) {
+	for expected, deniedRound := range map[proof.AnchorStatus]network.Round{proof.Unanchored: 2, proof.Undecided: 3} {
+		faultCount := map[proof.AnchorStatus]int32{proof.Unanchored: math.MaxInt32, proof.Undecided: 3}[expected]
+		signDenials := func(m *mockNetwork) []*tuvalov1.Vote {
+			return convert.Map(networktest.SignVotes(m.Registries, 1, proof.ComputeDenialDigest(m.Chain.ID, deniedRound)), convert.EncodeVote)
+		}
+		ctx, claim := devnettest.NewContext(t), convert.EncodeAnchorStatus(proof.Unanchored)
+		m := startMockNetwork(t, editAnswer(func(m *mockNetwork, summary *tuvalov1.RoundSummary) {
+			summary.AnchorStatus, summary.Denials = claim, signDenials(m)
+		}), faultCount)
+		require.Equal(t, expected, check(m.exchange.OpenRound(ctx, 2)).AnchorStatus)
+
+		m = startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetProofsResponse) {
+			answer.Proofs[0].AnchorStatus, answer.Proofs[0].Denials = claim, signDenials(m)
+		}), faultCount)
+		verified := check(m.client.GetProof(ctx, 2))
+		require.Equal(t, []any{expected, expected, proof.Denials(nil)}, []any{verified.Opening.AnchorStatus, verified.Proof.AnchorStatus, verified.Proof.Denials})
+
+		m = startMockNetwork(t, editAnswer(func(m *mockNetwork, answer *tuvalov1.GetInclusionResponse) {
+			answer.AnchorStatus, answer.Denials = claim, signDenials(m)
+		}), faultCount)
+		_, inclusion, err := m.client.CheckInclusion(ctx, 2, m.getMockBids()[0].Hash)
+		require.NoError(t, err)
+		require.Equal(t, []any{expected, proof.Denials(nil)}, []any{inclusion.AnchorStatus, inclusion.Denials})
+
+		// A registry node that both signs and denies cannot help the gateways to hide the anchor.
+		m.serveCountersignatures(m.signAnchor(m.getMockBids()))
+		wait.Until(t, wait.NewCheck("the anchor", func() bool {
+			_, inclusion, err := m.client.CheckInclusion(ctx, 2, m.getMockBids()[0].Hash)
+			return err == nil && inclusion.AnchorStatus == proof.Anchored
+		}))
+	}
+}

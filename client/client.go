@@ -58,6 +58,9 @@ type Options struct {
 	// AcceptIncomplete returns rounds that may lack acknowledged bids, with
 	// proof.BidRoot.MayBeIncomplete set, instead of failing with ErrIncomplete.
 	AcceptIncomplete bool
+	// IncludeDenials puts the registry's denials of an unanchored round into inclusion proofs, proofs and exports.
+	// Without them an offline verifier finds such a round undecided. Verifiers from before denials refuse a file that has any.
+	IncludeDenials bool
 	// Openers add their cores to the opening of rounds, and are trusted as with TrustGatewayKeys. See LoadOpeners.
 	Openers []Opener
 	// TrustGatewayKeys adds the gateways' cores to the opening of rounds. It is off by default, because a gateway that

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
@@ -24,10 +25,16 @@ func (c *Client) ExportRound(ctx context.Context, output io.Writer, opened *Open
 	export.Proof.Anchor = cmp.Or(opened.Anchor, export.Proof.Anchor, export.Proof.LostAnchor)
 	export.Proof.IncompleteRoot, export.Proof.LostAnchor = nil, nil
 	if opened.Root.MayBeIncomplete {
-		if export.Proof.Anchor, export.LostAnchor, err = c.reconcileAnchor(ctx, entry, opened.Root, export.Proof.Anchor); err != nil {
+		decision := anchor.Decision{Anchor: export.Proof.Anchor}
+		if decision, export.LostAnchor, err = c.reconcileAnchor(ctx, entry, opened.Root, decision); err != nil {
 			return fmt.Errorf("export round %d: %w", round, err)
 		}
+		export.Proof.Anchor = decision.Anchor
 	}
+	if export.Proof.Anchor == nil && export.Proof.Denials == nil {
+		export.Proof.Denials = opened.Denials
+	}
+	export.Proof.Denials = c.filterDenials(export.Proof.Denials)
 	if export.Proof.Anchor != nil {
 		if err := export.Proof.Anchor.VerifyBidSet(export.Chain, entry, opened.BidSet.BidSet); err != nil {
 			return fmt.Errorf("export round %d: %w", round, markInvalid(err))

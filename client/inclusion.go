@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -17,7 +18,7 @@ import (
 // the bid with bidHash is, or is not, in it. A receipt together with a proof of
 // absence is evidence that a gateway broke its promise.
 //
-// The proof has the round's anchor, if there is one, and proof.VerifyEvidence checks its JSON offline.
+// The proof has the round's AnchorStatus and any anchor, and proof.VerifyEvidence checks its JSON offline.
 func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
 	return c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete)
 }
@@ -33,7 +34,7 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 	}
 	plan := callPlan{listNodes: c.nodes.listGateways, dueAt: c.genesis.GetTriggerTime(round)}
 	result, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) (result answer, err error) {
-		request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]})
+		request := connect.NewRequest(&tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true})
 		if acceptsIncomplete {
 			request.Header().Set(tuvalov1.AcceptIncompleteHeader, "true")
 		}
@@ -47,15 +48,16 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 		if result.inclusion.Root.MayBeIncomplete && !acceptsIncomplete {
 			return result, markInvalid(ErrIncomplete) // A correct gateway refuses the request instead.
 		}
-		served := result.inclusion.Anchor
-		result.inclusion.Anchor = nil
+		decision := anchor.Decision{Anchor: result.inclusion.Anchor, Denials: result.inclusion.Denials}
+		result.inclusion.Anchor, result.inclusion.Denials = nil, nil
 		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
 			result.included, err = result.inclusion.Verify(chain, round, bidHash)
 			return err
 		})
 		if err == nil {
-			result.inclusion.Anchor, result.inclusion.LostAnchor, err = c.reconcileAnchor(ctx, entry, result.inclusion.Root, served)
+			decision, result.inclusion.LostAnchor, err = c.reconcileAnchor(ctx, entry, result.inclusion.Root, decision)
 		}
+		result.inclusion.Anchor, result.inclusion.AnchorStatus, result.inclusion.Denials = decision.Anchor, decision.GetStatus(), c.filterDenials(decision.Denials)
 		return result, err
 	})
 	if err != nil {

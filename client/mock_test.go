@@ -195,6 +195,7 @@ func (m *mockNetwork) getRequests() [][][]byte {
 type mockNode struct {
 	tuvalov1connect.UnimplementedBidServiceHandler
 	tuvalov1connect.UnimplementedExchangeServiceHandler
+	tuvalov1connect.UnimplementedProofServiceHandler
 	tuvalov1connect.UnimplementedOpeningServiceHandler
 	network  *mockNetwork
 	identity network.Identity

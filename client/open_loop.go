@@ -142,10 +142,10 @@ func (o *opening) run(ctx context.Context, lastError error, deliver func(*EarlyR
 	return nil
 }
 
-// canDeliver makes an unanchored round wait for its release. Its anchor may still be on its
-// way, and a single gateway that omits it must not make the round appear unanchored.
+// canDeliver makes a round without an anchor wait for its release. Its anchor may still be on its
+// way, and a single gateway that omits it must not make the round appear undecided.
 func (o *opening) canDeliver() bool {
-	return o.isDecrypted && o.evidence != nil && (o.evidence.anchor != nil || o.release != nil)
+	return o.isDecrypted && o.evidence != nil && (o.evidence.Anchor != nil || o.release != nil)
 }
 
 // handleEvents advances the opening until isDone holds.
@@ -264,7 +264,8 @@ func (o *opening) createResult() *EarlyRound {
 	roundKey := o.roundKey.Get()
 	return &EarlyRound{client: o.exchange.client, watchEnded: make(chan struct{}), OpenedRound: OpenedRound{
 		Release: network.Release{Round: o.target.Round, Epoch: o.target.Epoch, Key: roundKey.Key},
-		Root:    o.evidence.root, BidSet: *o.bidSet, Anchor: o.evidence.anchor, Bids: o.bids.opened,
+		Root:    o.evidence.root, BidSet: *o.bidSet, Bids: o.bids.opened,
+		AnchorStatus: o.evidence.GetStatus(), Anchor: o.evidence.Anchor, Denials: o.evidence.Denials,
 		decrypted: *o.bids, opener: roundKey.Opener,
 	}}
 }

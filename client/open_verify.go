@@ -110,12 +110,13 @@ func (o *opening) isReleaseOfRoundKey(release network.Release) bool {
 	return release == expected && check.verify(release.Signature) == nil
 }
 
-// addWithheldAnchor asks the registry, once per opening, for the anchor of set that a gateway's summary lacks.
-// That gateway may have missed countersignatures. An anchor of other bids leaves the round unanchored.
-func (o *opening) addWithheldAnchor(ctx context.Context, set proof.BidSet) {
+// addRegistryDecision asks the registry, once per opening, about a round whose summary lacks the anchor of set.
+// That gateway may have missed countersignatures or denials. An anchor of other bids leaves the round undecided.
+func (o *opening) addRegistryDecision(ctx context.Context, set proof.BidSet) {
 	o.verifier.anchorQuery.Do(func() {
-		if anchor, _ := o.exchange.client.collectAnchor(ctx, o.entry, set.Round); anchor != nil && anchor.BidSet == set {
-			o.sendEvent(ctx, func() error { o.evidence = &roundEvidence{root: o.evidence.root, anchor: anchor}; return nil })
+		answer, _ := o.exchange.client.askRegistry(ctx, o.entry, set.Round)
+		if answer.Anchor == nil || answer.Anchor.BidSet == set {
+			o.sendEvent(ctx, func() error { o.addEvidence(&roundEvidence{o.evidence.root, answer.Decision}); return nil })
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/bid"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -16,10 +17,17 @@ import (
 // maxRoundBids is far above the gateways' limit, and bounds what a wrong count can make the client plan for.
 const maxRoundBids = 1 << 22
 
-// roundEvidence is a gateway's verified root, and the round's anchor if it has one.
+// roundEvidence is a gateway's verified root, and what is verified about the round's anchor.
 type roundEvidence struct {
-	root   proof.BidRoot
-	anchor *proof.Anchor
+	root proof.BidRoot
+	anchor.Decision
+}
+
+// addEvidence replaces the opening's evidence, unless that shows more.
+func (o *opening) addEvidence(evidence *roundEvidence) {
+	if o.evidence == nil || !o.evidence.IsFinal() || o.evidence.Anchor == nil && evidence.Anchor != nil {
+		o.evidence = evidence
+	}
 }
 
 // watchGateway passes what gateway reports of the round to the opening, until it has the summary.
@@ -76,7 +84,7 @@ func (o *opening) readWatch(ctx context.Context, gateway, connection *endpoint) 
 			}
 		}
 		if message.GetRoot() != nil {
-			if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), set); err != nil {
+			if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), nil, set); err != nil {
 				return err
 			}
 		}
@@ -117,12 +125,14 @@ func (o *opening) handleSize(gateway *endpoint, bidCount, byteCount uint64, set 
 
 // receiveEvidence verifies that a gateway's root and anchor are those of its bid set.
 func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMessage *tuvalov1.BidRoot,
-	anchorMessage *tuvalov1.Anchor, set *proof.SignedBidSet,
+	anchorMessage *tuvalov1.Anchor, denials []*tuvalov1.Vote, set *proof.SignedBidSet,
 ) error {
 	var reader convert.Reader
 	evidence := &roundEvidence{root: reader.ReadBidRoot(rootMessage)}
 	if anchorMessage != nil {
-		evidence.anchor = reader.ReadAnchor(anchorMessage)
+		evidence.Anchor = reader.ReadAnchor(anchorMessage)
+	} else {
+		evidence.Denials = convert.Map(denials, reader.ReadVote)
 	}
 	root, client := &evidence.root, o.exchange.client
 	switch {
@@ -139,26 +149,23 @@ func (o *opening) receiveEvidence(ctx context.Context, gateway *endpoint, rootMe
 	if root.MayBeIncomplete {
 		// The anchor may be that of bids which a recovery has lost.
 		var err error
-		if evidence.anchor, _, err = client.reconcileAnchor(ctx, o.entry, *root, evidence.anchor); err != nil {
+		if evidence.Decision, _, err = client.reconcileAnchor(ctx, o.entry, *root, evidence.Decision); err != nil {
 			return err
 		}
 	}
-	if evidence.anchor != nil {
-		if err := evidence.anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
+	if evidence.Anchor != nil {
+		if err := evidence.Anchor.VerifyBidSet(client.GetChain(), o.entry, set.BidSet); err != nil {
 			return markInvalid(err)
 		}
+	} else if err := client.verifyDenials(o.entry, set.Round, evidence.Denials); err != nil {
+		return err
 	}
-	o.sendEvent(ctx, func() error {
-		if o.evidence == nil || o.evidence.anchor == nil {
-			o.evidence = evidence
-		}
-		return nil
-	})
+	o.sendEvent(ctx, func() error { o.addEvidence(evidence); return nil })
 	return nil
 }
 
 func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message *tuvalov1.RoundSummary, set *proof.SignedBidSet) error {
-	if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), set); err != nil {
+	if err := o.receiveEvidence(ctx, gateway, message.GetRoot(), message.GetAnchor(), message.GetDenials(), set); err != nil {
 		return err
 	}
 	release, err := decodeAnswer((*convert.Reader).ReadRelease, message.GetRelease())
@@ -174,7 +181,7 @@ func (o *opening) receiveSummary(ctx context.Context, gateway *endpoint, message
 	}
 	// receiveEvidence has asked the registry about a marked round.
 	if message.GetAnchor() == nil && !message.GetRoot().GetMayBeIncomplete() {
-		o.addWithheldAnchor(ctx, set.BidSet)
+		o.addRegistryDecision(ctx, set.BidSet)
 	}
 	// The watch that set the round key may have been cancelled before it reported that.
 	o.sendEvent(ctx, func() error { o.release = &release; return o.deriver.handleRoundKey() })

@@ -27,8 +27,12 @@ type OpenedRound struct {
 	Root    proof.BidRoot
 	// BidSet is Root with the commit order.
 	BidSet proof.SignedBidSet
-	// Anchor shows that BidSet was fixed before the trigger time. It is nil if the round is unanchored.
+	// AnchorStatus is final unless it is proof.Undecided. Client.GetProof then tells the later status.
+	AnchorStatus proof.AnchorStatus
+	// Anchor is set if the round is anchored, and shows that BidSet was fixed before the trigger time.
 	Anchor *proof.Anchor
+	// Denials are set if the round is unanchored.
+	Denials proof.Denials
 	// Bids are in the order in which the gateways committed them.
 	Bids []OpenedBid
 

@@ -32,7 +32,7 @@ type VerifiedProof struct {
 func (c *Client) GetProof(ctx context.Context, round network.Round) (*VerifiedProof, error) {
 	proofs, entry, err := c.fetchProofs(ctx, proof.Range{First: round, Last: round}, false)
 	if err == nil {
-		err = c.addWithheldAnchors(ctx, entry, proofs)
+		err = c.decideProofs(ctx, entry, proofs)
 	}
 	if err != nil {
 		return nil, err
@@ -62,7 +62,7 @@ func (c *Client) ExportProofs(ctx context.Context, output io.Writer, rounds proo
 	for remaining := rounds; remaining.First <= remaining.Last; {
 		proofs, entry, err := c.fetchProofs(ctx, remaining, options.AllSigners)
 		if err == nil {
-			err = c.addWithheldAnchors(ctx, entry, proofs)
+			err = c.decideProofs(ctx, entry, proofs)
 		}
 		if err != nil {
 			return err
@@ -87,7 +87,7 @@ func (c *Client) fetchProofs(ctx context.Context, rounds proof.Range, allSigners
 		return nil, nil, err
 	}
 	count := int(min(min(rounds.Last, entry.Assignment.LastRound)-rounds.First+1, maxProofsPerCall))
-	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(rounds.First), Count: uint32(count), IncludeLaterAttestations: allSigners}
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(rounds.First), Count: uint32(count), IncludeLaterAttestations: allSigners, IncludeAnchorStatus: true}
 	plan := callPlan{listNodes: c.bulkNodes.listGateways, dueAt: c.genesis.GetTriggerTime(rounds.First), extraDelay: time.Duration(count) * proofHedgeDelay, refusalCount: network.MaxGateways}
 	proofs, err := callNodes(ctx, c, plan, func(ctx context.Context, gateway *endpoint) ([]VerifiedProof, error) {
 		response, err := gateway.proofs.GetProofs(ctx, connect.NewRequest(request))

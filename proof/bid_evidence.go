@@ -96,6 +96,7 @@ func (f *Finding) addInclusion(inclusion *Inclusion) error {
 	f.Kind, f.Included, f.BidCount, f.BidRoot = FindingInclusion, &included, &root.BidCount, root.Root
 	f.AssumesSortedLeaves = !included && !inclusion.HasAllLeaves()
 	f.MayBeIncomplete, f.LostAnchor = root.MayBeIncomplete, inclusion.LostAnchor
+	f.AnchorStatus, f.Anchor = GetAnchorStatus(inclusion.Anchor, inclusion.Denials), inclusion.Anchor
 	if inclusion.Anchor != nil {
 		f.Anchored, f.orderHash = true, inclusion.Anchor.OrderHash
 	}

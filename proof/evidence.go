@@ -27,7 +27,11 @@ type Finding struct {
 	Kind  FindingKind   `json:"kind"`
 	Round network.Round `json:"round"`
 	// Anchored is true if the evidence shows that the round's bids were fixed before its trigger time.
-	Anchored bool         `json:"anchored"`
+	Anchored bool `json:"anchored"`
+	// AnchorStatus is what this evidence shows, so it is Undecided for an unanchored round that was saved without its denials.
+	AnchorStatus AnchorStatus `json:"anchor_status,omitempty"`
+	// Anchor is set if Anchored is.
+	Anchor   *Anchor      `json:"-"`
 	BidCount *uint64      `json:"bid_count,omitempty"`
 	BidRoot  network.Hash `json:"bid_root,omitzero"`
 	Opening  *Opening     `json:"opening,omitempty"`
@@ -79,6 +83,7 @@ func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, 
 func newRoundFinding(kind FindingKind, chain *network.Chain, opening *Opening, set *BidSet) Finding {
 	finding := Finding{Kind: kind, Round: opening.Round, Anchored: opening.Anchored, Opening: opening, chain: chain}
 	finding.MayBeIncomplete, finding.LostAnchor = opening.MayBeIncomplete, opening.LostAnchor
+	finding.AnchorStatus, finding.Anchor = opening.AnchorStatus, opening.anchor
 	if set != nil {
 		finding.BidCount, finding.BidRoot, finding.orderHash = &set.BidCount, set.Root, set.OrderHash
 	}

@@ -73,11 +73,15 @@ type Inclusion struct {
 	Leaves []Leaf `json:"leaves"`
 	// BidHashes, if set, are all leaves. Without them a proof of absence relies on the gateway to have sorted the leaves.
 	BidHashes []network.Hash `json:"bid_hashes,omitempty"`
-	// Anchor shows that Root was fixed before the trigger time. It is nil for an unanchored round.
+	// Anchor shows that Root was fixed before the trigger time. It is nil unless the round is known to be anchored.
 	Anchor *Anchor `json:"anchor,omitempty"`
+	// AnchorStatus is what the client that fetched the proof has verified. It is not saved, and Verify ignores it.
+	AnchorStatus AnchorStatus `json:"-"`
+	// Denials, if set, let a saved proof show that the round is unanchored.
+	Denials Denials `json:"denials,omitempty"`
 	// LostAnchor shows that the round had other bids before a recovery. Only an incomplete round can have one.
 	LostAnchor *Anchor `json:"lost_anchor,omitempty"`
-	// Schedule is required with either anchor.
+	// Schedule is required with either anchor, and with denials.
 	Schedule *ScheduleRecords `json:"schedule,omitempty"`
 }
 
@@ -86,7 +90,7 @@ func (n *Inclusion) HasAllLeaves() bool {
 	return n.BidHashes != nil || n.Root.BidCount <= uint64(len(n.Leaves))
 }
 
-// verifyRoot checks the gateway's signature and any anchor.
+// verifyRoot checks the gateway's signature and any anchor or denials.
 func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 	var entry *network.ScheduleEntry
 	if n.Schedule != nil {
@@ -97,33 +101,42 @@ func (n *Inclusion) verifyRoot(chain *network.Chain) (err error) {
 			return fmt.Errorf("the schedule records do not cover round %d", n.Root.Round)
 		}
 	}
-	if err := n.Root.Verify(chain); err != nil || (n.Anchor == nil && n.LostAnchor == nil) {
+	if err := n.Root.Verify(chain); err != nil || (n.Anchor == nil && n.LostAnchor == nil && len(n.Denials) == 0) {
 		return err
 	}
 	if entry == nil {
 		return fmt.Errorf("anchor of round %d: the schedule records are missing", n.Root.Round)
 	}
 	if n.LostAnchor != nil {
-		if err := n.LostAnchor.VerifyLost(chain, entry, n.Root); err != nil || n.Anchor == nil {
-			return err
-		}
+		err = n.LostAnchor.VerifyLost(chain, entry, n.Root)
+	}
+	if len(n.Denials) > 0 && err == nil {
+		err = n.Denials.Verify(chain, entry, n.Root.Round)
+	}
+	if err != nil || n.Anchor == nil {
+		return err
 	}
 	set := BidSet{Round: n.Root.Round, BidCount: n.Root.BidCount, Root: n.Root.Root, OrderHash: n.Anchor.OrderHash}
 	return n.Anchor.VerifyBidSet(chain, entry, set)
 }
 
-// checkUnscheduledAnchor checks the anchor of a GetInclusion response. That has no epoch record to say which roster's
-// registry nodes count, so the anchor shows nothing. It must still be for the root, and signed by those of some roster.
+// checkUnscheduledAnchor checks the anchor or denials of a GetInclusion response. That has no epoch record to say
+// which roster's registry nodes count, so they show nothing. They must still be for the root, and signed by those of some roster.
 func (n *Inclusion) checkUnscheduledAnchor(chain *network.Chain) error {
 	if err := n.Root.Verify(chain); err != nil {
 		return err
-	} else if !n.Anchor.HasRoot(n.Root) {
+	} else if n.Anchor != nil && !n.Anchor.HasRoot(n.Root) {
 		return fmt.Errorf("round %d: the anchor states other bids than the bid root", n.Root.Round)
 	}
 	var err error
 	for version := range chain.GetLatestRoster().Version + 1 {
 		roster := requireValue(chain.GetRoster(version))
-		err = network.VerifyVotes(roster.Registries, n.Anchor.Signatures, n.Anchor.ComputeAnchorDigest(chain.MarketID), GetAnchorThreshold(roster))
+		if err = nil; n.Anchor != nil {
+			err = network.VerifyVotes(roster.Registries, n.Anchor.Signatures, n.Anchor.ComputeAnchorDigest(chain.MarketID), GetAnchorThreshold(roster))
+		}
+		if len(n.Denials) > 0 && err == nil {
+			err = n.Denials.verifySignatures(chain, roster, n.Root.Round)
+		}
 		if err == nil {
 			return nil
 		}

@@ -15,8 +15,11 @@ type Proof struct {
 	Attestations []network.Attestation `json:"attestations"`
 	// LaterAttestations name further signers and do not affect OpenedAt.
 	LaterAttestations []network.Attestation `json:"later_attestations,omitempty"`
-	// Anchor is nil for an unanchored round. Like a later attestation, it changes nothing else in the proof.
+	// Anchor is nil unless the round is known to be anchored. Like a later attestation, it changes nothing else in the proof.
 	Anchor *Anchor `json:"anchor,omitempty"`
+	// AnchorStatus and Denials are as in an Inclusion.
+	AnchorStatus AnchorStatus `json:"-"`
+	Denials      Denials      `json:"denials,omitempty"`
 	// IncompleteRoot is set only if the round may lack acknowledged bids. It is the root that signs that mark.
 	IncompleteRoot *BidRoot `json:"incomplete_root,omitempty"`
 	// LostAnchor is as in an Inclusion, and needs IncompleteRoot.
@@ -36,12 +39,15 @@ type Opening struct {
 	// Anchored is true if BidSet, which is otherwise nil, was fixed before TriggerTime.
 	Anchored bool    `json:"anchored"`
 	BidSet   *BidSet `json:"bid_set,omitempty"`
-	// MayBeIncomplete and LostAnchor are as in a Finding.
-	MayBeIncomplete bool    `json:"may_be_incomplete,omitzero"`
-	LostAnchor      *Anchor `json:"lost_anchor,omitempty"`
+	// AnchorStatus, MayBeIncomplete and LostAnchor are as in a Finding.
+	AnchorStatus    AnchorStatus `json:"anchor_status"`
+	MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
+	LostAnchor      *Anchor      `json:"lost_anchor,omitempty"`
+
+	anchor *Anchor
 }
 
-// Verify checks the release, every attestation and any anchor of a round that entry covers.
+// Verify checks the release, every attestation and any anchor or denials of a round that entry covers.
 func (p *Proof) Verify(chain *network.Chain, entry *network.ScheduleEntry) (*Opening, error) {
 	openings, err := VerifyProofs(chain, entry, []*Proof{p})
 	if err != nil {
@@ -64,7 +70,11 @@ func VerifyProofs(chain *network.Chain, entry *network.ScheduleEntry, proofs []*
 			expected.Round = releases[i].Round
 			openings[i].Anchored, openings[i].BidSet, err = true, &expected, anchor.VerifyBidSet(chain, entry, expected)
 		}
+		if denials := proofs[i].Denials; len(denials) > 0 && err == nil {
+			err = denials.Verify(chain, entry, releases[i].Round)
+		}
 		if err == nil {
+			openings[i].AnchorStatus, openings[i].anchor = GetAnchorStatus(proofs[i].Anchor, proofs[i].Denials), proofs[i].Anchor
 			openings[i].MayBeIncomplete, openings[i].LostAnchor = proofs[i].IncompleteRoot != nil, proofs[i].LostAnchor
 			err = proofs[i].verifyIncompleteRoot(chain, entry)
 		}

@@ -137,6 +137,9 @@ func decodeSavedBids(object map[string]any) ([]savedFields, error) {
 		object = map[string]any{"receipt": object, "sealed": sealed}
 	}
 	flattenAnchor(object, "anchor")
+	if err := removeAnchorStatus(object); err != nil {
+		return nil, err
+	}
 	bids := make([]savedFields, 1)
 	return bids, decodeObject(object, &bids[0])
 }
@@ -173,7 +176,7 @@ func (s *savedFields) verify(chain *network.Chain) (Finding, error) {
 
 // extractInclusion returns a copy of the inclusion proof that names its bid, or nil if there is none.
 func (s *savedFields) extractInclusion(chain *network.Chain) (*Inclusion, error) {
-	isFlat := s.Root != (BidRoot{}) || s.Leaves != nil || s.BidHashes != nil || s.Anchor != nil || s.LostAnchor != nil || s.Schedule != nil
+	isFlat := s.Root != (BidRoot{}) || s.Leaves != nil || s.BidHashes != nil || s.Anchor != nil || s.Denials != nil || s.LostAnchor != nil || s.Schedule != nil
 	switch {
 	case isFlat && s.Nested != nil:
 		return nil, errors.New("found two inclusion proofs, expected 1")
@@ -192,11 +195,11 @@ func (s *savedFields) extractInclusion(chain *network.Chain) (*Inclusion, error)
 			return nil, errors.New(`the inclusion proof does not name its bid; add the field "bid_hash" with the queried hash`)
 		}
 	}
-	if inclusion.Schedule == nil && inclusion.Anchor != nil {
+	if inclusion.Schedule == nil && (inclusion.Anchor != nil || inclusion.Denials != nil) {
 		if err := inclusion.checkUnscheduledAnchor(chain); err != nil {
 			return nil, err
 		}
-		inclusion.Anchor = nil
+		inclusion.Anchor, inclusion.Denials = nil, nil
 	}
 	return &inclusion, nil
 }

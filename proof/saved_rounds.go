@@ -43,6 +43,9 @@ func decodeSavedRounds(object map[string]any) (*savedRounds, error) {
 	for _, proof := range listObjects(object["proofs"]) {
 		flattenAnchor(proof, "anchor")
 		flattenAnchor(proof, "lost_anchor")
+		if err := removeAnchorStatus(proof); err != nil {
+			return nil, err
+		}
 	}
 	schedule, _ := object["schedule"].(map[string]any)
 	for _, entry := range listObjects(schedule["entries"]) {

@@ -70,5 +70,6 @@ func TestAnchorVectors(t *testing.T) {
 	n.CheckVectors("../testdata/vectors/anchor.json", map[string]any{
 		"genesis": n.Genesis, "receipt": receipt, "bid_hashes": bidHashes, "signed_bid_set": SignBidSet(set, n.Gateways[0].Key, n.Chain.ID, 0),
 		"inclusion": inclusion, "inclusion_without_the_bid": proveBid(bidHashes[1:]), "incomplete_inclusion": incomplete,
+		"denials": networktest.SignVotes(n.Registries, 2, ComputeDenialDigest(n.Chain.ID, 7)),
 	})
 }

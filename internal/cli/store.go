@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry/anchorstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -35,9 +36,7 @@ var storeVerifiers = []func(*datadir.Directory) ([]datadir.Damage, error){
 	func(directory *datadir.Directory) ([]datadir.Damage, error) {
 		return datadir.VerifyFiles(directory, witness.Subdirectory)
 	},
-	func(directory *datadir.Directory) ([]datadir.Damage, error) {
-		return datadir.VerifyFiles(directory, registry.AnchorSubdirectory)
-	},
+	anchorstore.Verify,
 }
 
 func newStoreCommand() *cobra.Command {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -8,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,7 +24,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -37,11 +36,18 @@ func openSearchNetwork(t *testing.T) (n *fixture, registries []*devnettest.InPro
 	return n, cluster.GetNodes(network.RoleRegistry)
 }
 
-// hasAnchor does not use the SDK, which would assemble the anchor from the registry.
-func (n *fixture) hasAnchor(gateway *devnettest.InProcessNode, round network.Round) bool {
+// fetchAnchorStatus does not use the SDK, which would ask the registry.
+func (n *fixture) fetchAnchorStatus(gateway *devnettest.InProcessNode, round network.Round) tuvalov1.RoundAnchorStatus {
 	service := tuvalov1connect.NewProofServiceClient(http.DefaultClient, gateway.URL)
-	response := requireValue(callUntilAvailable(n, service.GetProofs, &tuvalov1.GetProofsRequest{FirstRound: uint64(round), Count: 1}))(n.t)
-	return response.GetProofs()[0].GetAnchor() != nil
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(round), Count: 1, IncludeAnchorStatus: true}
+	served := requireValue(callUntilAvailable(n, service.GetProofs, request))(n.t).GetProofs()[0]
+	require.Equal(n.t, served.GetAnchorStatus() == statusAnchored, served.GetAnchor() != nil)
+	require.Equal(n.t, served.GetAnchorStatus() == statusUnanchored, served.GetDenials() != nil)
+	return served.GetAnchorStatus()
+}
+
+func (n *fixture) hasAnchor(gateway *devnettest.InProcessNode, round network.Round) bool {
+	return n.fetchAnchorStatus(gateway, round) == statusAnchored
 }
 
 // After a partition, a gateway searches as soon as its own connection is up, which can precede the registry node's.
@@ -71,7 +77,7 @@ func TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway(t *testing.T)
 	}))
 }
 
-func TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies(t *testing.T) {
+func TestFailedSearchIsRepeated(t *testing.T) {
 	t.Parallel()
 	n, registries := openSearchNetwork(t)
 	n.StartNodes()
@@ -98,7 +104,7 @@ func TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies(t *testing.T) {
 		}
 		return proto.Marshal(response)
 	})
-	signedRounds := make(chan network.Round, anchor.RecentRoundCount)
+	signedRounds := make(chan network.Round, 4096)
 	gateway.Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(from network.Identity, payload []byte) {
 		signed, _ := anchor.ParseMessage[anchor.Countersignature](payload)
 		mutex.Lock()
@@ -116,13 +122,13 @@ func TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies(t *testing.T) {
 	<-signedRounds
 	round := <-signedRounds
 	wait.Until(t, wait.NewCheck("the anchor", func() bool {
-		require.Less(t, n.Genesis.GetDueRound(time.Now()), round+anchor.SavedRoundCount, "the registry's copies would be displaced")
+		require.Less(t, n.Genesis.GetDueRound(time.Now()), round+64, "the fetch was not repeated")
 		return n.hasAnchor(gateway, round)
 	}))
 }
 
 // The anchor was served because a registry majority had synced it, which a restarted gateway no longer knows.
-func TestRestartedGatewayDoesNotDenyASavedAnchorBeforeItsCommit(t *testing.T) {
+func TestRestartedGatewayServesASavedAnchorBeforeItsCommit(t *testing.T) {
 	t.Parallel()
 	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 3})
 	cluster.StartNodes()
@@ -168,17 +174,19 @@ func TestRestartedGatewayDoesNotDenyASavedAnchorBeforeItsCommit(t *testing.T) {
 		return served != nil
 	}))
 
+	wait.Until(t, wait.NewCheck("the saved anchor", func() bool {
+		saved, _ := follower.Server.Runtime.Data.ReadFile("anchors/unstored")
+		return bytes.Contains(saved, requireValue(fetchAnchor())(t).GetSignatures()[0].GetSignature())
+	}))
 	follower.Stop()
 	follower.Start()
 	for _, readAnchor := range []func() (*tuvalov1.Anchor, error){openAnchor, fetchAnchor} {
 		wait.Until(t, func() error {
 			served, err := readAnchor()
 			if err == nil {
-				require.NotNil(t, served) // An election has let it commit the anchor.
-			} else if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "saved anchor") {
-				return err
+				require.NotNil(t, served)
 			}
-			return nil
+			return err
 		})
 	}
 }
@@ -186,29 +194,16 @@ func TestRestartedGatewayDoesNotDenyASavedAnchorBeforeItsCommit(t *testing.T) {
 // The gateway has assembled no anchor, and its searches fail until later rounds have displaced the registry's latest copies.
 func TestAnchorOfAWipedSignerOutlastsFailedSearches(t *testing.T) {
 	t.Parallel()
-	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, Period: 100 * time.Millisecond})
-	cluster.StartNodes()
-	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
-	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
-	round := n.hideAnchor(2 * anchor.SavedRoundCount)
-	wait.Until(t, wait.NewCheck("the anchor", func() bool { return n.hasAnchor(n.gateways[0], round) }))
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, Period: 100 * time.Millisecond})
+	round := n.hideAnchor(128)
+	n.waitForAnchorStatus(n.gateways[0], round, statusAnchored)
 }
 
-func TestAnchorThatExpiresAtTheRegistryMarksItsRound(t *testing.T) {
+func TestAnchorThatNoGatewayFetchesFor4096RoundsIsKept(t *testing.T) {
 	t.Parallel()
-	cluster := devnettest.OpenInProcess(t.Context(), t, devnet.Options{
-		KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, Period: network.MinPeriod, EpochDuration: time.Hour,
-	})
-	cluster.StartNodes()
-	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
-	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
-	gateway, round := n.gateways[0], n.hideAnchor(anchor.RecentRoundCount)
-	// The leader searches as soon as a registry node connects.
-	requireValue(n.client.GetProof(n.ctx, n.Genesis.GetDueRound(time.Now().Add(3*time.Second))))(t)
-	isKept := n.hasAnchor(gateway, round) || len(gateway.Server.Runtime.GetStatus().GetIncompleteRounds()) > 0
-	knownbug.ExpectFailure(t, "an anchor that no gateway could fetch for 4,096 rounds is lost without a mark", func(t require.TestingT) {
-		require.True(t, isKept)
-	})
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, Period: network.MinPeriod, EpochDuration: time.Hour})
+	round := n.hideAnchor(4096)
+	n.waitForAnchorStatus(n.gateways[0], round, statusAnchored)
 }
 
 // hideAnchor returns a round whose countersignatures every registry node has served to a client, and that the gateway
@@ -231,7 +226,7 @@ func (n *fixture) hideAnchor(roundCount network.Round) (round network.Round) {
 		})
 	}))
 	time.Sleep(time.Until(n.Genesis.GetTriggerTime(round + roundCount)))
-	require.False(n.t, n.hasAnchor(n.gateways[0], round))
+	require.Equal(n.t, statusUndecided, n.fetchAnchorStatus(n.gateways[0], round))
 	devnettest.StopNodes(registries...)
 	require.NoError(n.t, os.RemoveAll(filepath.Join(registries[0].Config.DataDirectory, registry.AnchorSubdirectory)))
 	for _, signer := range registries {

@@ -96,11 +96,15 @@ func (s bidService) GetInclusion(ctx context.Context, request *connect.Request[t
 	if err == nil {
 		err = s.signRoot(&inclusion.Root)
 	}
-	if err == nil {
-		inclusion.Anchor, err = s.anchors.WaitAnchor(ctx, round)
-	}
 	if err != nil {
 		return nil, convertError(err)
+	}
+	decisions, err := s.anchors.WaitDecisions(ctx, round, 1)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	if inclusion.Anchor = decisions[0].Anchor; request.Msg.GetIncludeAnchorStatus() {
+		inclusion.AnchorStatus, inclusion.Denials = decisions[0].GetStatusOf(inclusion.Root), decisions[0].Denials
 	}
 	response := convert.EncodeInclusion(inclusion)
 	response.BidHash = bidHash[:]

@@ -60,6 +60,7 @@ func (g *gateway) closesTriggeredRounds(command []byte) bool {
 func (g *gateway) proposeClose(ctx context.Context, last network.Round) {
 	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
 	defer cancel()
+	g.anchors.ObserveOpenRounds()
 	err := g.log.CloseRounds(ctx, last, g.findOpenedThrough())
 	if err == nil {
 		err = g.log.WaitClosed(ctx, last)

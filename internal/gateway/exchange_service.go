@@ -10,6 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/opening"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -62,25 +63,26 @@ func (g *gateway) encodeSignedBidSet(set proof.BidSet) (*tuvalov1.SignedBidSet, 
 	return convert.EncodeSignedBidSet(proof.SignBidSet(set, g.runtime.Keys.Identity, g.runtime.MarketID, rosterVersion)), nil
 }
 
-// encodeEvidence returns the signed root of set, and its anchor or nil.
-func (g *gateway) encodeEvidence(set proof.BidSet) (*tuvalov1.BidRoot, *tuvalov1.Anchor, error) {
+// encodeEvidence returns the signed root of set, and what is known about its anchor.
+func (g *gateway) encodeEvidence(ctx context.Context, set proof.BidSet) (*tuvalov1.BidRoot, anchor.Decision, error) {
 	root := set.GetRoot()
 	if err := g.signRoot(&root); err != nil {
-		return nil, nil, err
+		return nil, anchor.Decision{}, err
 	}
-	anchor, err := g.anchors.FindAnchor(set)
-	return convert.EncodeBidRoot(root), convert.EncodeAnchor(anchor), err
+	decision, err := g.anchors.FindDecision(ctx, set)
+	return convert.EncodeBidRoot(root), decision, err
 }
 
-func (g *gateway) signSummary(summary opening.Summary) (*tuvalov1.RoundSummary, error) {
-	root, anchor, err := g.encodeEvidence(summary.BidSet)
+func (g *gateway) signSummary(ctx context.Context, summary opening.Summary) (*tuvalov1.RoundSummary, error) {
+	root, decision, err := g.encodeEvidence(ctx, summary.BidSet)
 	if err != nil {
 		return nil, err
 	}
 	bidSet, err := g.encodeSignedBidSet(summary.BidSet)
 	return &tuvalov1.RoundSummary{
 		Release: convert.EncodeRelease(summary.Release), Root: root, StripeBidCount: summary.BidCount,
-		BidSet: bidSet, Anchor: anchor,
+		BidSet: bidSet, Anchor: convert.EncodeAnchor(decision.Anchor),
+		AnchorStatus: convert.EncodeAnchorStatus(decision.GetStatusOf(summary.BidSet.GetRoot())), Denials: convert.Map(decision.Denials, convert.EncodeVote),
 	}, err
 }
 
@@ -93,7 +95,7 @@ func (s exchangeService) OpenRound(ctx context.Context, request *connect.Request
 		if err != nil {
 			return err
 		}
-		signed, err := s.signSummary(summary)
+		signed, err := s.signSummary(ctx, summary)
 		if err != nil {
 			return err
 		}
@@ -107,7 +109,7 @@ func (s exchangeService) StreamBidKeys(ctx context.Context, request *connect.Req
 		return s.opener.StreamKeys(ctx, stripe, func(message opening.KeyMessage) (err error) {
 			response := &tuvalov1.StreamBidKeysResponse{SealedBids: message.SealedBids, Indexes: message.Indexes, Keys: message.Keys}
 			if message.Summary != nil {
-				if response.Summary, err = s.signSummary(*message.Summary); err != nil {
+				if response.Summary, err = s.signSummary(ctx, *message.Summary); err != nil {
 					return err
 				}
 			}

@@ -54,7 +54,6 @@ func (g rebuilder) PrepareRebuild(
 ) ([][]byte, error) {
 	g.history.AddExtraSources(g.group.ListRecoverySources())
 	defer g.history.RemoveExtraSources()
-	g.anchors.ScrubLastAnchors(g.survivor)
 	repaired, err := g.repairHistory(ctx, request)
 	if err != nil {
 		return nil, err
@@ -82,7 +81,7 @@ func (g rebuilder) PrepareRebuild(
 	}
 	loss := bidlog.Loss{
 		Generation: grant.Generation.Number, Mark: mark,
-		UncertainRounds:    grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.UndecidedRounds).Union(repaired.unverifiedProofs),
+		UncertainRounds:    grant.UncertainRounds.IntersectRange(scheduled).Union(anchors.MismatchedRounds).Union(repaired.unverifiedProofs),
 		Segments:           repaired.lost,
 		RevokedCredentials: slices.DeleteFunc(append(grant.ListRevokedCredentials(), unboundGrantsID), g.log.IsCredentialRevoked),
 	}

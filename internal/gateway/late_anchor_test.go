@@ -12,14 +12,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // The disks of a registry majority stall from before a round's cutoff until after its opening.
-func TestRoundThatOpensUnanchoredGetsNoAnchorLater(t *testing.T) {
+func TestRoundThatGetsItsAnchorLateOpensAsUndecided(t *testing.T) {
 	t.Parallel()
 	n, registries := openSearchNetwork(t)
 	var syncMutex sync.RWMutex
@@ -37,13 +36,13 @@ func TestRoundThatOpensUnanchoredGetsNoAnchorLater(t *testing.T) {
 	n.StartNodes()
 	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
 	requireValue(n.client.GetLatestRelease(n.ctx))(t)
-	openDuringStall := func() (network.Round, *proof.Anchor) {
+	openDuringStall := func() (network.Round, proof.AnchorStatus) {
 		syncMutex.Lock()
 		defer syncMutex.Unlock()
 		round := n.Genesis.GetDueRound(time.Now()) + 2
-		return round, requireValue(n.exchange.OpenRound(n.ctx, round))(t).Anchor
+		return round, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus
 	}
-	var served *proof.Anchor
+	var served proof.AnchorStatus
 	// On a busy machine a round can close too late for its countersignatures.
 	wait.Until(t, wait.NewCheck("a round that is countersigned during the stall", func() bool {
 		var round network.Round
@@ -51,7 +50,5 @@ func TestRoundThatOpensUnanchoredGetsNoAnchorLater(t *testing.T) {
 		requireValue(n.client.GetProof(n.ctx, round+4))(t)
 		return n.hasAnchor(n.gateways[0], round)
 	}))
-	knownbug.ExpectFailure(t, "a countersignature that is delayed past the opening anchors the round afterwards", func(t require.TestingT) {
-		require.NotNil(t, served)
-	})
+	require.Equal(t, proof.Undecided, served)
 }

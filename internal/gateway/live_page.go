@@ -34,7 +34,7 @@ func (g *gateway) explainRefusals() string {
 type publicHistory struct{ *gateway }
 
 func (h publicHistory) WaitProof(ctx context.Context, round network.Round) (*proof.Proof, error) {
-	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(round), IncludeLaterAttestations: true}
+	request := &tuvalov1.GetProofsRequest{FirstRound: uint64(round), IncludeLaterAttestations: true, IncludeAnchorStatus: true}
 	response, err := proofService(h).GetProofs(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (h publicHistory) WaitRoot(ctx context.Context, round network.Round) (proof
 }
 
 func (h publicHistory) WaitInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (proof.Inclusion, error) {
-	request := &tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:]}
+	request := &tuvalov1.GetInclusionRequest{Round: uint64(round), BidHash: bidHash[:], IncludeAnchorStatus: true}
 	response, err := bidService(h).GetInclusion(ctx, connect.NewRequest(request))
 	if err != nil {
 		return proof.Inclusion{}, err

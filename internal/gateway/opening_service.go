@@ -36,16 +36,16 @@ func (s openingService) WatchOpening(ctx context.Context, request *connect.Reque
 			}
 		}
 		if summary := status.GetSummary(); summary != nil {
-			if response.Summary, err = s.signSummary(*summary); err != nil {
+			if response.Summary, err = s.signSummary(ctx, *summary); err != nil {
 				return err
 			}
 		} else if status.BidSet != nil && status.RoundKey != nil {
-			root, anchor, err := s.encodeEvidence(*status.BidSet)
+			root, decision, err := s.encodeEvidence(ctx, *status.BidSet)
 			if err != nil {
 				return err
 			}
-			if anchor != nil {
-				response.Root, response.Anchor = root, anchor
+			if decision.Anchor != nil {
+				response.Root, response.Anchor = root, convert.EncodeAnchor(decision.Anchor)
 			}
 		}
 		sent = status

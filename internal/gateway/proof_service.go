@@ -4,27 +4,23 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/gateway/anchoring"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/archive"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb/peerpbconnect"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-const (
-	maxResponseProofs = 256
-	// maxAnchorCommitDelay is how long after its round's trigger time an anchor may still enter the log.
-	maxAnchorCommitDelay = 5 * time.Second
-)
+const maxResponseProofs = 256
 
 type proofSource interface {
 	WaitProofs(ctx context.Context, first network.Round, count int) ([]proof.Proof, error)
@@ -89,6 +85,9 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 		if !request.Msg.GetIncludeLaterAttestations() {
 			proofs[i].LaterAttestations = nil
 		}
+		if !request.Msg.GetIncludeAnchorStatus() {
+			proofs[i].AnchorStatus, proofs[i].Denials = "", nil
+		}
 	}
 	response := &tuvalov1.GetProofsResponse{Proofs: convert.Map(proofs, convert.EncodeProof)}
 	if !request.Msg.GetOmitSchedule() {
@@ -100,47 +99,61 @@ func (s proofService) GetProofs(ctx context.Context, request *connect.Request[tu
 // addBidSets returns a non-empty prefix of proofs with the anchors and the marks of this market's rounds.
 func (s proofService) addBidSets(ctx context.Context, proofs []proof.Proof) ([]proof.Proof, error) {
 	first := proofs[0].Release.Round
-	anchors, err := s.listCurrentAnchors(ctx, first, len(proofs))
+	decisions, err := s.listDecisions(ctx, first, len(proofs))
 	if err != nil {
 		return nil, err
 	}
-	proofs, marked := proofs[:len(anchors)], s.log.GetIncompleteRounds()
-	for i, anchor := range anchors {
+	proofs, marked := proofs[:len(decisions)], s.log.GetIncompleteRounds()
+	for i, decision := range decisions {
 		target := &proofs[i]
-		if target.Anchor, target.IncompleteRoot, target.LostAnchor = anchor, nil, nil; !marked.Contains(target.Release.Round) {
+		target.AnchorStatus, target.Denials = decision.GetStatus(), decision.Denials
+		if target.Anchor, target.IncompleteRoot, target.LostAnchor = decision.Anchor, nil, nil; !marked.Contains(target.Release.Round) {
 			continue
 		}
 		root, err := s.waitSignedRoot(ctx, target.Release.Round)
 		if err != nil {
 			return nil, err
 		}
-		if target.IncompleteRoot = &root; anchor != nil && !anchor.HasRoot(root) {
-			target.Anchor, target.LostAnchor = nil, anchor
+		if target.IncompleteRoot = &root; decision.Anchor != nil && !decision.Anchor.HasRoot(root) {
+			target.Anchor, target.LostAnchor, target.AnchorStatus = nil, decision.Anchor, proof.Undecided
 		}
 	}
 	return proofs, nil
 }
 
-// listCurrentAnchors returns the anchors of 1 to count rounds. A proof can precede this replica's
-// log, and a replica that is behind must not report an anchor that it has missed as absent.
-func (s proofService) listCurrentAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
+// listDecisions returns what is known about the anchors of 1 to count rounds. A proof can precede the close in this replica's log.
+func (s proofService) listDecisions(ctx context.Context, first network.Round, count int) ([]anchor.Decision, error) {
 	if s.group.GetStatus().IsFenced {
 		return nil, errors.New("this gateway is not known to be of the current generation")
 	}
 	if err := s.log.WaitClosed(ctx, first); err != nil {
 		return nil, err
 	}
-	progress, genesis := s.log.GetProgress(), s.runtime.Chain.Genesis
-	count = int(min(uint64(count), uint64(max(progress.ClosedThrough, first)-first)+1))
-	anchors, err := s.anchors.ListAnchors(ctx, first, count)
-	settled := genesis.GetDueRound(genesis.GetTriggerTime(progress.ClosedThrough).Add(-progress.Cutoff.Margin - maxAnchorCommitDelay))
-	if err != nil || progress.Cutoff.Margin == 0 || !slices.Contains(anchors[min(int(max(settled, first)-first), count):], nil) {
-		return anchors, err
+	closedCount := uint64(max(s.log.GetProgress().ClosedThrough, first)-first) + 1
+	return s.anchors.WaitDecisions(ctx, first, int(min(uint64(count), closedCount)))
+}
+
+func (s proofService) SubmitAnchor(ctx context.Context, request *connect.Request[tuvalov1.SubmitAnchorRequest]) (*connect.Response[tuvalov1.SubmitAnchorResponse], error) {
+	var reader convert.Reader
+	submitted := reader.ReadAnchor(request.Msg.GetAnchor())
+	if submitted == nil || reader.Err != nil {
+		return nil, newArgumentError("%w", cmp.Or(reader.Err, errors.New("anchor is missing")))
 	}
-	currentContext, cancel := context.WithTimeout(ctx, replicationTimeout)
-	defer cancel()
-	if err := s.log.WaitCurrent(currentContext); err != nil {
+	round, err := s.checkRound(uint64(submitted.Round))
+	if err != nil {
 		return nil, err
 	}
-	return s.anchors.ListAnchors(ctx, first, count)
+	return callReplicated(ctx, func(ctx context.Context) (*tuvalov1.SubmitAnchorResponse, error) {
+		entry, err := s.follower.FetchEntry(ctx, round)
+		if err != nil {
+			return nil, err
+		}
+		if err := submitted.Verify(s.follower.GetChain(), entry); err != nil {
+			return nil, newArgumentError("%w", err)
+		}
+		if err = s.anchors.ImportAnchor(ctx, submitted); errors.Is(err, anchoring.ErrOtherBids) {
+			return nil, newArgumentError("round %d: %w", round, err)
+		}
+		return &tuvalov1.SubmitAnchorResponse{}, err
+	})
 }

@@ -2,8 +2,6 @@ package registry
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,54 +9,46 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 const (
-	// copyTimeout is how long after its signing a client's call waits for a countersignature. The SDKs give up after 1 s.
+	// copyTimeout is how long after the start of its replication a client's call waits for a countersignature. The SDKs give up after 1 s.
 	copyTimeout       = 750 * time.Millisecond
 	copyRetryInterval = 100 * time.Millisecond
+	// maxReplicationDuration ends the retries of a countersignature. A client's call starts them again.
+	maxReplicationDuration = time.Minute
 	// maxCopyRetryCount bounds the messages of one retry to one node, because they share a lane with the ticks.
 	maxCopyRetryCount = 128
 )
 
-// pendingCopy is a countersignature that no majority has acknowledged.
+// pendingCopy is a countersignature that no majority of roster has acknowledged.
 type pendingCopy struct {
-	addedAt time.Time
-	holders map[network.Identity]bool
+	marketID  network.Hash
+	roster    *network.Roster
+	startedAt time.Time
+	holders   map[network.Identity]bool
 }
 
-// copyReplicator sends the node's countersignatures to each copyStore until a majority has synced them.
+// copyReplicator sends the node's countersignatures to the other registry nodes until a majority has synced them.
 type copyReplicator struct {
-	runtime    *node.Runtime
-	follower   *registrysync.Follower
-	store      *copyStore
-	replicated wakeup.Broadcast
-	// markSaved is called, without the mutex, once a majority has synced a copy. A call may be repeated.
-	markSaved func(anchor.Countersignature)
+	runtime  *node.Runtime
+	follower *registrysync.Follower
+	// handleSaved is called once this node or a majority has synced a countersignature, whichever is first. It must not block.
+	handleSaved func(marketID network.Hash, signed anchor.Countersignature)
+	changes     wakeup.Broadcast
 
 	mutex   sync.Mutex
 	pending map[anchor.Countersignature]pendingCopy
-	// latest holds the node's last countersignature with each key, because the stores refuse the earlier ones.
-	latest map[copyKey]anchor.Countersignature
+	// replicated holds each market's recent rounds whose countersignature a majority has acknowledged to this process.
+	replicated map[network.Hash]roundset.Set
 }
 
-func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, markSaved func(anchor.Countersignature)) *copyReplicator {
-	r := &copyReplicator{runtime: runtime, follower: follower, markSaved: markSaved}
-	r.pending, r.latest = map[anchor.Countersignature]pendingCopy{}, map[copyKey]anchor.Countersignature{}
-	r.store = newCopyStore(runtime, follower, func(copied anchor.Copy) {
-		if copied.Signer == runtime.Self {
-			r.recordHolder(runtime.Self, copied.Countersignature)
-		} else {
-			runtime.Mesh.Send(copied.Signer, transport.KindCountersignatureSynced, anchor.EncodeMessage(copied.Countersignature))
-		}
-	})
-	runtime.Mesh.Handle(transport.KindCountersignatureCopy, func(from network.Identity, payload []byte) {
-		if signed, err := anchor.ParseMessage[anchor.Countersignature](payload); err == nil {
-			r.store.addCopy(anchor.Copy{Signer: from, Countersignature: signed})
-		}
-	})
+func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, handleSaved func(network.Hash, anchor.Countersignature)) *copyReplicator {
+	r := &copyReplicator{runtime: runtime, follower: follower, handleSaved: handleSaved}
+	r.pending, r.replicated = map[anchor.Countersignature]pendingCopy{}, map[network.Hash]roundset.Set{}
 	runtime.Mesh.Handle(transport.KindCountersignatureSynced, func(from network.Identity, payload []byte) {
 		if signed, err := anchor.ParseMessage[anchor.Countersignature](payload); err == nil {
 			r.recordHolder(from, signed)
@@ -68,17 +58,19 @@ func newCopyReplicator(runtime *node.Runtime, follower *registrysync.Follower, m
 	return r
 }
 
-// addPending must precede any call that can find signed.
-func (r *copyReplicator) addPending(signed anchor.Countersignature) {
-	key, isMarketKnown := r.store.findKey(anchor.Copy{Countersignature: signed})
-	if !isMarketKnown {
-		return
-	}
+// needsReplication reports whether signed is neither replicated nor on its way.
+func (r *copyReplicator) needsReplication(marketID network.Hash, signed anchor.Countersignature) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// The gateways have offered this round, so they have committed any anchor that they had of the one that it displaces.
-	delete(r.pending, r.latest[key])
-	r.latest[key], r.pending[signed] = signed, pendingCopy{time.Now(), map[network.Identity]bool{}}
+	_, isPending := r.pending[signed]
+	return !isPending && !r.replicated[marketID].Contains(signed.Offer.Round)
+}
+
+func (r *copyReplicator) startReplication(marketID network.Hash, roster *network.Roster, signed anchor.Countersignature) {
+	r.mutex.Lock()
+	r.pending[signed] = pendingCopy{marketID, roster, time.Now(), map[network.Identity]bool{}}
+	r.mutex.Unlock()
+	r.sendCopies(signed)
 }
 
 func (r *copyReplicator) sendCopies(signed anchor.Countersignature) {
@@ -86,64 +78,63 @@ func (r *copyReplicator) sendCopies(signed anchor.Countersignature) {
 	for _, peer := range r.follower.ListPeers(network.RoleRegistry) {
 		r.runtime.Mesh.Send(peer, transport.KindCountersignatureCopy, encoded)
 	}
-	r.store.addCopy(anchor.Copy{Signer: r.runtime.Self, Countersignature: signed})
 }
 
 func (r *copyReplicator) recordHolder(holder network.Identity, signed anchor.Countersignature) {
-	if r.addHolder(holder, signed) {
-		r.markSaved(signed) // It must precede the return of waitUntilReplicated.
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.pending, signed)
-		r.replicated.Notify()
-	}
-}
-
-// addHolder reports whether the holders of signed are a majority.
-func (r *copyReplicator) addHolder(holder network.Identity, signed anchor.Countersignature) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	pending, isPending := r.pending[signed]
 	if !isPending {
-		return false
+		return
 	}
-	entry, err := r.follower.GetEntry(signed.Offer.Round)
-	if err != nil {
-		return false // The retry is acknowledged again.
-	}
-	if _, isMember := entry.Epoch.Roster.FindMember(network.RoleRegistry, holder); isMember {
+	wasSaved, round := pending.holders[r.runtime.Self], signed.Offer.Round
+	if _, isMember := pending.roster.FindMember(network.RoleRegistry, holder); isMember {
 		pending.holders[holder] = true
 	}
-	return len(pending.holders) >= entry.Epoch.Roster.GetRegistryMajority()
+	isReplicated := len(pending.holders) >= pending.roster.GetRegistryMajority()
+	if !wasSaved && (isReplicated || pending.holders[r.runtime.Self]) {
+		r.handleSaved(pending.marketID, signed)
+	}
+	if isReplicated {
+		expired := roundset.New(1, anchor.GetFirstRoundWithin(r.runtime.Chain.Genesis, anchor.RecentDuration, round)-1)
+		r.replicated[pending.marketID] = r.replicated[pending.marketID].Subtract(expired).Union(roundset.New(round, round))
+		delete(r.pending, signed)
+		r.changes.Notify()
+	}
 }
 
 func (r *copyReplicator) runRetries(ctx context.Context) error {
 	for wakeup.Sleep(ctx, copyRetryInterval) {
-		r.mutex.Lock()
-		// The random order of a map gives each countersignature its turn.
-		due := slices.DeleteFunc(slices.Collect(maps.Keys(r.pending)), func(signed anchor.Countersignature) bool {
-			return time.Since(r.pending[signed].addedAt) < copyRetryInterval
-		})
-		r.mutex.Unlock()
-		for _, signed := range due[:min(len(due), maxCopyRetryCount)] {
+		for _, signed := range r.listRetries() {
 			r.sendCopies(signed)
 		}
 	}
 	return nil
 }
 
-// waitUntilReplicated reports whether a client may see signed.
-func (r *copyReplicator) waitUntilReplicated(ctx context.Context, signed anchor.Countersignature) bool {
-	for {
-		replicated := r.replicated.GetChannel()
-		r.mutex.Lock()
-		pending, isPending := r.pending[signed]
-		r.mutex.Unlock()
-		if !isPending {
-			return true
+func (r *copyReplicator) listRetries() (due []anchor.Countersignature) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The random order of a map gives each countersignature its turn.
+	for signed, pending := range r.pending {
+		if age := time.Since(pending.startedAt); age > maxReplicationDuration {
+			delete(r.pending, signed)
+		} else if age >= copyRetryInterval && len(due) < maxCopyRetryCount {
+			due = append(due, signed)
 		}
-		if timeout := copyTimeout - time.Since(pending.addedAt); timeout <= 0 || !wakeup.Wait(ctx, replicated, timeout) {
-			return false
+	}
+	return due
+}
+
+// waitUntilReplicated reports whether a client may see signed.
+func (r *copyReplicator) waitUntilReplicated(ctx context.Context, marketID network.Hash, signed anchor.Countersignature) bool {
+	for {
+		changed := r.changes.GetChannel()
+		r.mutex.Lock()
+		isReplicated, startedAt := r.replicated[marketID].Contains(signed.Offer.Round), r.pending[signed].startedAt
+		r.mutex.Unlock()
+		if timeout := time.Until(startedAt.Add(copyTimeout)); isReplicated || timeout <= 0 || !wakeup.Wait(ctx, changed, timeout) {
+			return isReplicated
 		}
 	}
 }

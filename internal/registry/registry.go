@@ -115,7 +115,9 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s.clock = newClock(runtime, source, s.machine.assignmentCount.Load, generations.IsFenced)
-	registerAnchorService(s.clock, generations)
+	if err := registerAnchorService(s.clock, generations); err != nil {
+		return err
+	}
 
 	source.SetSource(s)
 	s.publishSchedule()

@@ -29,7 +29,7 @@ const (
 )
 
 // CurrentFormat is the highest format of the gateways in this version. The registry has no use for format 4.
-const CurrentFormat = 4
+const CurrentFormat = 5
 
 // FormatActivator is a StateMachine whose behaviour depends on the group's format.
 type FormatActivator interface {

@@ -76,12 +76,14 @@ func (x *GetCountersignatureRequest) GetMarketId() []byte {
 	return nil
 }
 
-// Empty if the node holds no countersignature of the round.
+// Empty if the node can show neither a countersignature nor a denial of the round.
 type GetCountersignatureResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Offer *SignedBidSet          `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
 	// The node's signature on the anchor digest of the offered bid set.
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The node's signature on the round's denial digest: it has countersigned no bid set of the round, and never will.
+	Denial        []byte `protobuf:"bytes,3,opt,name=denial,proto3" json:"denial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *GetCountersignatureResponse) GetSignature() []byte {
 	return nil
 }
 
+func (x *GetCountersignatureResponse) GetDenial() []byte {
+	if x != nil {
+		return x.Denial
+	}
+	return nil
+}
+
 var File_tuvalo_v1_anchor_proto protoreflect.FileDescriptor
 
 const file_tuvalo_v1_anchor_proto_rawDesc = "" +
@@ -137,10 +146,11 @@ const file_tuvalo_v1_anchor_proto_rawDesc = "" +
 	"\x16tuvalo/v1/anchor.proto\x12\ttuvalo.v1\x1a\x17tuvalo/v1/network.proto\"O\n" +
 	"\x1aGetCountersignatureRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1b\n" +
-	"\tmarket_id\x182 \x01(\fR\bmarketId\"j\n" +
+	"\tmarket_id\x182 \x01(\fR\bmarketId\"\x82\x01\n" +
 	"\x1bGetCountersignatureResponse\x12-\n" +
 	"\x05offer\x18\x01 \x01(\v2\x17.tuvalo.v1.SignedBidSetR\x05offer\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature2z\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06denial\x18\x03 \x01(\fR\x06denial2z\n" +
 	"\rAnchorService\x12i\n" +
 	"\x13GetCountersignature\x12%.tuvalo.v1.GetCountersignatureRequest\x1a&.tuvalo.v1.GetCountersignatureResponse\"\x03\x90\x02\x01B:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 

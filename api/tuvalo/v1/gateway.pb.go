@@ -1001,11 +1001,13 @@ func (x *MerkleLeaf) GetPath() [][]byte {
 }
 
 type GetInclusionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	BidHash       []byte                 `protobuf:"bytes,2,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Round   uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	BidHash []byte                 `protobuf:"bytes,2,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
+	// Also returns `anchor_status` and `denials`, which earlier verifiers refuse in a saved response.
+	IncludeAnchorStatus bool `protobuf:"varint,3,opt,name=include_anchor_status,json=includeAnchorStatus,proto3" json:"include_anchor_status,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetInclusionRequest) Reset() {
@@ -1052,15 +1054,25 @@ func (x *GetInclusionRequest) GetBidHash() []byte {
 	return nil
 }
 
+func (x *GetInclusionRequest) GetIncludeAnchorStatus() bool {
+	if x != nil {
+		return x.IncludeAnchorStatus
+	}
+	return false
+}
+
 type GetInclusionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *BidRoot               `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []*MerkleLeaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
-	// Unset if the round is unanchored.
+	// Unset if the round is unanchored or undecided.
 	Anchor *Anchor `protobuf:"bytes,3,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// The request's bid hash, so that a saved response states which bid it is about.
-	BidHash       []byte `protobuf:"bytes,4,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
+	BidHash []byte `protobuf:"bytes,4,opt,name=bid_hash,json=bidHash,proto3" json:"bid_hash,omitempty"`
+	// Only with `include_anchor_status`. `denials` are indexed like the signatures of an anchor.
+	AnchorStatus  RoundAnchorStatus `protobuf:"varint,5,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
+	Denials       []*Vote           `protobuf:"bytes,6,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1135,20 @@ func (x *GetInclusionResponse) GetBidHash() []byte {
 	return nil
 }
 
+func (x *GetInclusionResponse) GetAnchorStatus() RoundAnchorStatus {
+	if x != nil {
+		return x.AnchorStatus
+	}
+	return RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNSPECIFIED
+}
+
+func (x *GetInclusionResponse) GetDenials() []*Vote {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
 type GetProofsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FirstRound uint64                 `protobuf:"varint,1,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
@@ -1131,10 +1157,12 @@ type GetProofsRequest struct {
 	// Also returns the archived attestations that are not part of the proof.
 	IncludeLaterAttestations bool `protobuf:"varint,3,opt,name=include_later_attestations,json=includeLaterAttestations,proto3" json:"include_later_attestations,omitempty"`
 	// Omits what the proofs say about this market's bids, and does not wait for it.
-	OmitBidSets   bool `protobuf:"varint,4,opt,name=omit_bid_sets,json=omitBidSets,proto3" json:"omit_bid_sets,omitempty"`
-	OmitSchedule  bool `protobuf:"varint,5,opt,name=omit_schedule,json=omitSchedule,proto3" json:"omit_schedule,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OmitBidSets  bool `protobuf:"varint,4,opt,name=omit_bid_sets,json=omitBidSets,proto3" json:"omit_bid_sets,omitempty"`
+	OmitSchedule bool `protobuf:"varint,5,opt,name=omit_schedule,json=omitSchedule,proto3" json:"omit_schedule,omitempty"`
+	// As in GetInclusionRequest.
+	IncludeAnchorStatus bool `protobuf:"varint,6,opt,name=include_anchor_status,json=includeAnchorStatus,proto3" json:"include_anchor_status,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetProofsRequest) Reset() {
@@ -1202,6 +1230,93 @@ func (x *GetProofsRequest) GetOmitSchedule() bool {
 	return false
 }
 
+func (x *GetProofsRequest) GetIncludeAnchorStatus() bool {
+	if x != nil {
+		return x.IncludeAnchorStatus
+	}
+	return false
+}
+
+type SubmitAnchorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Anchor        *Anchor                `protobuf:"bytes,1,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitAnchorRequest) Reset() {
+	*x = SubmitAnchorRequest{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitAnchorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitAnchorRequest) ProtoMessage() {}
+
+func (x *SubmitAnchorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitAnchorRequest.ProtoReflect.Descriptor instead.
+func (*SubmitAnchorRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SubmitAnchorRequest) GetAnchor() *Anchor {
+	if x != nil {
+		return x.Anchor
+	}
+	return nil
+}
+
+type SubmitAnchorResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitAnchorResponse) Reset() {
+	*x = SubmitAnchorResponse{}
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitAnchorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitAnchorResponse) ProtoMessage() {}
+
+func (x *SubmitAnchorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitAnchorResponse.ProtoReflect.Descriptor instead.
+func (*SubmitAnchorResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+}
+
 type GetProofsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Proofs []*Proof               `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
@@ -1213,7 +1328,7 @@ type GetProofsResponse struct {
 
 func (x *GetProofsResponse) Reset() {
 	*x = GetProofsResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1340,7 @@ func (x *GetProofsResponse) String() string {
 func (*GetProofsResponse) ProtoMessage() {}
 
 func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[16]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1353,7 @@ func (x *GetProofsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProofsResponse.ProtoReflect.Descriptor instead.
 func (*GetProofsResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetProofsResponse) GetProofs() []*Proof {
@@ -1261,19 +1376,22 @@ type Proof struct {
 	// The first threshold attestations that the gateways committed. They never change.
 	Attestations      []*Attestation `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
 	LaterAttestations []*Attestation `protobuf:"bytes,3,rep,name=later_attestations,json=laterAttestations,proto3" json:"later_attestations,omitempty"`
-	// Unset if the round is unanchored.
+	// Unset if the round is unanchored or undecided.
 	Anchor *Anchor `protobuf:"bytes,4,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	// Set only if the round may lack acknowledged bids: its current root, which signs that mark.
 	IncompleteRoot *BidRoot `protobuf:"bytes,5,opt,name=incomplete_root,json=incompleteRoot,proto3" json:"incomplete_root,omitempty"`
 	// The anchor of the bids that such a round had before, if they differ.
-	LostAnchor    *Anchor `protobuf:"bytes,6,opt,name=lost_anchor,json=lostAnchor,proto3" json:"lost_anchor,omitempty"`
+	LostAnchor *Anchor `protobuf:"bytes,6,opt,name=lost_anchor,json=lostAnchor,proto3" json:"lost_anchor,omitempty"`
+	// As in GetInclusionResponse.
+	AnchorStatus  RoundAnchorStatus `protobuf:"varint,20,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
+	Denials       []*Vote           `protobuf:"bytes,21,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1403,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[17]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1416,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Proof) GetRelease() *Release {
@@ -1343,6 +1461,20 @@ func (x *Proof) GetLostAnchor() *Anchor {
 	return nil
 }
 
+func (x *Proof) GetAnchorStatus() RoundAnchorStatus {
+	if x != nil {
+		return x.AnchorStatus
+	}
+	return RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNSPECIFIED
+}
+
+func (x *Proof) GetDenials() []*Vote {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
 type OpenRoundRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -1356,7 +1488,7 @@ type OpenRoundRequest struct {
 
 func (x *OpenRoundRequest) Reset() {
 	*x = OpenRoundRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1500,7 @@ func (x *OpenRoundRequest) String() string {
 func (*OpenRoundRequest) ProtoMessage() {}
 
 func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[18]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1513,7 @@ func (x *OpenRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundRequest.ProtoReflect.Descriptor instead.
 func (*OpenRoundRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenRoundRequest) GetRound() uint64 {
@@ -1416,7 +1548,7 @@ type OpenRoundResponse struct {
 
 func (x *OpenRoundResponse) Reset() {
 	*x = OpenRoundResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1560,7 @@ func (x *OpenRoundResponse) String() string {
 func (*OpenRoundResponse) ProtoMessage() {}
 
 func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[19]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1573,7 @@ func (x *OpenRoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRoundResponse.ProtoReflect.Descriptor instead.
 func (*OpenRoundResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpenRoundResponse) GetBids() []*OpenedBid {
@@ -1474,7 +1606,7 @@ type OpenedBid struct {
 
 func (x *OpenedBid) Reset() {
 	*x = OpenedBid{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1618,7 @@ func (x *OpenedBid) String() string {
 func (*OpenedBid) ProtoMessage() {}
 
 func (x *OpenedBid) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[20]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1631,7 @@ func (x *OpenedBid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenedBid.ProtoReflect.Descriptor instead.
 func (*OpenedBid) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenedBid) GetIndex() uint64 {
@@ -1551,15 +1683,18 @@ type RoundSummary struct {
 	StripeBidCount uint64                 `protobuf:"varint,3,opt,name=stripe_bid_count,json=stripeBidCount,proto3" json:"stripe_bid_count,omitempty"`
 	// Is `root` with the commit order.
 	BidSet *SignedBidSet `protobuf:"bytes,4,opt,name=bid_set,json=bidSet,proto3" json:"bid_set,omitempty"`
-	// Unset if the round is unanchored.
-	Anchor        *Anchor `protobuf:"bytes,5,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// Unset if the round is unanchored or undecided.
+	Anchor *Anchor `protobuf:"bytes,5,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	// Always set. `denials` are indexed like the signatures of an anchor.
+	AnchorStatus  RoundAnchorStatus `protobuf:"varint,6,opt,name=anchor_status,json=anchorStatus,proto3,enum=tuvalo.v1.RoundAnchorStatus" json:"anchor_status,omitempty"`
+	Denials       []*Vote           `protobuf:"bytes,7,rep,name=denials,proto3" json:"denials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoundSummary) Reset() {
 	*x = RoundSummary{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1706,7 @@ func (x *RoundSummary) String() string {
 func (*RoundSummary) ProtoMessage() {}
 
 func (x *RoundSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[21]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1719,7 @@ func (x *RoundSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundSummary.ProtoReflect.Descriptor instead.
 func (*RoundSummary) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoundSummary) GetRelease() *Release {
@@ -1622,6 +1757,20 @@ func (x *RoundSummary) GetAnchor() *Anchor {
 	return nil
 }
 
+func (x *RoundSummary) GetAnchorStatus() RoundAnchorStatus {
+	if x != nil {
+		return x.AnchorStatus
+	}
+	return RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNSPECIFIED
+}
+
+func (x *RoundSummary) GetDenials() []*Vote {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
 // The fields are those of OpenRoundRequest.
 type StreamBidKeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1634,7 +1783,7 @@ type StreamBidKeysRequest struct {
 
 func (x *StreamBidKeysRequest) Reset() {
 	*x = StreamBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1795,7 @@ func (x *StreamBidKeysRequest) String() string {
 func (*StreamBidKeysRequest) ProtoMessage() {}
 
 func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[22]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1808,7 @@ func (x *StreamBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamBidKeysRequest) GetRound() uint64 {
@@ -1701,7 +1850,7 @@ type StreamBidKeysResponse struct {
 
 func (x *StreamBidKeysResponse) Reset() {
 	*x = StreamBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1862,7 @@ func (x *StreamBidKeysResponse) String() string {
 func (*StreamBidKeysResponse) ProtoMessage() {}
 
 func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[23]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1875,7 @@ func (x *StreamBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*StreamBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamBidKeysResponse) GetSealedBids() [][]byte {
@@ -1770,7 +1919,7 @@ type GetBidKeysRequest struct {
 
 func (x *GetBidKeysRequest) Reset() {
 	*x = GetBidKeysRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1931,7 @@ func (x *GetBidKeysRequest) String() string {
 func (*GetBidKeysRequest) ProtoMessage() {}
 
 func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[24]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1944,7 @@ func (x *GetBidKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysRequest.ProtoReflect.Descriptor instead.
 func (*GetBidKeysRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetBidKeysRequest) GetRound() uint64 {
@@ -1829,7 +1978,7 @@ type GetBidKeysResponse struct {
 
 func (x *GetBidKeysResponse) Reset() {
 	*x = GetBidKeysResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1990,7 @@ func (x *GetBidKeysResponse) String() string {
 func (*GetBidKeysResponse) ProtoMessage() {}
 
 func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[25]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2003,7 @@ func (x *GetBidKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBidKeysResponse.ProtoReflect.Descriptor instead.
 func (*GetBidKeysResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetBidKeysResponse) GetKeys() []byte {
@@ -1875,7 +2024,7 @@ type Trader struct {
 
 func (x *Trader) Reset() {
 	*x = Trader{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +2036,7 @@ func (x *Trader) String() string {
 func (*Trader) ProtoMessage() {}
 
 func (x *Trader) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[26]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +2049,7 @@ func (x *Trader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trader.ProtoReflect.Descriptor instead.
 func (*Trader) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Trader) GetIdentity() []byte {
@@ -1928,7 +2077,7 @@ type EnrollTradersRequest struct {
 
 func (x *EnrollTradersRequest) Reset() {
 	*x = EnrollTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2089,7 @@ func (x *EnrollTradersRequest) String() string {
 func (*EnrollTradersRequest) ProtoMessage() {}
 
 func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[27]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2102,7 @@ func (x *EnrollTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersRequest.ProtoReflect.Descriptor instead.
 func (*EnrollTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EnrollTradersRequest) GetTraders() []*Trader {
@@ -1979,7 +2128,7 @@ type EnrollTradersResponse struct {
 
 func (x *EnrollTradersResponse) Reset() {
 	*x = EnrollTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2140,7 @@ func (x *EnrollTradersResponse) String() string {
 func (*EnrollTradersResponse) ProtoMessage() {}
 
 func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[28]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2153,7 @@ func (x *EnrollTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnrollTradersResponse.ProtoReflect.Descriptor instead.
 func (*EnrollTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EnrollTradersResponse) GetResult() *ChangeResult {
@@ -2028,7 +2177,7 @@ type ChangeGuard struct {
 
 func (x *ChangeGuard) Reset() {
 	*x = ChangeGuard{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2189,7 @@ func (x *ChangeGuard) String() string {
 func (*ChangeGuard) ProtoMessage() {}
 
 func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[29]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2202,7 @@ func (x *ChangeGuard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeGuard.ProtoReflect.Descriptor instead.
 func (*ChangeGuard) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeGuard) GetChangeId() []byte {
@@ -2084,7 +2233,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2245,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[30]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2258,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeResult) GetRevision() uint64 {
@@ -2144,7 +2293,7 @@ type RevokeTradersRequest struct {
 
 func (x *RevokeTradersRequest) Reset() {
 	*x = RevokeTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2305,7 @@ func (x *RevokeTradersRequest) String() string {
 func (*RevokeTradersRequest) ProtoMessage() {}
 
 func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[31]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2318,7 @@ func (x *RevokeTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeTradersRequest) GetIdentities() [][]byte {
@@ -2195,7 +2344,7 @@ type RevokeTradersResponse struct {
 
 func (x *RevokeTradersResponse) Reset() {
 	*x = RevokeTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2356,7 @@ func (x *RevokeTradersResponse) String() string {
 func (*RevokeTradersResponse) ProtoMessage() {}
 
 func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[32]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2369,7 @@ func (x *RevokeTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTradersResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeTradersResponse) GetResult() *ChangeResult {
@@ -2240,7 +2389,7 @@ type ListTradersRequest struct {
 
 func (x *ListTradersRequest) Reset() {
 	*x = ListTradersRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2401,7 @@ func (x *ListTradersRequest) String() string {
 func (*ListTradersRequest) ProtoMessage() {}
 
 func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[33]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2414,7 @@ func (x *ListTradersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersRequest.ProtoReflect.Descriptor instead.
 func (*ListTradersRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListTradersRequest) GetAfter() []byte {
@@ -2285,7 +2434,7 @@ type ListTradersResponse struct {
 
 func (x *ListTradersResponse) Reset() {
 	*x = ListTradersResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2297,7 +2446,7 @@ func (x *ListTradersResponse) String() string {
 func (*ListTradersResponse) ProtoMessage() {}
 
 func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[34]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2310,7 +2459,7 @@ func (x *ListTradersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTradersResponse.ProtoReflect.Descriptor instead.
 func (*ListTradersResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListTradersResponse) GetTraders() []*Trader {
@@ -2333,7 +2482,7 @@ type SetCutoffMarginRequest struct {
 
 func (x *SetCutoffMarginRequest) Reset() {
 	*x = SetCutoffMarginRequest{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2494,7 @@ func (x *SetCutoffMarginRequest) String() string {
 func (*SetCutoffMarginRequest) ProtoMessage() {}
 
 func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[35]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2507,7 @@ func (x *SetCutoffMarginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginRequest.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetCutoffMarginRequest) GetMarginMs() uint32 {
@@ -2386,7 +2535,7 @@ type SetCutoffMarginResponse struct {
 
 func (x *SetCutoffMarginResponse) Reset() {
 	*x = SetCutoffMarginResponse{}
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2547,7 @@ func (x *SetCutoffMarginResponse) String() string {
 func (*SetCutoffMarginResponse) ProtoMessage() {}
 
 func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_gateway_proto_msgTypes[36]
+	mi := &file_tuvalo_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2560,7 @@ func (x *SetCutoffMarginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCutoffMarginResponse.ProtoReflect.Descriptor instead.
 func (*SetCutoffMarginResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_tuvalo_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetCutoffMarginResponse) GetMarginMs() uint32 {
@@ -2489,25 +2638,32 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"MerkleLeaf\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x19\n" +
 	"\bbid_hash\x18\x02 \x01(\fR\abidHash\x12\x12\n" +
-	"\x04path\x18\x03 \x03(\fR\x04path\"F\n" +
+	"\x04path\x18\x03 \x03(\fR\x04path\"z\n" +
 	"\x13GetInclusionRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x19\n" +
-	"\bbid_hash\x18\x02 \x01(\fR\abidHash\"\xb3\x01\n" +
+	"\bbid_hash\x18\x02 \x01(\fR\abidHash\x122\n" +
+	"\x15include_anchor_status\x18\x03 \x01(\bR\x13includeAnchorStatus\"\xa1\x02\n" +
 	"\x14GetInclusionResponse\x12&\n" +
 	"\x04root\x18\x01 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12-\n" +
 	"\x06leaves\x18\x02 \x03(\v2\x15.tuvalo.v1.MerkleLeafR\x06leaves\x12)\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12\x19\n" +
-	"\bbid_hash\x18\x04 \x01(\fR\abidHash\"\xd0\x01\n" +
+	"\bbid_hash\x18\x04 \x01(\fR\abidHash\x12A\n" +
+	"\ranchor_status\x18\x05 \x01(\x0e2\x1c.tuvalo.v1.RoundAnchorStatusR\fanchorStatus\x12)\n" +
+	"\adenials\x18\x06 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\"\x84\x02\n" +
 	"\x10GetProofsRequest\x12\x1f\n" +
 	"\vfirst_round\x18\x01 \x01(\x04R\n" +
 	"firstRound\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12<\n" +
 	"\x1ainclude_later_attestations\x18\x03 \x01(\bR\x18includeLaterAttestations\x12\"\n" +
 	"\romit_bid_sets\x18\x04 \x01(\bR\vomitBidSets\x12#\n" +
-	"\romit_schedule\x18\x05 \x01(\bR\fomitSchedule\"u\n" +
+	"\romit_schedule\x18\x05 \x01(\bR\fomitSchedule\x122\n" +
+	"\x15include_anchor_status\x18\x06 \x01(\bR\x13includeAnchorStatus\"@\n" +
+	"\x13SubmitAnchorRequest\x12)\n" +
+	"\x06anchor\x18\x01 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"\x16\n" +
+	"\x14SubmitAnchorResponse\"u\n" +
 	"\x11GetProofsResponse\x12(\n" +
 	"\x06proofs\x18\x01 \x03(\v2\x10.tuvalo.v1.ProofR\x06proofs\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"\xd4\x02\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.tuvalo.v1.ScheduleRecordsR\bschedule\"\xc2\x03\n" +
 	"\x05Proof\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12:\n" +
 	"\fattestations\x18\x02 \x03(\v2\x16.tuvalo.v1.AttestationR\fattestations\x12E\n" +
@@ -2515,7 +2671,9 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x06anchor\x18\x04 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12;\n" +
 	"\x0fincomplete_root\x18\x05 \x01(\v2\x12.tuvalo.v1.BidRootR\x0eincompleteRoot\x122\n" +
 	"\vlost_anchor\x18\x06 \x01(\v2\x11.tuvalo.v1.AnchorR\n" +
-	"lostAnchor\"c\n" +
+	"lostAnchor\x12A\n" +
+	"\ranchor_status\x18\x14 \x01(\x0e2\x1c.tuvalo.v1.RoundAnchorStatusR\fanchorStatus\x12)\n" +
+	"\adenials\x18\x15 \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\"c\n" +
 	"\x10OpenRoundRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
@@ -2529,13 +2687,15 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\x06bid_id\x18\x03 \x01(\fR\x05bidId\x12\x19\n" +
 	"\bbid_hash\x18\x04 \x01(\fR\abidHash\x12\x18\n" +
 	"\ainvalid\x18\x05 \x01(\bR\ainvalid\x12\x18\n" +
-	"\apayload\x18\x06 \x01(\fR\apayload\"\xeb\x01\n" +
+	"\apayload\x18\x06 \x01(\fR\apayload\"\xd9\x02\n" +
 	"\fRoundSummary\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.tuvalo.v1.ReleaseR\arelease\x12&\n" +
 	"\x04root\x18\x02 \x01(\v2\x12.tuvalo.v1.BidRootR\x04root\x12(\n" +
 	"\x10stripe_bid_count\x18\x03 \x01(\x04R\x0estripeBidCount\x120\n" +
 	"\abid_set\x18\x04 \x01(\v2\x17.tuvalo.v1.SignedBidSetR\x06bidSet\x12)\n" +
-	"\x06anchor\x18\x05 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\"g\n" +
+	"\x06anchor\x18\x05 \x01(\v2\x11.tuvalo.v1.AnchorR\x06anchor\x12A\n" +
+	"\ranchor_status\x18\x06 \x01(\x0e2\x1c.tuvalo.v1.RoundAnchorStatusR\fanchorStatus\x12)\n" +
+	"\adenials\x18\a \x03(\v2\x0f.tuvalo.v1.VoteR\adenials\"g\n" +
 	"\x14StreamBidKeysRequest\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06stripe\x18\x02 \x01(\rR\x06stripe\x12!\n" +
@@ -2613,9 +2773,10 @@ const file_tuvalo_v1_gateway_proto_rawDesc = "" +
 	"\fGetInclusion\x12\x1e.tuvalo.v1.GetInclusionRequest\x1a\x1f.tuvalo.v1.GetInclusionResponse\x12N\n" +
 	"\n" +
 	"GetBidRoot\x12\x1c.tuvalo.v1.GetBidRootRequest\x1a\x1d.tuvalo.v1.GetBidRootResponse\"\x03\x90\x02\x01\x12T\n" +
-	"\fGetBidHashes\x12\x1e.tuvalo.v1.GetBidHashesRequest\x1a\x1f.tuvalo.v1.GetBidHashesResponse\"\x03\x90\x02\x012[\n" +
+	"\fGetBidHashes\x12\x1e.tuvalo.v1.GetBidHashesRequest\x1a\x1f.tuvalo.v1.GetBidHashesResponse\"\x03\x90\x02\x012\xac\x01\n" +
 	"\fProofService\x12K\n" +
-	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x012\xcc\x04\n" +
+	"\tGetProofs\x12\x1b.tuvalo.v1.GetProofsRequest\x1a\x1c.tuvalo.v1.GetProofsResponse\"\x03\x90\x02\x01\x12O\n" +
+	"\fSubmitAnchor\x12\x1e.tuvalo.v1.SubmitAnchorRequest\x1a\x1f.tuvalo.v1.SubmitAnchorResponse2\xcc\x04\n" +
 	"\x0fExchangeService\x12H\n" +
 	"\tOpenRound\x12\x1b.tuvalo.v1.OpenRoundRequest\x1a\x1c.tuvalo.v1.OpenRoundResponse0\x01\x12T\n" +
 	"\rStreamBidKeys\x12\x1f.tuvalo.v1.StreamBidKeysRequest\x1a .tuvalo.v1.StreamBidKeysResponse0\x01\x12I\n" +
@@ -2639,7 +2800,7 @@ func file_tuvalo_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_tuvalo_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_tuvalo_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(Limit)(0),                      // 0: tuvalo.v1.Limit
 	(RefusalReason)(0),              // 1: tuvalo.v1.RefusalReason
@@ -2659,32 +2820,36 @@ var file_tuvalo_v1_gateway_proto_goTypes = []any{
 	(*GetInclusionRequest)(nil),     // 15: tuvalo.v1.GetInclusionRequest
 	(*GetInclusionResponse)(nil),    // 16: tuvalo.v1.GetInclusionResponse
 	(*GetProofsRequest)(nil),        // 17: tuvalo.v1.GetProofsRequest
-	(*GetProofsResponse)(nil),       // 18: tuvalo.v1.GetProofsResponse
-	(*Proof)(nil),                   // 19: tuvalo.v1.Proof
-	(*OpenRoundRequest)(nil),        // 20: tuvalo.v1.OpenRoundRequest
-	(*OpenRoundResponse)(nil),       // 21: tuvalo.v1.OpenRoundResponse
-	(*OpenedBid)(nil),               // 22: tuvalo.v1.OpenedBid
-	(*RoundSummary)(nil),            // 23: tuvalo.v1.RoundSummary
-	(*StreamBidKeysRequest)(nil),    // 24: tuvalo.v1.StreamBidKeysRequest
-	(*StreamBidKeysResponse)(nil),   // 25: tuvalo.v1.StreamBidKeysResponse
-	(*GetBidKeysRequest)(nil),       // 26: tuvalo.v1.GetBidKeysRequest
-	(*GetBidKeysResponse)(nil),      // 27: tuvalo.v1.GetBidKeysResponse
-	(*Trader)(nil),                  // 28: tuvalo.v1.Trader
-	(*EnrollTradersRequest)(nil),    // 29: tuvalo.v1.EnrollTradersRequest
-	(*EnrollTradersResponse)(nil),   // 30: tuvalo.v1.EnrollTradersResponse
-	(*ChangeGuard)(nil),             // 31: tuvalo.v1.ChangeGuard
-	(*ChangeResult)(nil),            // 32: tuvalo.v1.ChangeResult
-	(*RevokeTradersRequest)(nil),    // 33: tuvalo.v1.RevokeTradersRequest
-	(*RevokeTradersResponse)(nil),   // 34: tuvalo.v1.RevokeTradersResponse
-	(*ListTradersRequest)(nil),      // 35: tuvalo.v1.ListTradersRequest
-	(*ListTradersResponse)(nil),     // 36: tuvalo.v1.ListTradersResponse
-	(*SetCutoffMarginRequest)(nil),  // 37: tuvalo.v1.SetCutoffMarginRequest
-	(*SetCutoffMarginResponse)(nil), // 38: tuvalo.v1.SetCutoffMarginResponse
-	(*Anchor)(nil),                  // 39: tuvalo.v1.Anchor
-	(*ScheduleRecords)(nil),         // 40: tuvalo.v1.ScheduleRecords
-	(*Release)(nil),                 // 41: tuvalo.v1.Release
-	(*Attestation)(nil),             // 42: tuvalo.v1.Attestation
-	(*SignedBidSet)(nil),            // 43: tuvalo.v1.SignedBidSet
+	(*SubmitAnchorRequest)(nil),     // 18: tuvalo.v1.SubmitAnchorRequest
+	(*SubmitAnchorResponse)(nil),    // 19: tuvalo.v1.SubmitAnchorResponse
+	(*GetProofsResponse)(nil),       // 20: tuvalo.v1.GetProofsResponse
+	(*Proof)(nil),                   // 21: tuvalo.v1.Proof
+	(*OpenRoundRequest)(nil),        // 22: tuvalo.v1.OpenRoundRequest
+	(*OpenRoundResponse)(nil),       // 23: tuvalo.v1.OpenRoundResponse
+	(*OpenedBid)(nil),               // 24: tuvalo.v1.OpenedBid
+	(*RoundSummary)(nil),            // 25: tuvalo.v1.RoundSummary
+	(*StreamBidKeysRequest)(nil),    // 26: tuvalo.v1.StreamBidKeysRequest
+	(*StreamBidKeysResponse)(nil),   // 27: tuvalo.v1.StreamBidKeysResponse
+	(*GetBidKeysRequest)(nil),       // 28: tuvalo.v1.GetBidKeysRequest
+	(*GetBidKeysResponse)(nil),      // 29: tuvalo.v1.GetBidKeysResponse
+	(*Trader)(nil),                  // 30: tuvalo.v1.Trader
+	(*EnrollTradersRequest)(nil),    // 31: tuvalo.v1.EnrollTradersRequest
+	(*EnrollTradersResponse)(nil),   // 32: tuvalo.v1.EnrollTradersResponse
+	(*ChangeGuard)(nil),             // 33: tuvalo.v1.ChangeGuard
+	(*ChangeResult)(nil),            // 34: tuvalo.v1.ChangeResult
+	(*RevokeTradersRequest)(nil),    // 35: tuvalo.v1.RevokeTradersRequest
+	(*RevokeTradersResponse)(nil),   // 36: tuvalo.v1.RevokeTradersResponse
+	(*ListTradersRequest)(nil),      // 37: tuvalo.v1.ListTradersRequest
+	(*ListTradersResponse)(nil),     // 38: tuvalo.v1.ListTradersResponse
+	(*SetCutoffMarginRequest)(nil),  // 39: tuvalo.v1.SetCutoffMarginRequest
+	(*SetCutoffMarginResponse)(nil), // 40: tuvalo.v1.SetCutoffMarginResponse
+	(*Anchor)(nil),                  // 41: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),          // 42: tuvalo.v1.RoundAnchorStatus
+	(*Vote)(nil),                    // 43: tuvalo.v1.Vote
+	(*ScheduleRecords)(nil),         // 44: tuvalo.v1.ScheduleRecords
+	(*Release)(nil),                 // 45: tuvalo.v1.Release
+	(*Attestation)(nil),             // 46: tuvalo.v1.Attestation
+	(*SignedBidSet)(nil),            // 47: tuvalo.v1.SignedBidSet
 }
 var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	4,  // 0: tuvalo.v1.SubmitBidsResponse.verdicts:type_name -> tuvalo.v1.Verdict
@@ -2696,59 +2861,68 @@ var file_tuvalo_v1_gateway_proto_depIdxs = []int32{
 	9,  // 6: tuvalo.v1.GetBidRootResponse.root:type_name -> tuvalo.v1.BidRoot
 	9,  // 7: tuvalo.v1.GetInclusionResponse.root:type_name -> tuvalo.v1.BidRoot
 	14, // 8: tuvalo.v1.GetInclusionResponse.leaves:type_name -> tuvalo.v1.MerkleLeaf
-	39, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
-	19, // 10: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
-	40, // 11: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
-	41, // 12: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
-	42, // 13: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
-	42, // 14: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
-	39, // 15: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
-	9,  // 16: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
-	39, // 17: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
-	22, // 18: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
-	23, // 19: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	41, // 20: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
-	9,  // 21: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
-	43, // 22: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
-	39, // 23: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
-	23, // 24: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
-	28, // 25: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
-	31, // 26: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	32, // 27: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	31, // 28: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
-	32, // 29: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
-	28, // 30: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
-	2,  // 31: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
-	7,  // 32: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
-	15, // 33: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
-	10, // 34: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
-	12, // 35: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
-	17, // 36: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
-	20, // 37: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
-	24, // 38: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
-	26, // 39: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
-	29, // 40: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
-	33, // 41: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
-	35, // 42: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
-	37, // 43: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
-	3,  // 44: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
-	8,  // 45: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
-	16, // 46: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
-	11, // 47: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
-	13, // 48: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
-	18, // 49: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
-	21, // 50: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
-	25, // 51: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
-	27, // 52: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
-	30, // 53: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
-	34, // 54: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
-	36, // 55: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
-	38, // 56: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
-	44, // [44:57] is the sub-list for method output_type
-	31, // [31:44] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	41, // 9: tuvalo.v1.GetInclusionResponse.anchor:type_name -> tuvalo.v1.Anchor
+	42, // 10: tuvalo.v1.GetInclusionResponse.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	43, // 11: tuvalo.v1.GetInclusionResponse.denials:type_name -> tuvalo.v1.Vote
+	41, // 12: tuvalo.v1.SubmitAnchorRequest.anchor:type_name -> tuvalo.v1.Anchor
+	21, // 13: tuvalo.v1.GetProofsResponse.proofs:type_name -> tuvalo.v1.Proof
+	44, // 14: tuvalo.v1.GetProofsResponse.schedule:type_name -> tuvalo.v1.ScheduleRecords
+	45, // 15: tuvalo.v1.Proof.release:type_name -> tuvalo.v1.Release
+	46, // 16: tuvalo.v1.Proof.attestations:type_name -> tuvalo.v1.Attestation
+	46, // 17: tuvalo.v1.Proof.later_attestations:type_name -> tuvalo.v1.Attestation
+	41, // 18: tuvalo.v1.Proof.anchor:type_name -> tuvalo.v1.Anchor
+	9,  // 19: tuvalo.v1.Proof.incomplete_root:type_name -> tuvalo.v1.BidRoot
+	41, // 20: tuvalo.v1.Proof.lost_anchor:type_name -> tuvalo.v1.Anchor
+	42, // 21: tuvalo.v1.Proof.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	43, // 22: tuvalo.v1.Proof.denials:type_name -> tuvalo.v1.Vote
+	24, // 23: tuvalo.v1.OpenRoundResponse.bids:type_name -> tuvalo.v1.OpenedBid
+	25, // 24: tuvalo.v1.OpenRoundResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	45, // 25: tuvalo.v1.RoundSummary.release:type_name -> tuvalo.v1.Release
+	9,  // 26: tuvalo.v1.RoundSummary.root:type_name -> tuvalo.v1.BidRoot
+	47, // 27: tuvalo.v1.RoundSummary.bid_set:type_name -> tuvalo.v1.SignedBidSet
+	41, // 28: tuvalo.v1.RoundSummary.anchor:type_name -> tuvalo.v1.Anchor
+	42, // 29: tuvalo.v1.RoundSummary.anchor_status:type_name -> tuvalo.v1.RoundAnchorStatus
+	43, // 30: tuvalo.v1.RoundSummary.denials:type_name -> tuvalo.v1.Vote
+	25, // 31: tuvalo.v1.StreamBidKeysResponse.summary:type_name -> tuvalo.v1.RoundSummary
+	30, // 32: tuvalo.v1.EnrollTradersRequest.traders:type_name -> tuvalo.v1.Trader
+	33, // 33: tuvalo.v1.EnrollTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	34, // 34: tuvalo.v1.EnrollTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	33, // 35: tuvalo.v1.RevokeTradersRequest.guard:type_name -> tuvalo.v1.ChangeGuard
+	34, // 36: tuvalo.v1.RevokeTradersResponse.result:type_name -> tuvalo.v1.ChangeResult
+	30, // 37: tuvalo.v1.ListTradersResponse.traders:type_name -> tuvalo.v1.Trader
+	2,  // 38: tuvalo.v1.BidService.SubmitBids:input_type -> tuvalo.v1.SubmitBidsRequest
+	7,  // 39: tuvalo.v1.BidService.LookupBid:input_type -> tuvalo.v1.LookupBidRequest
+	15, // 40: tuvalo.v1.BidService.GetInclusion:input_type -> tuvalo.v1.GetInclusionRequest
+	10, // 41: tuvalo.v1.BidService.GetBidRoot:input_type -> tuvalo.v1.GetBidRootRequest
+	12, // 42: tuvalo.v1.BidService.GetBidHashes:input_type -> tuvalo.v1.GetBidHashesRequest
+	17, // 43: tuvalo.v1.ProofService.GetProofs:input_type -> tuvalo.v1.GetProofsRequest
+	18, // 44: tuvalo.v1.ProofService.SubmitAnchor:input_type -> tuvalo.v1.SubmitAnchorRequest
+	22, // 45: tuvalo.v1.ExchangeService.OpenRound:input_type -> tuvalo.v1.OpenRoundRequest
+	26, // 46: tuvalo.v1.ExchangeService.StreamBidKeys:input_type -> tuvalo.v1.StreamBidKeysRequest
+	28, // 47: tuvalo.v1.ExchangeService.GetBidKeys:input_type -> tuvalo.v1.GetBidKeysRequest
+	31, // 48: tuvalo.v1.ExchangeService.EnrollTraders:input_type -> tuvalo.v1.EnrollTradersRequest
+	35, // 49: tuvalo.v1.ExchangeService.RevokeTraders:input_type -> tuvalo.v1.RevokeTradersRequest
+	37, // 50: tuvalo.v1.ExchangeService.ListTraders:input_type -> tuvalo.v1.ListTradersRequest
+	39, // 51: tuvalo.v1.ExchangeService.SetCutoffMargin:input_type -> tuvalo.v1.SetCutoffMarginRequest
+	3,  // 52: tuvalo.v1.BidService.SubmitBids:output_type -> tuvalo.v1.SubmitBidsResponse
+	8,  // 53: tuvalo.v1.BidService.LookupBid:output_type -> tuvalo.v1.LookupBidResponse
+	16, // 54: tuvalo.v1.BidService.GetInclusion:output_type -> tuvalo.v1.GetInclusionResponse
+	11, // 55: tuvalo.v1.BidService.GetBidRoot:output_type -> tuvalo.v1.GetBidRootResponse
+	13, // 56: tuvalo.v1.BidService.GetBidHashes:output_type -> tuvalo.v1.GetBidHashesResponse
+	20, // 57: tuvalo.v1.ProofService.GetProofs:output_type -> tuvalo.v1.GetProofsResponse
+	19, // 58: tuvalo.v1.ProofService.SubmitAnchor:output_type -> tuvalo.v1.SubmitAnchorResponse
+	23, // 59: tuvalo.v1.ExchangeService.OpenRound:output_type -> tuvalo.v1.OpenRoundResponse
+	27, // 60: tuvalo.v1.ExchangeService.StreamBidKeys:output_type -> tuvalo.v1.StreamBidKeysResponse
+	29, // 61: tuvalo.v1.ExchangeService.GetBidKeys:output_type -> tuvalo.v1.GetBidKeysResponse
+	32, // 62: tuvalo.v1.ExchangeService.EnrollTraders:output_type -> tuvalo.v1.EnrollTradersResponse
+	36, // 63: tuvalo.v1.ExchangeService.RevokeTraders:output_type -> tuvalo.v1.RevokeTradersResponse
+	38, // 64: tuvalo.v1.ExchangeService.ListTraders:output_type -> tuvalo.v1.ListTradersResponse
+	40, // 65: tuvalo.v1.ExchangeService.SetCutoffMargin:output_type -> tuvalo.v1.SetCutoffMarginResponse
+	52, // [52:66] is the sub-list for method output_type
+	38, // [38:52] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_v1_gateway_proto_init() }
@@ -2768,7 +2942,7 @@ func file_tuvalo_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_gateway_proto_rawDesc), len(file_tuvalo_v1_gateway_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -23,6 +23,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RoundAnchorStatus int32
+
+const (
+	// The request did not ask for the status.
+	RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNSPECIFIED RoundAnchorStatus = 0
+	// The gateway can show neither an anchor nor denials. A later answer can have either.
+	RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNDECIDED RoundAnchorStatus = 1
+	// Final. The answer has the anchor.
+	RoundAnchorStatus_ROUND_ANCHOR_STATUS_ANCHORED RoundAnchorStatus = 2
+	// Final. The answer has the denials of enough registry nodes to rule an anchor out.
+	RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNANCHORED RoundAnchorStatus = 3
+)
+
+// Enum value maps for RoundAnchorStatus.
+var (
+	RoundAnchorStatus_name = map[int32]string{
+		0: "ROUND_ANCHOR_STATUS_UNSPECIFIED",
+		1: "ROUND_ANCHOR_STATUS_UNDECIDED",
+		2: "ROUND_ANCHOR_STATUS_ANCHORED",
+		3: "ROUND_ANCHOR_STATUS_UNANCHORED",
+	}
+	RoundAnchorStatus_value = map[string]int32{
+		"ROUND_ANCHOR_STATUS_UNSPECIFIED": 0,
+		"ROUND_ANCHOR_STATUS_UNDECIDED":   1,
+		"ROUND_ANCHOR_STATUS_ANCHORED":    2,
+		"ROUND_ANCHOR_STATUS_UNANCHORED":  3,
+	}
+)
+
+func (x RoundAnchorStatus) Enum() *RoundAnchorStatus {
+	p := new(RoundAnchorStatus)
+	*p = x
+	return p
+}
+
+func (x RoundAnchorStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RoundAnchorStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_tuvalo_v1_network_proto_enumTypes[0].Descriptor()
+}
+
+func (RoundAnchorStatus) Type() protoreflect.EnumType {
+	return &file_tuvalo_v1_network_proto_enumTypes[0]
+}
+
+func (x RoundAnchorStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RoundAnchorStatus.Descriptor instead.
+func (RoundAnchorStatus) EnumDescriptor() ([]byte, []int) {
+	return file_tuvalo_v1_network_proto_rawDescGZIP(), []int{0}
+}
+
 type Member struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -976,7 +1032,12 @@ const file_tuvalo_v1_network_proto_rawDesc = "" +
 	"\abid_set\x18\x01 \x01(\v2\x11.tuvalo.v1.BidSetR\x06bidSet\x12/\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\v2\x0f.tuvalo.v1.VoteR\n" +
-	"signaturesB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
+	"signatures*\xa1\x01\n" +
+	"\x11RoundAnchorStatus\x12#\n" +
+	"\x1fROUND_ANCHOR_STATUS_UNSPECIFIED\x10\x00\x12!\n" +
+	"\x1dROUND_ANCHOR_STATUS_UNDECIDED\x10\x01\x12 \n" +
+	"\x1cROUND_ANCHOR_STATUS_ANCHORED\x10\x02\x12\"\n" +
+	"\x1eROUND_ANCHOR_STATUS_UNANCHORED\x10\x03B:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
 var (
 	file_tuvalo_v1_network_proto_rawDescOnce sync.Once
@@ -990,34 +1051,36 @@ func file_tuvalo_v1_network_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_network_proto_rawDescData
 }
 
+var file_tuvalo_v1_network_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_tuvalo_v1_network_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tuvalo_v1_network_proto_goTypes = []any{
-	(*Member)(nil),           // 0: tuvalo.v1.Member
-	(*Roster)(nil),           // 1: tuvalo.v1.Roster
-	(*Market)(nil),           // 2: tuvalo.v1.Market
-	(*Vote)(nil),             // 3: tuvalo.v1.Vote
-	(*RosterChange)(nil),     // 4: tuvalo.v1.RosterChange
-	(*EndorsedEpoch)(nil),    // 5: tuvalo.v1.EndorsedEpoch
-	(*SignedAssignment)(nil), // 6: tuvalo.v1.SignedAssignment
-	(*Release)(nil),          // 7: tuvalo.v1.Release
-	(*Attestation)(nil),      // 8: tuvalo.v1.Attestation
-	(*BidSet)(nil),           // 9: tuvalo.v1.BidSet
-	(*SignedBidSet)(nil),     // 10: tuvalo.v1.SignedBidSet
-	(*Anchor)(nil),           // 11: tuvalo.v1.Anchor
+	(RoundAnchorStatus)(0),   // 0: tuvalo.v1.RoundAnchorStatus
+	(*Member)(nil),           // 1: tuvalo.v1.Member
+	(*Roster)(nil),           // 2: tuvalo.v1.Roster
+	(*Market)(nil),           // 3: tuvalo.v1.Market
+	(*Vote)(nil),             // 4: tuvalo.v1.Vote
+	(*RosterChange)(nil),     // 5: tuvalo.v1.RosterChange
+	(*EndorsedEpoch)(nil),    // 6: tuvalo.v1.EndorsedEpoch
+	(*SignedAssignment)(nil), // 7: tuvalo.v1.SignedAssignment
+	(*Release)(nil),          // 8: tuvalo.v1.Release
+	(*Attestation)(nil),      // 9: tuvalo.v1.Attestation
+	(*BidSet)(nil),           // 10: tuvalo.v1.BidSet
+	(*SignedBidSet)(nil),     // 11: tuvalo.v1.SignedBidSet
+	(*Anchor)(nil),           // 12: tuvalo.v1.Anchor
 }
 var file_tuvalo_v1_network_proto_depIdxs = []int32{
-	0,  // 0: tuvalo.v1.Roster.keypers:type_name -> tuvalo.v1.Member
-	0,  // 1: tuvalo.v1.Roster.registries:type_name -> tuvalo.v1.Member
-	0,  // 2: tuvalo.v1.Roster.gateways:type_name -> tuvalo.v1.Member
-	2,  // 3: tuvalo.v1.Roster.markets:type_name -> tuvalo.v1.Market
-	0,  // 4: tuvalo.v1.Market.gateways:type_name -> tuvalo.v1.Member
-	1,  // 5: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
-	3,  // 6: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
-	3,  // 7: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
-	3,  // 8: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
-	9,  // 9: tuvalo.v1.SignedBidSet.bid_set:type_name -> tuvalo.v1.BidSet
-	9,  // 10: tuvalo.v1.Anchor.bid_set:type_name -> tuvalo.v1.BidSet
-	3,  // 11: tuvalo.v1.Anchor.signatures:type_name -> tuvalo.v1.Vote
+	1,  // 0: tuvalo.v1.Roster.keypers:type_name -> tuvalo.v1.Member
+	1,  // 1: tuvalo.v1.Roster.registries:type_name -> tuvalo.v1.Member
+	1,  // 2: tuvalo.v1.Roster.gateways:type_name -> tuvalo.v1.Member
+	3,  // 3: tuvalo.v1.Roster.markets:type_name -> tuvalo.v1.Market
+	1,  // 4: tuvalo.v1.Market.gateways:type_name -> tuvalo.v1.Member
+	2,  // 5: tuvalo.v1.RosterChange.roster:type_name -> tuvalo.v1.Roster
+	4,  // 6: tuvalo.v1.RosterChange.approvals:type_name -> tuvalo.v1.Vote
+	4,  // 7: tuvalo.v1.EndorsedEpoch.endorsements:type_name -> tuvalo.v1.Vote
+	4,  // 8: tuvalo.v1.SignedAssignment.signatures:type_name -> tuvalo.v1.Vote
+	10, // 9: tuvalo.v1.SignedBidSet.bid_set:type_name -> tuvalo.v1.BidSet
+	10, // 10: tuvalo.v1.Anchor.bid_set:type_name -> tuvalo.v1.BidSet
+	4,  // 11: tuvalo.v1.Anchor.signatures:type_name -> tuvalo.v1.Vote
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1035,13 +1098,14 @@ func file_tuvalo_v1_network_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_network_proto_rawDesc), len(file_tuvalo_v1_network_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tuvalo_v1_network_proto_goTypes,
 		DependencyIndexes: file_tuvalo_v1_network_proto_depIdxs,
+		EnumInfos:         file_tuvalo_v1_network_proto_enumTypes,
 		MessageInfos:      file_tuvalo_v1_network_proto_msgTypes,
 	}.Build()
 	File_tuvalo_v1_network_proto = out.File

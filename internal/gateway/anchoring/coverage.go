@@ -94,15 +94,15 @@ func (m *coverageMonitor) measureCoverage() *tuvalov1.AnchorStatus {
 // listAnchored tells for each round from first to before end whether it has an anchor.
 func (m *coverageMonitor) listAnchored(first, end network.Round) (isAnchored []bool) {
 	for round := first; round < end; round++ {
-		isAnchored = append(isAnchored, m.service.findCollected(round) != nil)
+		isAnchored = append(isAnchored, m.service.decisions.find(round).Anchor != nil)
 	}
 	if !slices.Contains(isAnchored, false) {
 		return isAnchored
 	}
 	// Another gateway may have assembled and stored the others. The store reports its own failures.
-	if stored, err := m.service.log.ReadAnchors(first, len(isAnchored)); err == nil {
+	if stored, err := m.service.readWithoutRepair(first, len(isAnchored)); err == nil {
 		for index := range stored {
-			isAnchored[index] = isAnchored[index] || stored[index] != nil
+			isAnchored[index] = isAnchored[index] || stored[index].Anchor != nil
 		}
 	}
 	return isAnchored

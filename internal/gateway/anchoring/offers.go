@@ -82,26 +82,16 @@ func (s *Service) listPendingRounds(last network.Round) (rounds []network.Round)
 	defer s.pending.mutex.Unlock()
 	s.pending.rounds = slices.DeleteFunc(s.pending.rounds, func(round network.Round) bool { return round <= triggered })
 	for _, round := range s.pending.rounds {
-		if round <= last && s.findCollected(round) == nil {
+		if round <= last && s.collectors.getCompletionTime(round).IsZero() {
 			rounds = append(rounds, round)
 		}
 	}
 	return rounds
 }
 
-// wouldDisplaceUnstored reports whether the countersignatures of round could push those of an unstored anchor
-// off the registry's disks. One that the registry's memory has lost too holds up no offer.
-func (s *Service) wouldDisplaceUnstored(round network.Round) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.unstored, func(item completedAnchor) bool {
-		return round >= item.Round+anchor.SavedRoundCount && round < item.Round+anchor.RecentRoundCount
-	})
-}
-
 func (s *Service) sendOffer(set positionedSet) {
 	chain := s.follower.GetChain()
-	if !anchor.IsVoter(chain, s.runtime.Self) || s.wouldDisplaceUnstored(set.Round) {
+	if !anchor.IsVoter(chain, s.runtime.Self) {
 		return
 	}
 	signed := proof.SignBidSet(set.BidSet, s.runtime.Keys.Identity, s.runtime.MarketID, chain.GetLatestRoster().Version)

@@ -27,6 +27,7 @@ import (
 
 // slowArchive is a default market's gateway behind a link that takes delayPerProof for each proof. It is its own transport.
 type slowArchive struct {
+	tuvalov1connect.UnimplementedProofServiceHandler
 	delayPerProof time.Duration
 	callCount     atomic.Int64
 }

@@ -65,9 +65,6 @@ func TestSalvageKeepsUnanchoredEmptyRoundsBetweenAnchoredOnes(t *testing.T) {
 				require.NoError(t, member.History.Sync())
 				member.service.repeatSalvages(t.Context())
 				member.requireBidSets(missingRounds...)
-				suspected, err := member.FindSubstitutedAnchors(t.Context())
-				require.NoError(t, err)
-				require.True(t, suspected.Contains(damagedRound), "suspected rounds: %v", suspected)
 			}
 		})
 	}

@@ -301,57 +301,6 @@ func TestRepairKeepsItsRecordsUntilAPeersCopyMatchesTheHash(t *testing.T) {
 	damaged.requireBidSets()
 }
 
-func TestSalvageSuspectsAnAnchorThatWasStoredLateOrAlone(t *testing.T) {
-	for name, anchoredRounds := range map[string][]network.Round{"late": {1, 3, 4, 2, 5}, "alone": {2}} {
-		t.Run(name, func(t *testing.T) {
-			g := newTestGroup(t, 0)
-			var lostOffset int
-			for _, round := range anchoredRounds {
-				if round == 2 {
-					lostOffset = int(g.Leader.History.GetExtent(archiveID).Size)
-				}
-				g.anchorRound(round)
-			}
-			g.addMembers(1)
-			g.members[0].eraseRange(archiveID, lostOffset, 20)
-			require.NoError(t, g.members[0].repairArchive())
-			suspected, err := g.members[0].FindSubstitutedAnchors(t.Context())
-			require.NoError(t, err)
-			require.True(t, suspected.Contains(2), "suspected rounds: %v", suspected)
-		})
-	}
-}
-
-func TestSalvageSuspectsAnchorsThatWereAllLostWithOtherRecords(t *testing.T) {
-	for name, firstLostRound := range map[string]int{"attestation": settledRoundCount + 1, "settlements": 2} {
-		t.Run(name, func(t *testing.T) {
-			g := newTestGroup(t, 0)
-			g.anchorRound(2)
-			g.attestRound(1)
-			g.anchorRound(settledRoundCount)
-			lostOffset, lostEnd := (firstLostRound-1)*settlementRecordSize, int(g.Leader.History.GetExtent(archiveID).Size)
-			g.attestRound(2)
-			g.addMembers(1)
-			g.members[0].eraseRange(archiveID, lostOffset, lostEnd-lostOffset)
-			require.NoError(t, g.members[0].repairArchive())
-			suspected, err := g.members[0].FindSubstitutedAnchors(t.Context())
-			require.NoError(t, err)
-			require.True(t, suspected.Contains(2) && suspected.Contains(settledRoundCount), "suspected rounds: %v", suspected)
-		})
-	}
-}
-
-func TestSalvageSuspectsNoAnchorInAGapThatIsTooSmall(t *testing.T) {
-	g := newTestGroup(t, 0)
-	g.attestRound(1)
-	g.addMembers(1)
-	g.members[0].eraseRange(archiveID, settledRoundCount*settlementRecordSize, 20)
-	require.NoError(t, g.members[0].repairArchive())
-	suspected, err := g.members[0].FindSubstitutedAnchors(t.Context())
-	require.NoError(t, err)
-	require.Empty(t, suspected)
-}
-
 func TestSalvageKeepsTheRoundsThatTheirAnchorsShowToBeEmpty(t *testing.T) {
 	const earlierRound, laterRound, unanchoredRound = settledRoundCount + 1, settledRoundCount + 2, settledRoundCount + 3
 	g := newTestGroup(t, 0)

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -68,27 +67,19 @@ func iterateAnchors(body []byte) iter.Seq2[network.Round, []byte] {
 	}
 }
 
-// FindSubstitutedAnchors returns the rounds that may have lost their anchor in a salvage.
-func (l *Log) FindSubstitutedAnchors(ctx context.Context) (roundset.Set, error) {
-	if l.GetProgress().Cutoff == (CutoffSetting{}) {
-		return nil, nil // The margin has always been 0, so no round was anchored.
-	}
-	return l.machine.store.FindSubstitutedAnchors(ctx)
-}
-
-// MayBeEmpty reports whether a salvage has left it open whether round has bids, so that its anchor decides.
+// HasUnknownBids reports whether a salvage has left it open which bids round has, so that its anchor decides.
 // After a recovery, a marked round can differ from its anchor.
-func (l *Log) MayBeEmpty(ctx context.Context, round network.Round) bool {
+func (l *Log) HasUnknownBids(ctx context.Context, round network.Round) bool {
 	return !l.GetIncompleteRounds().Contains(round) && l.machine.store.HasUnknownExtent(ctx, round)
 }
 
 // ReadAnchors returns the anchors of count rounds from first on, with nil for a round that has none.
 func (l *Log) ReadAnchors(first network.Round, count int) ([]*proof.Anchor, error) {
-	return l.ReadAnchorsContext(context.Background(), first, count)
+	return l.readAnchors(context.Background(), first, count)
 }
 
-// ReadAnchorsContext is ReadAnchors, but waits for the repair of a damaged segment only until ctx ends.
-func (l *Log) ReadAnchorsContext(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
+// readAnchors is ReadAnchors, but waits for the repair of a damaged segment only until ctx ends.
+func (l *Log) readAnchors(ctx context.Context, first network.Round, count int) ([]*proof.Anchor, error) {
 	anchors := make([]*proof.Anchor, count)
 	return anchors, l.readHistory(skipState, func(store *bidstore.Store, _ uint64) error {
 		rounds, err := store.ReadArchive(ctx, first, count, bidstore.RecordAnchor)

@@ -47,13 +47,15 @@ func SelectAttestations(commands [][]byte, rounds roundset.Set) (selected [][]by
 	return selected
 }
 
-// ListArchiveRecords returns the records of attestations and anchors that commands would append for rounds, in order.
+// ListArchiveRecords returns the records of attestations, anchors and denials that commands would append for rounds, in order.
 func ListArchiveRecords(commands [][]byte, rounds roundset.Set) (records []bidstore.LoggedRecord) {
 	for _, command := range commands {
 		if len(command) > 0 && command[0] == commandAnchor {
 			for round, encoded := range iterateAnchors(command[1:]) {
 				records = append(records, bidstore.LoggedRecord{Round: round, Type: bidstore.RecordAnchor, Data: encoded})
 			}
+		} else if len(command) > 0 && command[0] == commandDeny {
+			records = append(records, listDenialRecords(command[1:])...)
 		} else if len(command) > 0 && command[0] == commandAttest {
 			items := decodeItems[RoundAttestation](command[1:])
 			for index, item := range items {

@@ -56,6 +56,7 @@ var commandHandlers = map[byte]commandHandler{
 	commandMigrate:            handleItems((*Machine).applyMigrate),
 	commandSetCutoff:          handleItems((*Machine).applySetCutoff),
 	commandAnchor:             (*Machine).applyAnchors,
+	commandDeny:               (*Machine).applyDenials,
 }
 
 func proposeItems[T any](ctx context.Context, log *Log, kind byte, items ...T) error {

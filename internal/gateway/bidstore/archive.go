@@ -24,6 +24,7 @@ const (
 	RecordAttestations
 	RecordAnchor
 	recordSubstitute
+	RecordDenials
 )
 
 const (

@@ -174,6 +174,7 @@ func (s *server) exportProof(ctx context.Context, request *http.Request) ([]byte
 	if err != nil {
 		return nil, err
 	}
+	found.Denials = nil // The file is that of "proof export" by default, which every verifier reads.
 	var file bytes.Buffer
 	chain := s.Schedule.GetChain()
 	writer, err := proof.NewWriter(&file, chain.ID, round, round)
@@ -184,12 +185,12 @@ func (s *server) exportProof(ctx context.Context, request *http.Request) ([]byte
 }
 
 type receiptVerdict struct {
-	IsDue           bool          `json:"due"`
-	Round           network.Round `json:"round"`
-	BidID           bid.ID        `json:"bid_id"`
-	State           string        `json:"state"`
-	MayBeIncomplete bool          `json:"may_be_incomplete"`
-	Anchored        bool          `json:"anchored"`
+	IsDue           bool               `json:"due"`
+	Round           network.Round      `json:"round"`
+	BidID           bid.ID             `json:"bid_id"`
+	State           string             `json:"state"`
+	MayBeIncomplete bool               `json:"may_be_incomplete"`
+	AnchorStatus    proof.AnchorStatus `json:"anchor_status,omitempty"`
 }
 
 func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byte, error) {
@@ -255,7 +256,6 @@ func (s *server) findVerdict(ctx context.Context, receipt *proof.Receipt) (recei
 	default:
 		verdict.State = stateAbsent
 	}
-	// The anchor may be that of bids which a recovery has lost.
-	verdict.Anchored, verdict.MayBeIncomplete = inclusion.Anchor != nil && inclusion.Anchor.HasRoot(inclusion.Root), inclusion.Root.MayBeIncomplete
+	verdict.AnchorStatus, verdict.MayBeIncomplete = inclusion.AnchorStatus, inclusion.Root.MayBeIncomplete
 	return verdict, nil
 }

@@ -111,7 +111,7 @@ const KindRegister Kind = 110
 // KindGatewayRecordCopy leaves a gateway's record of its group with a keyper.
 const KindGatewayRecordCopy Kind = 51
 
-// KindFetchCountersignatures asks a registry node for its countersignatures of closed rounds.
+// KindFetchCountersignatures asks a registry node for the countersignatures and its denials of closed rounds.
 const KindFetchCountersignatures Kind = 50
 
 // A registry node's copy of its countersignature for another, and the acknowledgement of that copy.
@@ -123,8 +123,18 @@ const (
 // KindAnchorSynced tells a gateway the bid set of an anchor that a registry node has synced.
 const KindAnchorSynced Kind = 56
 
-// KindFetchArchivedCopies asks a registry node for the copies of countersignatures that only its disk holds.
+// KindFetchArchivedCopies has no handler. A gateway of wire level 4 still sends it, and accepts an error.
 const KindFetchArchivedCopies Kind = 57
+
+// What decides that a round has no anchor.
+const (
+	// KindDenial gives a gateway a registry node's denial of a round.
+	KindDenial Kind = 112 + iota
+	// KindInquiry asks a registry node whether an earlier process of the caller has countersigned rounds.
+	KindInquiry
+	// KindNeededRounds tells a registry node the rounds that the sender's market may still ask about.
+	KindNeededRounds
+)
 
 // KindPositionedBidSet offers a signed bid set to a registry node, after the log position behind the set.
 const KindPositionedBidSet Kind = 54
@@ -212,13 +222,18 @@ var kindSpecs = [256]kindSpec{
 	KindPositionedBidSet: {"positioned bid set", Live, gateways, 1 << 10, 4},
 
 	// The restoration of lost anchors.
-	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 4 << 10, 4},
+	KindFetchCountersignatures: {"fetch countersignatures", Bulk, gateways, 8 << 10, 4},
 	KindCountersignatureCopy:   {"countersignature copy", Live, registries, 512, 4},
 	KindCountersignatureSynced: {"countersignature synced", Live, registries, 512, 4},
 	KindFetchArchivedCopies:    {"fetch archived copies", Bulk, gateways, 4 << 10, 4},
 	KindAnchorSynced:           {"anchor synced", Live, registries, 512, 4},
 
 	KindRegister: {"register", Live, anyRole, 4 << 20, 5},
+
+	// Denials.
+	KindDenial:       {"denial", Live, registries, 128, 5},
+	KindInquiry:      {"inquiry", Bulk, registries, 4 << 10, 5},
+	KindNeededRounds: {"needed rounds", Bulk, gateways, 4 << 10, 5},
 
 	// The gateways' generations.
 	KindGeneration:          {"generation", Live, gateways, 16 << 10, 4},
@@ -259,8 +274,7 @@ func (k Kind) String() string {
 const minResponseLimit = 128 << 10
 
 var responseLimits = map[Kind]int{
-	KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindBoardCopyFetch: 2 << 20, KindFetchCountersignatures: 1 << 20,
-	KindFetchArchivedCopies: 4 << 20,
+	KindScheduleFetch: MaxMessageSize, KindBoardFetch: 2 << 20, KindBoardCopyFetch: 2 << 20, KindFetchCountersignatures: 4 << 20,
 }
 
 func checkResponseSize(kind Kind, size int) error {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -52,6 +53,23 @@ func (r *registry) signOffer(bidHashes ...network.Hash) proof.SignedBidSet {
 	return proof.SignBidSet(proof.ComputeBidSet(round, bidHashes), r.Gateways[0].Key, r.Chain.ID, 0)
 }
 
+func (r *registry) readClocks(index int) trigger.Reading {
+	now := trigger.Reading{Wall: r.now, Uptime: r.now.Sub(r.startedAt[index])}
+	r.tickers[index].SetChain(r.Chain)
+	for peer, member := range r.Genesis.Roster.Registries {
+		sample := trigger.Sample{Wall: r.now.Add(-r.delay), Sent: now.Uptime - 2*r.delay, Received: now.Uptime}
+		if peer >= correctCount {
+			sample.Wall = r.now.Add(r.liarOffset)
+		}
+		r.tickers[index].AddSample(member.Identity, sample)
+	}
+	return now
+}
+
+func (r *registry) finishRounds(index int, triggered network.Round) map[network.Hash]roundset.Set {
+	return r.countersigners[index].FinishRounds(r.Chain, triggered, r.readClocks(index))
+}
+
 // collectAnchor sends offer to the correct nodes at indexes, and returns the anchor that their and the liars' signatures make.
 func (r *registry) collectAnchor(t *testing.T, offer proof.SignedBidSet, indexes ...int) *proof.Anchor {
 	roster := &r.Genesis.Roster
@@ -63,16 +81,7 @@ func (r *registry) collectAnchor(t *testing.T, offer proof.SignedBidSet, indexes
 		require.ErrorContains(t, collector.AddCountersignature(roster.Registries[0].Identity, signed), "invalid countersignature")
 	}
 	for _, index := range indexes {
-		now := trigger.Reading{Wall: r.now, Uptime: r.now.Sub(r.startedAt[index])}
-		r.tickers[index].SetChain(r.Chain)
-		for peer, member := range roster.Registries {
-			sample := trigger.Sample{Wall: r.now.Add(-r.delay), Sent: now.Uptime - 2*r.delay, Received: now.Uptime}
-			if peer >= correctCount {
-				sample.Wall = r.now.Add(r.liarOffset)
-			}
-			r.tickers[index].AddSample(member.Identity, sample)
-		}
-		if signed, err := r.countersigners[index].Countersign(r.Chain, roster, offer, now); err == nil {
+		if signed, err := r.countersigners[index].Countersign(r.Chain, roster, offer, r.readClocks(index)); err == nil {
 			require.NoError(t, collector.AddCountersignature(roster.Registries[index].Identity, signed))
 		}
 	}
@@ -195,4 +204,25 @@ func FuzzParseMessage(f *testing.F) {
 			require.Equal(t, encoded, anchor.EncodeMessage(signed))
 		}
 	})
+}
+
+func FuzzParseRounds(f *testing.F) {
+	f.Add(anchor.EncodeRounds(roundset.CollectRounds([]network.Round{3, 5, roundset.MaxRound})))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if rounds, err := anchor.ParseRounds(encoded); err == nil {
+			parsed, err := anchor.ParseRounds(anchor.EncodeRounds(rounds))
+			require.NoError(t, err)
+			require.Equal(t, rounds, parsed)
+		}
+	})
+}
+
+func TestEncodingOfTooManyRangesOmitsNoRound(t *testing.T) {
+	var rounds roundset.Set
+	for index := range network.Round(2 * anchor.MaxRequestRoundCount) {
+		rounds = rounds.Union(roundset.New(2*index+1, 2*index+1))
+	}
+	parsed, err := anchor.ParseRounds(anchor.EncodeRounds(rounds))
+	require.NoError(t, err)
+	require.Empty(t, rounds.Subtract(parsed))
 }

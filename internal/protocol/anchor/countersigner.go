@@ -3,10 +3,13 @@
 //
 // A Cutoff tells the gateways' leader when to close a round. The voting gateways then offer its bid
 // set to the Countersigner of each registry node, and a Collector turns their answers into an anchor.
+// A node that has countersigned no set of a round by its trigger denies the round, and enough denials rule an anchor out.
 //
 // Invariants, which hold while the registry nodes that lie or have a wrong clock are together a minority:
 //   - A correct registry node countersigns at most one bid set per market name and round, also across restarts.
 //   - It does so only before the round's trigger time.
+//   - It never both countersigns and denies a market's round. A Countersigner denies only rounds that no earlier
+//     process can have signed, and an Inquiry decides about the others.
 //
 // With n registry nodes and a majority of m, an anchor takes n − m + ⌊m/2⌋ + 1 signatures. These attacks fail:
 //   - Suspending a node, so that its clock samples look fresh. Samples overrule its wall clock only by as much as
@@ -31,6 +34,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -46,13 +50,14 @@ const (
 	// Abstention is how long a node countersigns nothing after its start. Every round that an earlier
 	// process countersigned is due by then, so it does not matter what the disk holds. The excess allows for clock drift.
 	Abstention = Window + Window/10
-	// RecentRoundCount rounds keep their countersignatures: over an hour at one round a second,
-	// and far more than Window at the shortest period.
-	RecentRoundCount = 4096
-	// SavedRoundCount countersignatures of each market outlast a restart. A gateway offers no
-	// round that would displace those of an anchor that it has not stored yet.
-	SavedRoundCount = 64
+	// RecentDuration is how long after its trigger time the registry answers clients about a round, whatever the gateways have stored.
+	RecentDuration = 70 * time.Minute
 )
+
+// GetFirstRoundWithin returns the first round that was due at most duration before latest.
+func GetFirstRoundWithin(genesis *network.Genesis, duration time.Duration, latest network.Round) network.Round {
+	return max(1, latest-min(latest, network.Round(duration/genesis.GetPeriod())))
+}
 
 // ErrRepeated marks the offer of a bid set that the node has already countersigned. Every voter offers each set.
 var ErrRepeated = errors.New("bid set is already countersigned")
@@ -61,11 +66,10 @@ var ErrRepeated = errors.New("bid set is already countersigned")
 type Countersigner struct {
 	key    ed25519.PrivateKey
 	ticker *trigger.Ticker
+	// recent holds the countersignatures of the rounds above finished.Last.
 	recent map[auction]Countersignature
-	// rounds holds each market name's rounds in recent, in the order of signing.
-	rounds map[string][]network.Round
-	// forgottenThrough is the highest round that was deleted from recent.
-	forgottenThrough network.Round
+	// finished holds the rounds that FinishRounds has decided, all of which only this process can have signed.
+	finished roundset.Range
 }
 
 // auction has the market's name, not its ID. A verifier may select a market by name, and must
@@ -77,7 +81,7 @@ type auction struct {
 
 // NewCountersigner returns the countersigner of a starting node. ticker supplies the clock samples.
 func NewCountersigner(key ed25519.PrivateKey, ticker *trigger.Ticker) *Countersigner {
-	return &Countersigner{key: key, ticker: ticker, recent: map[auction]Countersignature{}, rounds: map[string][]network.Round{}}
+	return &Countersigner{key: key, ticker: ticker, recent: map[auction]Countersignature{}, finished: roundset.Range{First: roundset.MaxRound}}
 }
 
 // Countersign countersigns offer or says why not. roster is that of the epoch record of the offer's round.
@@ -92,7 +96,7 @@ func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster
 		return Countersignature{}, fmt.Errorf("gateway %s has offered another bid set", earlier.Offer.Gateway)
 	}
 	// The node's own tick may have completed a trigger, whatever the clocks say now.
-	if ticked := c.ticker.GetTickedRound(); offer.Round <= ticked {
+	if ticked := max(c.ticker.GetTickedRound(), c.finished.Last); offer.Round <= ticked {
 		return Countersignature{}, fmt.Errorf("the node has ticked round %d", ticked)
 	}
 	if err := c.checkTime(roster, chain.Genesis.GetTriggerTime(offer.Round), now); err != nil {
@@ -105,31 +109,43 @@ func (c *Countersigner) Countersign(chain *network.Chain, roster *network.Roster
 		return Countersignature{}, err
 	}
 	signed := Countersignature{Offer: offer, Signature: network.Sign(c.key, offer.ComputeAnchorDigest(chain.MarketID))}
-	c.AddCountersignature(chain, signed)
+	c.recent[auction{market, offer.Round}] = signed
 	return signed, nil
 }
 
-// AddCountersignature records one of the node's own countersignatures, which an earlier process may have made.
-func (c *Countersigner) AddCountersignature(chain *network.Chain, signed Countersignature) {
-	marketID, found := chain.FindGatewayMarket(signed.Offer.Gateway)
-	if !found {
-		return
+// FinishRounds ends the signing of the rounds up to triggered, whose trigger the node has verified. It returns, by
+// market ID, the rounds since the previous call that the node denies. These exclude every round that was due within
+// Abstention of the node's start, because an earlier process may have signed that, whatever the disk holds.
+func (c *Countersigner) FinishRounds(chain *network.Chain, triggered network.Round, now trigger.Reading) map[network.Hash]roundset.Set {
+	if triggered <= c.finished.Last {
+		return nil
 	}
-	market := chain.SelectMarketID(marketID).GetMarketName()
-	rounds := append(c.rounds[market], signed.Offer.Round)
-	if len(rounds) > RecentRoundCount {
-		delete(c.recent, auction{market, rounds[0]})
-		c.forgottenThrough, rounds = max(c.forgottenThrough, rounds[0]), rounds[1:]
+	if c.finished.Count() == 0 {
+		// The node's own wall clock could put its start too early.
+		_, upper, ok := c.ticker.BoundTrueTime(chain.GetLatestRoster(), now)
+		if !ok {
+			return nil
+		}
+		c.finished.First = chain.Genesis.GetDueRound(upper.Add(Abstention-now.Uptime)) + 1
 	}
-	c.recent[auction{market, signed.Offer.Round}], c.rounds[market] = signed, rounds
+	denied := map[network.Hash]roundset.Set{}
+	for _, market := range chain.GetLatestRoster().ListMarkets() {
+		denied[market.ComputeID(chain.ID)] = roundset.New(max(c.finished.First, c.finished.Last+1), triggered)
+	}
+	for key, signed := range c.recent {
+		if key.round <= triggered {
+			marketID, _ := chain.FindGatewayMarket(signed.Offer.Gateway)
+			denied[marketID] = denied[marketID].Subtract(roundset.New(key.round, key.round))
+			delete(c.recent, key)
+		}
+	}
+	c.finished.Last = triggered
+	return denied
 }
 
-// GetFirstKnownRound returns the first round from which FindCountersignature finds all that the node has ever signed.
-// The countersignatures of an earlier process do not extend that range, because they may come from an old disk.
-func (c *Countersigner) GetFirstKnownRound(genesis *network.Genesis, now trigger.Reading) network.Round {
-	startedAt := now.Wall.Add(-now.Uptime)
-	return max(genesis.GetDueRound(startedAt.Add(Abstention)), c.forgottenThrough) + 1
-}
+// GetFinishedRounds returns the rounds that this process has decided. The node signs no round up to Last,
+// and no earlier process has signed one from First on. First may still change while the range is empty.
+func (c *Countersigner) GetFinishedRounds() roundset.Range { return c.finished }
 
 func (c *Countersigner) checkTime(roster *network.Roster, triggerTime time.Time, now trigger.Reading) error {
 	lower, upper, ok := c.ticker.BoundTrueTime(roster, now)
@@ -144,25 +160,6 @@ func (c *Countersigner) checkTime(roster *network.Roster, triggerTime time.Time,
 		return fmt.Errorf("the round may be due in %s, limit %s", triggerTime.Sub(lower), Window)
 	}
 	return nil
-}
-
-// FindCountersignature returns the node's countersignature of a recent round of the market that chain selects.
-func (c *Countersigner) FindCountersignature(chain *network.Chain, round network.Round) (Countersignature, bool) {
-	signed := c.recent[auction{chain.GetMarketName(), round}]
-	if marketID, found := chain.FindGatewayMarket(signed.Offer.Gateway); !found || marketID != chain.MarketID {
-		return Countersignature{}, false
-	}
-	return signed, true
-}
-
-// ListLatest returns up to count of the latest countersignatures of each market, in the order of signing.
-func (c *Countersigner) ListLatest(count int) (latest []Countersignature) {
-	for market, rounds := range c.rounds {
-		for _, round := range rounds[max(len(rounds)-count, 0):] {
-			latest = append(latest, c.recent[auction{market, round}])
-		}
-	}
-	return latest
 }
 
 // IsVoter reports whether the latest roster lists identity as a voting gateway of the market that chain selects.

@@ -22,24 +22,20 @@ func TestEachMarketNameGetsOneCountersignaturePerRound(t *testing.T) {
 		set := proof.ComputeBidSet(round, []network.Hash{{bidHash}})
 		offer := proof.SignBidSet(set, gateway.Key, marketID, r.Chain.GetLatestRoster().Version)
 		now := trigger.Reading{Wall: r.now, Uptime: r.now.Sub(r.startedAt[0])}
-		_, err := countersigner.Countersign(r.Chain, &r.Genesis.Roster, offer, now)
+		signed, err := countersigner.Countersign(r.Chain, &r.Genesis.Roster, offer, now)
+		require.Equal(t, err == nil, r.nodes[0].Member.Identity.Verify(set.ComputeAnchorDigest(marketID), signed.Signature))
 		return err
 	}
 	require.ErrorContains(t, offerBid(first, r.Chain.ID, 1), "invalid signature")
 	require.ErrorContains(t, offerBid(second, firstID, 1), "not a voting gateway")
 	require.NoError(t, offerBid(first, firstID, 1))
 	require.ErrorContains(t, offerBid(first, firstID, 2), "another bid set")
-	for selector, expectedCount := range map[string]uint64{"": 0, "bonds": 1} {
-		chain := r.Chain.SelectMarket(selector)
-		signed, _ := countersigner.FindCountersignature(chain, round)
-		require.Equal(t, expectedCount, signed.Offer.BidCount)
-		require.True(t, r.nodes[0].Member.Identity.Verify(signed.Offer.ComputeAnchorDigest(chain.MarketID), signed.Signature))
-	}
 
 	r.RetireMarket("bonds")
-	require.ErrorContains(t, offerBid(second, r.CreateMarket("bonds", second), 2), "another bid set")
-	_, isFound := countersigner.FindCountersignature(r.Chain.SelectMarket("bonds"), round)
-	require.False(t, isFound)
-	_, isFound = countersigner.FindCountersignature(r.Chain.SelectMarketID(firstID), round)
-	require.True(t, isFound)
+	secondID := r.CreateMarket("bonds", second)
+	require.ErrorContains(t, offerBid(second, secondID, 2), "another bid set")
+	denied := r.finishRounds(0, round)
+	for marketID, expected := range map[network.Hash]bool{r.Chain.ID: false, firstID: false, secondID: true} {
+		require.Equal(t, expected, denied[marketID].Contains(round))
+	}
 }

@@ -5,6 +5,7 @@ package roundset
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 
@@ -43,6 +44,19 @@ func New(first, last network.Round) Set {
 		return nil
 	}
 	return Set{{first, last}}
+}
+
+// All yields the rounds of the set in ascending order.
+func (s Set) All() iter.Seq[network.Round] {
+	return func(yield func(network.Round) bool) {
+		for _, span := range s {
+			for round := span.First; round <= span.Last; round++ {
+				if !yield(round) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // CollectRounds returns the set of rounds, which may be in any order.

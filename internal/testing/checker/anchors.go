@@ -2,7 +2,6 @@ package checker
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"math/bits"
 	"slices"
@@ -18,28 +17,19 @@ func (c *checker) checkAnchors() {
 	sets := map[network.Round]proof.BidSet{}
 	// servedAt holds the last time that a round's anchor was returned.
 	servedAt := map[network.Round]Instant{}
-	add := func(source string, round network.Round, anchor *proof.Anchor, seenAt Instant) {
+	answers := c.listAnchorAnswers()
+	for _, answer := range answers {
+		round, anchor := answer.round, answer.anchor
 		if anchor == nil {
-			return
+			continue
 		}
-		servedAt[round] = max(servedAt[round], seenAt)
+		servedAt[round] = max(servedAt[round], answer.seenAt)
 		if anchor.Round != round || !c.verifyAnchor(anchor) {
-			c.report("invalid_anchor", "round %d: %s returned an anchor without enough valid signatures for that round", round, source)
+			c.report("invalid_anchor", "round %d: %s returned an anchor without enough valid signatures for that round", round, answer.source)
 		} else if first, seen := sets[round]; seen && first != anchor.BidSet {
 			c.report("conflicting_anchor", "round %d has anchors of the bid sets %+v and %+v", round, first, anchor.BidSet)
 		} else {
 			sets[round] = anchor.BidSet
-		}
-	}
-	for _, opening := range c.Openings {
-		add("the exchange", opening.Release.Round, opening.Anchor, opening.ReceivedAt)
-	}
-	for _, proof := range c.Proofs {
-		add(proof.Node, proof.Release.Round, proof.Anchor, proof.ReceivedAt)
-	}
-	for _, followUp := range c.FollowUps {
-		if followUp.Inclusion != nil {
-			add(followUp.Node, followUp.Bid.Round, followUp.Inclusion.Anchor, followUp.AnsweredAt)
 		}
 	}
 	for _, proof := range c.Proofs {
@@ -49,6 +39,7 @@ func (c *checker) checkAnchors() {
 		}
 	}
 	c.checkAnchoredBids(sets, servedAt)
+	c.checkAnchorStatuses(answers)
 }
 
 func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedAt map[network.Round]Instant) {
@@ -74,21 +65,15 @@ func (c *checker) checkAnchoredBids(sets map[network.Round]proof.BidSet, servedA
 	}
 }
 
-// verifyAnchor demands that more than half of the correct nodes have signed, even if all others are among the signers.
 func (c *checker) verifyAnchor(anchor *proof.Anchor) bool {
-	assignment := c.findAssignment(anchor.Round)
-	if assignment == nil {
-		return false
-	}
-	nodes, signers := assignment.Registries, map[uint16]bool{}
 	message := hashFields("tuvalo/anchor/v1", c.computeMarketID(), anchor.Round, anchor.BidCount, anchor.Root, anchor.OrderHash)
-	for _, vote := range anchor.Signatures {
-		if int(vote.Index) < len(nodes) && ed25519.Verify(nodes[vote.Index][:], message, vote.Signature[:]) {
-			signers[vote.Index] = true
-		}
-	}
-	liarCount := (len(nodes) - 1) / 2
-	return 2*(len(signers)-liarCount) > len(nodes)-liarCount
+	return isAnchorQuorum(c.countRegistrySigners(anchor.Round, message, anchor.Signatures))
+}
+
+// isAnchorQuorum demands that more than half of the correct nodes have signed, even if all others are among the signers.
+func isAnchorQuorum(nodeCount, signerCount int) bool {
+	liarCount := (nodeCount - 1) / 2
+	return 2*(signerCount-liarCount) > nodeCount-liarCount
 }
 
 func computeBidSet(round network.Round, bids []OpenedBid) proof.BidSet {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,8 +22,19 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 	refuseBid := func(h *History, beforeTrigger time.Duration) {
 		h.Bids = append(h.Bids, Bid{Trader: network.Identity{9}, Round: 1, Outcome: OutcomeTooLate, AnsweredAt: h.GetTriggerTime(1).Add(-beforeTrigger)})
 	}
+	denyRound := func(served *Proof, denierCount int) {
+		served.Anchor, served.AnchorStatus = nil, proof.Unanchored
+		served.Denials = networktest.SignVotes(fixture.Registries, denierCount, proof.ComputeDenialDigest(fixture.Chain.ID, served.Release.Round))
+	}
+	// leaveUndecided stops the registry after the last round's trigger time, and the gateways at gatewayOffset from that time.
+	leaveUndecided := func(h *History, gatewayOffset time.Duration) {
+		due := h.GetTriggerTime(h.LastRound)
+		h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided
+		h.Outages = []Outage{{Start: due.Add(time.Second), End: due.Add(2 * time.Second), WithoutRegistry: true}}
+		h.GatewayOutages = []Outage{{Start: due.Add(gatewayOffset), End: due.Add(time.Hour)}}
+	}
 	hashes := []network.Hash{{}, {2}, {1}}
-	for expected, mutation := range map[string]func(h *History){
+	for name, mutation := range map[string]func(h *History){
 		"":                   func(h *History) { refuseBid(h, h.CutoffMargin) },
 		"wrong_refusal":      func(h *History) { refuseBid(h, 2*h.CutoffMargin) },
 		"invalid_anchor":     func(h *History) { h.Proofs[0].Anchor = signAnchor(3, hashes...) },
@@ -30,6 +42,20 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		"lost_anchor":        func(h *History) { h.Proofs[0].Anchor = nil },
 		"anchor_mismatch":    func(h *History) { slices.Reverse(h.Openings[0].Bids) },
 		"late_anchor":        func(h *History) { h.Bids[0].SentAt = h.GetTriggerTime(1) },
+
+		" (two denials)":                     func(h *History) { denyRound(&h.Proofs[len(h.Proofs)-1], 2) },
+		"invalid_anchor_status (one denial)": func(h *History) { denyRound(&h.Proofs[len(h.Proofs)-1], 1) },
+		"invalid_anchor_status (no anchor)":  func(h *History) { h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Anchored },
+		"anchor_status_changed": func(h *History) {
+			early := h.Proofs[0]
+			denyRound(&early, 2)
+			early.Final = false
+			h.Proofs = append(h.Proofs, early)
+		},
+		" (both groups stop)":                              func(h *History) { leaveUndecided(h, 0) },
+		"undecided_round (no fault)":                       func(h *History) { h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided },
+		"undecided_round (gateways stop before the close)": func(h *History) { leaveUndecided(h, -time.Second) },
+		"undecided_round (gateways stop much later)":       func(h *History) { leaveUndecided(h, time.Minute) },
 	} {
 		history := createHistory(fixture)
 		history.CutoffMargin = 200 * time.Millisecond
@@ -43,6 +69,7 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		for _, violation := range Check(history) {
 			checks += violation.Check
 		}
-		require.Equal(t, expected, checks)
+		expected, _, _ := strings.Cut(name, " ")
+		require.Equal(t, expected, checks, name)
 	}
 }

@@ -16,7 +16,8 @@
 //	   bid_after_key, wrong_refusal, refused_bid_opened, not_idempotent, conflict_not_refused,
 //	   wrong_lookup, invalid_receipt, wrong_inclusion, root_changed, invalid_mark, lost_mark, unnecessary_mark
 //	6  missing_proof, invalid_proof, proof_changed, missing_attestation, early_opened_at, late_opened_at
-//	7  invalid_anchor, conflicting_anchor, anchor_mismatch, late_anchor, lost_anchor
+//	7  invalid_anchor, conflicting_anchor, anchor_mismatch, late_anchor, lost_anchor,
+//	   invalid_anchor_status, anchor_status_changed, undecided_round
 //	8  late_opening, missing_opening, out_of_order
 //
 // A Recovery excuses only this: a round may lose what was acknowledged before it, and its anchor, if a gateway
@@ -208,8 +209,10 @@ type Opening struct {
 	Node string
 	Bids []OpenedBid
 	// ByteCount is the size of the payloads of a live opening.
-	ByteCount int
-	Anchor    *proof.Anchor
+	ByteCount    int
+	Anchor       *proof.Anchor
+	AnchorStatus proof.AnchorStatus
+	Denials      proof.Denials
 	// Root is checked only if it is marked as incomplete.
 	Root *proof.BidRoot
 }
@@ -231,6 +234,9 @@ type Proof struct {
 	// Later holds the archived attestations outside the proof.
 	Later  []network.Attestation
 	Anchor *proof.Anchor
+	// AnchorStatus is what the gateway has claimed.
+	AnchorStatus proof.AnchorStatus
+	Denials      proof.Denials
 	// IncompleteRoot is set for a marked round.
 	IncompleteRoot     *proof.BidRoot
 	SentAt, ReceivedAt Instant

@@ -13,8 +13,6 @@ const (
 	// A close or a bid puts the rounds within these times of its own at risk.
 	markedTimeBefore = 15 * time.Second
 	markedTimeAfter  = 30 * time.Second
-	// anchorCommitDelay, plus the cutoff margin, before a survivor's last close is how far it may lack anchors.
-	anchorCommitDelay = 3 * time.Second
 	// commitStoreDelay allows for the last closes, which a survivor that has restarted no longer knows to be committed.
 	commitStoreDelay = time.Second
 )
@@ -32,7 +30,7 @@ func (c *checker) checkMarkBounds() {
 		maps.DeleteFunc(unexplained, func(round network.Round, _ bool) bool { return mayMark(round) })
 	}
 	if rounds := slices.Sorted(maps.Keys(unexplained)); len(rounds) > 0 {
-		c.report("unnecessary_mark", "%d rounds between %d and %d are marked, although no recovery can have lost a bid or an anchor of them",
+		c.report("unnecessary_mark", "%d rounds between %d and %d are marked, although no recovery can have lost a bid of them",
 			len(rounds), rounds[0], rounds[len(rounds)-1])
 	}
 }
@@ -41,7 +39,7 @@ func (c *checker) checkMarkBounds() {
 func (c *checker) newMarkFilter(recovery Recovery) func(network.Round) bool {
 	var earliest Instant
 	if closed := c.findSurvivorClose(recovery); closed > 1 {
-		earliest = c.GetTriggerTime(closed - 1).Add(-c.CutoffMargin - anchorCommitDelay - commitStoreDelay)
+		earliest = c.GetTriggerTime(closed - 1).Add(-c.CutoffMargin - commitStoreDelay)
 	}
 	latest, bidRounds := recovery.LostAt.Add(c.ClockTolerance+c.CutoffMargin+markedTimeAfter), map[network.Round]bool{}
 	for _, bid := range c.Bids {
@@ -65,7 +63,7 @@ func (c *checker) newMarkFilter(recovery Recovery) func(network.Round) bool {
 }
 
 // mayHaveLostBid reports whether a recovery between the answer to bid and openedAt may have had no copy of it.
-// A survivor that has closed a round holds all its bids, also if the round is marked for its anchor.
+// A survivor that has closed a round holds all its bids, also if the round is marked.
 func (c *checker) mayHaveLostBid(bid *Bid, openedAt Instant) bool {
 	return slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool {
 		return bid.AnsweredAt < recovery.StartedAt && recovery.StartedAt <= openedAt && bid.Round > c.findSurvivorClose(recovery)

@@ -13,12 +13,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
-	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
@@ -35,14 +34,32 @@ func (r *run) waitForClose(gateway *devnet.Node) network.Round {
 	return round
 }
 
-func (r *run) openAnchor(gateway *devnet.Node, round network.Round) (anchor *proof.Anchor, isMarked bool) {
+func (r *run) openRound(gateway *devnet.Node, round network.Round) *client.OpenedRound {
 	connection := r.connectTo(gateway)
 	defer connection.Close()
 	exchange, err := connection.NewExchange(r.ExchangeKey)
 	require.NoError(r, err)
 	opened, err := exchange.OpenRound(r.ctx, round)
 	require.NoError(r, err)
+	return opened
+}
+
+func (r *run) openAnchor(gateway *devnet.Node, round network.Round) (anchor *proof.Anchor, isMarked bool) {
+	opened := r.openRound(gateway, round)
 	return opened.Anchor, opened.Root.MayBeIncomplete
+}
+
+// restoreLostAnchor requires that the round of lost stays undecided until a client submits that anchor.
+func (r *run) restoreLostAnchor(lost *proof.Anchor) {
+	// Each gateway asks the registry several times meanwhile.
+	r.openRound(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(3*time.Second)))
+	for _, gateway := range r.gateways {
+		require.Equal(r, proof.Undecided, r.openRound(gateway, lost.Round).AnchorStatus, gateway.Name)
+	}
+	require.NoError(r, r.client.SubmitAnchor(r.ctx, lost))
+	for _, gateway := range r.gateways {
+		wait.Until(r, wait.NewCheck("the submitted anchor", func() bool { return r.openRound(gateway, lost.Round).Anchor != nil }))
+	}
 }
 
 // anchorRoundWithout kills the first stoppedCount gateways between a round's close and its anchor, and opens that round
@@ -72,7 +89,7 @@ func (r *run) deleteCountersignatures(node *devnet.Node) {
 	require.NoError(r, os.RemoveAll(filepath.Join(node.Config.DataDirectory, registry.AnchorSubdirectory)))
 }
 
-func TestRecoveryKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+func TestRecoveryKeepsAnAnchorOrLeavesItsRoundUndecided(t *testing.T) {
 	t.Parallel()
 	for name, isForgotten := range map[string]bool{"remembered": false, "forgotten": true} {
 		t.Run(name, func(t *testing.T) {
@@ -87,12 +104,13 @@ func TestRecoveryKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 			}
 			require.NoError(t, r.gateways[0].Start())
 			r.recoverGroup(r.gateways, false)
+			if isForgotten {
+				r.restoreLostAnchor(expected)
+			}
 			for _, gateway := range r.gateways {
 				actual, isMarked := r.openAnchor(gateway, expected.Round)
-				require.Equal(t, isForgotten, isMarked, gateway.Name)
-				if !isForgotten {
-					require.Equal(t, expected, actual, gateway.Name)
-				}
+				require.False(t, isMarked, gateway.Name)
+				require.Equal(t, expected, actual, gateway.Name)
 			}
 		})
 	}
@@ -157,22 +175,39 @@ func TestCrashThatLosesTheFilesOfARegistryMinorityKeepsAnAnchor(t *testing.T) {
 }
 
 // The gateways lose their saved anchors too.
-func TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound(t *testing.T) {
+func TestCrashThatLosesEveryCopyOfAnAnchorLeavesItsRoundUndecided(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 3), "", 1)
-	// On a slow machine the anchor can be committed before the gateways are killed, so one loss in several attempts counts.
-	isKept := true
-	for attemptCount := 0; isKept && attemptCount < 5; attemptCount++ {
-		expected := r.anchorRoundWithout(2)
+	var lost *proof.Anchor
+	// On a slow machine the anchor can be committed before the gateways are killed.
+	wait.Until(t, wait.NewCheck("a lost anchor", func() bool {
+		lost = r.anchorRoundWithout(2)
 		r.restartNodes(r.GetNodes(), r.deleteCountersignatures)
-		// A leader searches the registry as soon as it is elected.
-		r.openAnchor(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(3*time.Second)))
-		actual, isMarked := r.openAnchor(r.gateways[0], expected.Round)
-		isKept = actual != nil || isMarked
-	}
-	knownbug.ExpectFailure(t, "an uncommitted anchor is lost without a mark if its signers and gateways lose their files", func(t require.TestingT) {
-		require.True(t, isKept)
+		return r.openRound(r.gateways[0], lost.Round).Anchor == nil
+	}))
+	r.restoreLostAnchor(lost)
+}
+
+// To the registry nodes this looks like a crash just before the round's offer.
+func TestRestoredRegistryDoesNotDenyAnAnchorThatACrashHasLost(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 3), "", 1)
+	r.findConsecutiveAnchors(r.gateways[0])
+	backupPaths := map[*devnet.Node]string{}
+	r.restartNodes(r.GetNodes(network.RoleRegistry), func(node *devnet.Node) {
+		backupPaths[node] = t.TempDir()
+		require.NoError(t, os.CopyFS(backupPaths[node], os.DirFS(filepath.Join(node.Config.DataDirectory, registry.AnchorSubdirectory))))
 	})
+	lost := r.anchorRoundWithout(2)
+	r.restartNodes(r.GetNodes(), func(node *devnet.Node) {
+		if r.deleteCountersignatures(node); node.Role == network.RoleRegistry {
+			require.NoError(t, os.CopyFS(filepath.Join(node.Config.DataDirectory, registry.AnchorSubdirectory), os.DirFS(backupPaths[node])))
+		}
+	})
+	r.openRound(r.gateways[0], r.Genesis.GetDueRound(time.Now().Add(6*time.Second)))
+	for _, gateway := range r.gateways {
+		require.NotEqual(t, proof.Unanchored, r.openRound(gateway, lost.Round).AnchorStatus, gateway.Name)
+	}
 }
 
 func (r *run) findConsecutiveAnchors(gateway *devnet.Node) (first, second *proof.Anchor) {
@@ -216,7 +251,7 @@ func TestSalvageRestoresTheAnchorsOfEmptyRounds(t *testing.T) {
 	}
 }
 
-func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
+func TestSalvageKeepsAnAnchorOrLeavesItsRoundUndecided(t *testing.T) {
 	t.Parallel()
 	for name, isForgotten := range map[string]bool{"remembered": false, "forgotten": true} {
 		t.Run(name, func(t *testing.T) {
@@ -229,17 +264,14 @@ func TestSalvageKeepsAnAnchorOrMarksItsRound(t *testing.T) {
 				r.restartNodes(r.GetNodes(network.RoleRegistry), r.deleteCountersignatures)
 			}
 			require.NoError(t, gateway.Start())
-			var actual *proof.Anchor
-			var isMarked bool
-			wait.Until(t, wait.NewCheck("the anchor or a mark", func() bool {
-				actual, isMarked = r.openAnchor(gateway, expected.Round)
-				return actual != nil || isMarked
-			}))
-			require.Equal(t, isForgotten, isMarked)
-			if !isForgotten {
-				require.Equal(t, expected, actual)
+			if isForgotten {
+				r.restoreLostAnchor(expected)
 			}
-			require.LessOrEqual(t, r.fetchAnswers(gateway, r.client).IncompleteRounds.Count(), uint64(2))
+			wait.Until(t, wait.NewCheck("the anchor", func() bool {
+				actual, _ := r.openAnchor(gateway, expected.Round)
+				return actual != nil && assert.Equal(t, expected, actual)
+			}))
+			require.Empty(t, r.fetchAnswers(gateway, r.client).IncompleteRounds)
 		})
 	}
 }
@@ -249,7 +281,7 @@ func TestSalvageRestoresAnAnchorFromTheRegistrysArchive(t *testing.T) {
 	r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 1, RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
 	gateway, registries := r.gateways[0], r.GetNodes(network.RoleRegistry)
 	_, expected := r.findConsecutiveAnchors(gateway)
-	r.openAnchor(gateway, expected.Round+anchor.SavedRoundCount+10)
+	r.openAnchor(gateway, expected.Round+74)
 	r.stopAndEraseAnchors(gateway, expected, expected)
 	r.restartNodes(registries[:1], r.wipeDisk)
 	require.NoError(t, gateway.Start())

@@ -157,6 +157,7 @@ func (r *recorder) fetchProofs(ctx context.Context, gateway network.Member, firs
 func (r *recorder) requestProofs(ctx context.Context, gateway network.Member, request *tuvalov1.GetProofsRequest, timeout time.Duration) ([]checker.Proof, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	request.IncludeAnchorStatus = true
 	sentAt := checker.Now()
 	response, err := tuvalov1connect.NewProofServiceClient(r.http, gateway.URL).GetProofs(ctx, connect.NewRequest(request))
 	if err != nil {
@@ -167,7 +168,8 @@ func (r *recorder) requestProofs(ctx context.Context, gateway network.Member, re
 		read := reader.ReadProof(message)
 		return checker.Proof{
 			Node: gateway.Name, Release: read.Release, Attestations: read.Attestations, Later: read.LaterAttestations,
-			Anchor: read.Anchor, IncompleteRoot: read.IncompleteRoot, SentAt: sentAt, ReceivedAt: checker.Now(),
+			Anchor: read.Anchor, AnchorStatus: read.AnchorStatus, Denials: read.Denials,
+			IncompleteRoot: read.IncompleteRoot, SentAt: sentAt, ReceivedAt: checker.Now(),
 		}
 	})
 	return proofs, reader.Err

@@ -87,7 +87,7 @@ func (r *recorder) sendFollowUp(ctx context.Context, trader ed25519.PrivateKey, 
 		err = r.lookUpBid(ctx, service, trader, &followUp)
 	case checker.FollowUpInclusion:
 		var response *connect.Response[tuvalov1.GetInclusionResponse]
-		request := &tuvalov1.GetInclusionRequest{Round: uint64(followUp.Bid.Round), BidHash: followUp.BidHash[:]}
+		request := &tuvalov1.GetInclusionRequest{Round: uint64(followUp.Bid.Round), BidHash: followUp.BidHash[:], IncludeAnchorStatus: true}
 		if response, err = service.GetInclusion(ctx, newRoundRequest(r, request)); err == nil {
 			followUp.Inclusion = new(new(convert.Reader).ReadInclusion(response.Msg))
 		}

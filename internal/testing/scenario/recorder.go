@@ -114,6 +114,7 @@ func (r *recorder) openRounds(ctx context.Context) error {
 func (r *recorder) recordOpening(opening checker.Opening, opened *client.OpenedRound) func() {
 	opening.Bids = make([]checker.OpenedBid, len(opened.Bids))
 	opening.Anchor, opening.Root = opened.Anchor, new(opened.Root)
+	opening.AnchorStatus, opening.Denials = opened.AnchorStatus, opened.Denials
 	for index := range opened.Bids {
 		opening.ByteCount += len(opened.Bids[index].Payload)
 	}

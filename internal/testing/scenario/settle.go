@@ -9,6 +9,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/checker"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // settle waits until every node has recovered without an operator, and then
@@ -66,11 +67,16 @@ func (r *runner) forEachMember(visit func(*recorder, network.Role, network.Membe
 	}
 }
 
+// decisionTimeout is how long after the settling a round may still be undecided. The checker excuses a few that stay so.
+const decisionTimeout = 15 * time.Second
+
 // recordFinalProofs waits until deadline for the attestation of every keyper.
 func (r *recorder) recordFinalProofs(ctx context.Context, gateway network.Member, deadline checker.Instant) error {
-	proofs, err := r.collectProofs(ctx, gateway, r.history.FirstRound, r.history.LastRound, deadline, func(proof checker.Proof) bool {
-		entry, err := r.client.GetScheduleEntry(ctx, proof.Release.Round)
-		return err == nil && len(proof.Attestations)+len(proof.Later) == len(entry.Epoch.Roster.Keypers)
+	startedAt := time.Now()
+	proofs, err := r.collectProofs(ctx, gateway, r.history.FirstRound, r.history.LastRound, deadline, func(served checker.Proof) bool {
+		entry, err := r.client.GetScheduleEntry(ctx, served.Release.Round)
+		isSettled := served.AnchorStatus != proof.Undecided || time.Since(startedAt) > decisionTimeout
+		return err == nil && isSettled && len(served.Attestations)+len(served.Later) == len(entry.Epoch.Roster.Keypers)
 	})
 	for index := range proofs {
 		proofs[index].Final = true

@@ -49,3 +49,24 @@ func (r *Reader) ReadAnchor(message *tuvalov1.Anchor) *proof.Anchor {
 	}
 	return &proof.Anchor{BidSet: r.ReadBidSet(message.GetBidSet()), Signatures: Map(message.GetSignatures(), r.ReadVote)}
 }
+
+var anchorStatuses = map[proof.AnchorStatus]tuvalov1.RoundAnchorStatus{
+	proof.Undecided:  tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNDECIDED,
+	proof.Anchored:   tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_ANCHORED,
+	proof.Unanchored: tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNANCHORED,
+}
+
+// EncodeAnchorStatus converts a status.
+func EncodeAnchorStatus(status proof.AnchorStatus) tuvalov1.RoundAnchorStatus {
+	return anchorStatuses[status]
+}
+
+// readAnchorStatus returns a gateway's claim, or "" for an unknown one. A client derives the status from the signatures instead.
+func readAnchorStatus(message tuvalov1.RoundAnchorStatus) proof.AnchorStatus {
+	for status, encoded := range anchorStatuses {
+		if encoded == message {
+			return status
+		}
+	}
+	return ""
+}

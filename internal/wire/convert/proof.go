@@ -15,6 +15,8 @@ func EncodeProof(value proof.Proof) *tuvalov1.Proof {
 		LaterAttestations: Map(value.LaterAttestations, EncodeAttestation),
 		Anchor:            EncodeAnchor(value.Anchor),
 		LostAnchor:        EncodeAnchor(value.LostAnchor),
+		AnchorStatus:      EncodeAnchorStatus(value.AnchorStatus),
+		Denials:           Map(value.Denials, EncodeVote),
 	}
 	if value.IncompleteRoot != nil {
 		message.IncompleteRoot = EncodeBidRoot(*value.IncompleteRoot)
@@ -30,6 +32,8 @@ func (r *Reader) ReadProof(message *tuvalov1.Proof) proof.Proof {
 		LaterAttestations: Map(message.GetLaterAttestations(), r.ReadAttestation),
 		Anchor:            r.ReadAnchor(message.GetAnchor()),
 		LostAnchor:        r.ReadAnchor(message.GetLostAnchor()),
+		AnchorStatus:      readAnchorStatus(message.GetAnchorStatus()),
+		Denials:           Map(message.GetDenials(), r.ReadVote),
 	}
 	if message.GetIncompleteRoot() != nil {
 		value.IncompleteRoot = new(r.ReadBidRoot(message.GetIncompleteRoot()))
@@ -107,6 +111,7 @@ func (r *Reader) readLeaf(message *tuvalov1.MerkleLeaf) proof.Leaf {
 func EncodeInclusion(inclusion proof.Inclusion) *tuvalov1.GetInclusionResponse {
 	return &tuvalov1.GetInclusionResponse{
 		Root: EncodeBidRoot(inclusion.Root), Leaves: Map(inclusion.Leaves, encodeLeaf), Anchor: EncodeAnchor(inclusion.Anchor),
+		AnchorStatus: EncodeAnchorStatus(inclusion.AnchorStatus), Denials: Map(inclusion.Denials, EncodeVote),
 	}
 }
 
@@ -114,5 +119,6 @@ func EncodeInclusion(inclusion proof.Inclusion) *tuvalov1.GetInclusionResponse {
 func (r *Reader) ReadInclusion(message *tuvalov1.GetInclusionResponse) proof.Inclusion {
 	return proof.Inclusion{
 		Root: r.ReadBidRoot(message.GetRoot()), Leaves: Map(message.GetLeaves(), r.readLeaf), Anchor: r.ReadAnchor(message.GetAnchor()),
+		AnchorStatus: readAnchorStatus(message.GetAnchorStatus()), Denials: Map(message.GetDenials(), r.ReadVote),
 	}
 }

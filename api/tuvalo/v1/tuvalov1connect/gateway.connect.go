@@ -51,6 +51,9 @@ const (
 	BidServiceGetBidHashesProcedure = "/tuvalo.v1.BidService/GetBidHashes"
 	// ProofServiceGetProofsProcedure is the fully-qualified name of the ProofService's GetProofs RPC.
 	ProofServiceGetProofsProcedure = "/tuvalo.v1.ProofService/GetProofs"
+	// ProofServiceSubmitAnchorProcedure is the fully-qualified name of the ProofService's SubmitAnchor
+	// RPC.
+	ProofServiceSubmitAnchorProcedure = "/tuvalo.v1.ProofService/SubmitAnchor"
 	// ExchangeServiceOpenRoundProcedure is the fully-qualified name of the ExchangeService's OpenRound
 	// RPC.
 	ExchangeServiceOpenRoundProcedure = "/tuvalo.v1.ExchangeService/OpenRound"
@@ -270,6 +273,8 @@ func (UnimplementedBidServiceHandler) GetBidHashes(context.Context, *connect.Req
 type ProofServiceClient interface {
 	// Waits for the proof of `first_round` and returns it with as many of its successors as are ready.
 	GetProofs(context.Context, *connect.Request[v1.GetProofsRequest]) (*connect.Response[v1.GetProofsResponse], error)
+	// Verifies and stores a client's copy of an anchor, which decides a round whose anchor the network has lost.
+	SubmitAnchor(context.Context, *connect.Request[v1.SubmitAnchorRequest]) (*connect.Response[v1.SubmitAnchorResponse], error)
 }
 
 // NewProofServiceClient constructs a client for the tuvalo.v1.ProofService service. By default, it
@@ -290,12 +295,19 @@ func NewProofServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		submitAnchor: connect.NewClient[v1.SubmitAnchorRequest, v1.SubmitAnchorResponse](
+			httpClient,
+			baseURL+ProofServiceSubmitAnchorProcedure,
+			connect.WithSchema(proofServiceMethods.ByName("SubmitAnchor")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // proofServiceClient implements ProofServiceClient.
 type proofServiceClient struct {
-	getProofs *connect.Client[v1.GetProofsRequest, v1.GetProofsResponse]
+	getProofs    *connect.Client[v1.GetProofsRequest, v1.GetProofsResponse]
+	submitAnchor *connect.Client[v1.SubmitAnchorRequest, v1.SubmitAnchorResponse]
 }
 
 // GetProofs calls tuvalo.v1.ProofService.GetProofs.
@@ -303,10 +315,17 @@ func (c *proofServiceClient) GetProofs(ctx context.Context, req *connect.Request
 	return c.getProofs.CallUnary(ctx, req)
 }
 
+// SubmitAnchor calls tuvalo.v1.ProofService.SubmitAnchor.
+func (c *proofServiceClient) SubmitAnchor(ctx context.Context, req *connect.Request[v1.SubmitAnchorRequest]) (*connect.Response[v1.SubmitAnchorResponse], error) {
+	return c.submitAnchor.CallUnary(ctx, req)
+}
+
 // ProofServiceHandler is an implementation of the tuvalo.v1.ProofService service.
 type ProofServiceHandler interface {
 	// Waits for the proof of `first_round` and returns it with as many of its successors as are ready.
 	GetProofs(context.Context, *connect.Request[v1.GetProofsRequest]) (*connect.Response[v1.GetProofsResponse], error)
+	// Verifies and stores a client's copy of an anchor, which decides a round whose anchor the network has lost.
+	SubmitAnchor(context.Context, *connect.Request[v1.SubmitAnchorRequest]) (*connect.Response[v1.SubmitAnchorResponse], error)
 }
 
 // NewProofServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -323,10 +342,18 @@ func NewProofServiceHandler(svc ProofServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	proofServiceSubmitAnchorHandler := connect.NewUnaryHandler(
+		ProofServiceSubmitAnchorProcedure,
+		svc.SubmitAnchor,
+		connect.WithSchema(proofServiceMethods.ByName("SubmitAnchor")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tuvalo.v1.ProofService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ProofServiceGetProofsProcedure:
 			proofServiceGetProofsHandler.ServeHTTP(w, r)
+		case ProofServiceSubmitAnchorProcedure:
+			proofServiceSubmitAnchorHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -338,6 +365,10 @@ type UnimplementedProofServiceHandler struct{}
 
 func (UnimplementedProofServiceHandler) GetProofs(context.Context, *connect.Request[v1.GetProofsRequest]) (*connect.Response[v1.GetProofsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ProofService.GetProofs is not implemented"))
+}
+
+func (UnimplementedProofServiceHandler) SubmitAnchor(context.Context, *connect.Request[v1.SubmitAnchorRequest]) (*connect.Response[v1.SubmitAnchorResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.ProofService.SubmitAnchor is not implemented"))
 }
 
 // ExchangeServiceClient is a client for the tuvalo.v1.ExchangeService service.

@@ -78,7 +78,11 @@ function drawRound(round) {
     epoch: String(round.epoch),
     bids: formatCount(round.bid_count) + (round.may_be_incomplete ? " (a recovery of the gateways may have lost some)" : ""),
     due: formatInstant(round.trigger_time),
-    anchor: round.anchored ? "Anchored: its bids were fixed before it was due" : "Not anchored: only the gateways vouch for its bids",
+    anchor: {
+      anchored: "Anchored: its bids were fixed before it was due",
+      unanchored: "Not anchored: only the gateways vouch for its bids",
+      undecided: "Undecided: this gateway has neither an anchor nor the registry's denials",
+    }[round.anchor_status],
     opened: formatInstant(round.opened_at) + (round.late ? `, ${delaySeconds.toFixed(1)} s late` : ""),
     signers: round.signers.join(", ") + laterSigners,
   };
@@ -90,14 +94,15 @@ function drawRound(round) {
   return "";
 }
 
-function describeVerdict({ bid_id: bidId, round, state, due, anchored, may_be_incomplete: mayBeIncomplete }) {
+function describeVerdict({ bid_id: bidId, round, state, due, anchor_status: anchorStatus, may_be_incomplete: mayBeIncomplete }) {
   const name = `round ${formatCount(round)}`;
+  const anchoring = { anchored: "which is anchored", unanchored: "which is not anchored", undecided: "whose anchor is undecided" }[anchorStatus];
   const cause = mayBeIncomplete ? " A recovery of the gateways may have lost it." : "";
   const mark = mayBeIncomplete ? " The round is marked as incomplete: a recovery of the gateways may have lost other bids." : "";
   return {
     missing: `The receipt is valid, but bid ${bidId} is NOT stored for ${name}.${cause} Submit the same bid again before the round closes.`,
     pending: `The receipt is valid. Bid ${bidId} is stored for ${name}, ${due ? "whose key has not reached this gateway" : "which has not opened yet"}.${mark}`,
-    included: `Bid ${bidId} is in ${name}, which is ${anchored ? "anchored" : "not anchored"}.${mark}`,
+    included: `Bid ${bidId} is in ${name}, ${anchoring}.${mark}`,
     absent: `The receipt is valid, but bid ${bidId} is NOT in ${name}.${cause} Save the evidence with "tuvalo bid check".`,
     expired: `The receipt for bid ${bidId} is valid, but the bids of ${name} were deleted at the end of their retention, so it cannot be searched.`,
   }[state];

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/anchor.proto.
  */
 export const file_tuvalo_v1_anchor: GenFile = /*@__PURE__*/
-  fileDesc("ChZ0dXZhbG8vdjEvYW5jaG9yLnByb3RvEgl0dXZhbG8udjEiPgoaR2V0Q291bnRlcnNpZ25hdHVyZVJlcXVlc3QSDQoFcm91bmQYASABKAQSEQoJbWFya2V0X2lkGDIgASgMIlgKG0dldENvdW50ZXJzaWduYXR1cmVSZXNwb25zZRImCgVvZmZlchgBIAEoCzIXLnR1dmFsby52MS5TaWduZWRCaWRTZXQSEQoJc2lnbmF0dXJlGAIgASgMMnoKDUFuY2hvclNlcnZpY2USaQoTR2V0Q291bnRlcnNpZ25hdHVyZRIlLnR1dmFsby52MS5HZXRDb3VudGVyc2lnbmF0dXJlUmVxdWVzdBomLnR1dmFsby52MS5HZXRDb3VudGVyc2lnbmF0dXJlUmVzcG9uc2UiA5ACAUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network]);
+  fileDesc("ChZ0dXZhbG8vdjEvYW5jaG9yLnByb3RvEgl0dXZhbG8udjEiPgoaR2V0Q291bnRlcnNpZ25hdHVyZVJlcXVlc3QSDQoFcm91bmQYASABKAQSEQoJbWFya2V0X2lkGDIgASgMImgKG0dldENvdW50ZXJzaWduYXR1cmVSZXNwb25zZRImCgVvZmZlchgBIAEoCzIXLnR1dmFsby52MS5TaWduZWRCaWRTZXQSEQoJc2lnbmF0dXJlGAIgASgMEg4KBmRlbmlhbBgDIAEoDDJ6Cg1BbmNob3JTZXJ2aWNlEmkKE0dldENvdW50ZXJzaWduYXR1cmUSJS50dXZhbG8udjEuR2V0Q291bnRlcnNpZ25hdHVyZVJlcXVlc3QaJi50dXZhbG8udjEuR2V0Q291bnRlcnNpZ25hdHVyZVJlc3BvbnNlIgOQAgFCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw", [file_tuvalo_v1_network]);
 
 /**
  * @generated from message tuvalo.v1.GetCountersignatureRequest
@@ -41,7 +41,7 @@ export const GetCountersignatureRequestSchema: GenMessage<GetCountersignatureReq
   messageDesc(file_tuvalo_v1_anchor, 0);
 
 /**
- * Empty if the node holds no countersignature of the round.
+ * Empty if the node can show neither a countersignature nor a denial of the round.
  *
  * @generated from message tuvalo.v1.GetCountersignatureResponse
  */
@@ -57,6 +57,13 @@ export type GetCountersignatureResponse = Message<"tuvalo.v1.GetCountersignature
    * @generated from field: bytes signature = 2;
    */
   signature: Uint8Array;
+
+  /**
+   * The node's signature on the round's denial digest: it has countersigned no bid set of the round, and never will.
+   *
+   * @generated from field: bytes denial = 3;
+   */
+  denial: Uint8Array;
 };
 
 /**
@@ -73,7 +80,7 @@ export const GetCountersignatureResponseSchema: GenMessage<GetCountersignatureRe
  */
 export const AnchorService: GenService<{
   /**
-   * A node keeps its latest 4,096 countersignatures of each market, in memory.
+   * A node answers about the rounds of the last 70 minutes.
    *
    * @generated from rpc tuvalo.v1.AnchorService.GetCountersignature
    */

@@ -6,7 +6,7 @@
 
 import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobuf/codegenv2";
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
-import type { Anchor, Attestation, Release, SignedBidSet } from "./network_pb.js";
+import type { Anchor, Attestation, Release, RoundAnchorStatus, SignedBidSet, Vote } from "./network_pb.js";
 import { file_tuvalo_v1_network } from "./network_pb.js";
 import type { ScheduleRecords } from "./node_pb.js";
 import { file_tuvalo_v1_node } from "./node_pb.js";
@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file tuvalo/v1/gateway.proto.
  */
 export const file_tuvalo_v1_gateway: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIj8KEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgiVQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIiIKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEIjYKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QiOQoTR2V0QmlkSGFzaGVzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBITCgtmaXJzdF9pbmRleBgCIAEoBCIqChRHZXRCaWRIYXNoZXNSZXNwb25zZRISCgpiaWRfaGFzaGVzGAEgAygMIjsKCk1lcmtsZUxlYWYSDQoFaW5kZXgYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSDAoEcGF0aBgDIAMoDCI2ChNHZXRJbmNsdXNpb25SZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKCGJpZF9oYXNoGAIgASgMIpQBChRHZXRJbmNsdXNpb25SZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSJQoGbGVhdmVzGAIgAygLMhUudHV2YWxvLnYxLk1lcmtsZUxlYWYSIQoGYW5jaG9yGAMgASgLMhEudHV2YWxvLnYxLkFuY2hvchIQCghiaWRfaGFzaBgEIAEoDCKIAQoQR2V0UHJvb2ZzUmVxdWVzdBITCgtmaXJzdF9yb3VuZBgBIAEoBBINCgVjb3VudBgCIAEoDRIiChppbmNsdWRlX2xhdGVyX2F0dGVzdGF0aW9ucxgDIAEoCBIVCg1vbWl0X2JpZF9zZXRzGAQgASgIEhUKDW9taXRfc2NoZWR1bGUYBSABKAgiYwoRR2V0UHJvb2ZzUmVzcG9uc2USIAoGcHJvb2ZzGAEgAygLMhAudHV2YWxvLnYxLlByb29mEiwKCHNjaGVkdWxlGAIgASgLMhoudHV2YWxvLnYxLlNjaGVkdWxlUmVjb3JkcyKGAgoFUHJvb2YSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiwKDGF0dGVzdGF0aW9ucxgCIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIyChJsYXRlcl9hdHRlc3RhdGlvbnMYAyADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SIQoGYW5jaG9yGAQgASgLMhEudHV2YWxvLnYxLkFuY2hvchIrCg9pbmNvbXBsZXRlX3Jvb3QYBSABKAsyEi50dXZhbG8udjEuQmlkUm9vdBImCgtsb3N0X2FuY2hvchgGIAEoCzIRLnR1dmFsby52MS5BbmNob3IiRwoQT3BlblJvdW5kUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNImEKEU9wZW5Sb3VuZFJlc3BvbnNlEiIKBGJpZHMYASADKAsyFC50dXZhbG8udjEuT3BlbmVkQmlkEigKB3N1bW1hcnkYAiABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5Im4KCU9wZW5lZEJpZBINCgVpbmRleBgBIAEoBBIOCgZ0cmFkZXIYAiABKAwSDgoGYmlkX2lkGAMgASgMEhAKCGJpZF9oYXNoGAQgASgMEg8KB2ludmFsaWQYBSABKAgSDwoHcGF5bG9hZBgGIAEoDCK8AQoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBBIoCgdiaWRfc2V0GAQgASgLMhcudHV2YWxvLnYxLlNpZ25lZEJpZFNldBIhCgZhbmNob3IYBSABKAsyES50dXZhbG8udjEuQW5jaG9yIksKFFN0cmVhbUJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0idQoVU3RyZWFtQmlkS2V5c1Jlc3BvbnNlEhMKC3NlYWxlZF9iaWRzGAEgAygMEg8KB2luZGV4ZXMYAiADKAQSDAoEa2V5cxgDIAEoDBIoCgdzdW1tYXJ5GAQgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJGChFHZXRCaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIPCgdpbmRleGVzGAIgAygEEhEKCHNlcXVlbmNlGIcBIAEoDSIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNImEKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFUVucm9sbFRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IjgKC0NoYW5nZUd1YXJkEhEKCWNoYW5nZV9pZBgBIAEoDBIWCg5rbm93bl9yZXZpc2lvbhgCIAEoBCJICgxDaGFuZ2VSZXN1bHQSEAoIcmV2aXNpb24YASABKAQSEAoIY29uZmxpY3QYAiABKAgSFAoMd2FzX2Vucm9sbGVkGAMgAygIIlEKFFJldm9rZVRyYWRlcnNSZXF1ZXN0EhIKCmlkZW50aXRpZXMYASADKAwSJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiIwoSTGlzdFRyYWRlcnNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgMIjkKE0xpc3RUcmFkZXJzUmVzcG9uc2USIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXIiPQoWU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQiPgoXU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2USEQoJbWFyZ2luX21zGAEgASgNEhAKCHJldmlzaW9uGAIgASgEKl4KBUxpbWl0EhUKEUxJTUlUX1VOU1BFQ0lGSUVEEAASEAoMTElNSVRfVFJBREVSEAESFgoSTElNSVRfR0FURVdBWV9MT0FEEAISFAoQTElNSVRfRElTS19TUEFDRRADKtADCg1SZWZ1c2FsUmVhc29uEh4KGlJFRlVTQUxfUkVBU09OX1VOU1BFQ0lGSUVEEAASHAoYUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESHAoYUkVGVVNBTF9SRUFTT05fT1ZFUlNJWkVEEAISIAocUkVGVVNBTF9SRUFTT05fQkFEX1NJR05BVFVSRRADEh8KG1JFRlVTQUxfUkVBU09OX05PVF9FTlJPTExFRBAEEh4KGlJFRlVTQUxfUkVBU09OX1VOU0NIRURVTEVEEAUSHgoaUkVGVVNBTF9SRUFTT05fV1JPTkdfRVBPQ0gQBhIbChdSRUZVU0FMX1JFQVNPTl9UT09fTEFURRAHEh4KGlJFRlVTQUxfUkVBU09OX0lEX0NPTkZMSUNUEAgSHwobUkVGVVNBTF9SRUFTT05fUkFURV9MSU1JVEVEEAkSHQoZUkVGVVNBTF9SRUFTT05fUk9VTkRfRlVMTBAKEhoKFlJFRlVTQUxfUkVBU09OX0VYUElSRUQQCxIiCh5SRUZVU0FMX1JFQVNPTl9NQVJLRVRfUkVUSVJJTkcQMhIjCh9SRUZVU0FMX1JFQVNPTl9ST1VORF9TSEFSRV9VU0VEEFoylgMKCkJpZFNlcnZpY2USSQoKU3VibWl0QmlkcxIcLnR1dmFsby52MS5TdWJtaXRCaWRzUmVxdWVzdBodLnR1dmFsby52MS5TdWJtaXRCaWRzUmVzcG9uc2USRgoJTG9va3VwQmlkEhsudHV2YWxvLnYxLkxvb2t1cEJpZFJlcXVlc3QaHC50dXZhbG8udjEuTG9va3VwQmlkUmVzcG9uc2USTwoMR2V0SW5jbHVzaW9uEh4udHV2YWxvLnYxLkdldEluY2x1c2lvblJlcXVlc3QaHy50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVzcG9uc2USTgoKR2V0QmlkUm9vdBIcLnR1dmFsby52MS5HZXRCaWRSb290UmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRSb290UmVzcG9uc2UiA5ACARJUCgxHZXRCaWRIYXNoZXMSHi50dXZhbG8udjEuR2V0QmlkSGFzaGVzUmVxdWVzdBofLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXNwb25zZSIDkAIBMlsKDFByb29mU2VydmljZRJLCglHZXRQcm9vZnMSGy50dXZhbG8udjEuR2V0UHJvb2ZzUmVxdWVzdBocLnR1dmFsby52MS5HZXRQcm9vZnNSZXNwb25zZSIDkAIBMswECg9FeGNoYW5nZVNlcnZpY2USSAoJT3BlblJvdW5kEhsudHV2YWxvLnYxLk9wZW5Sb3VuZFJlcXVlc3QaHC50dXZhbG8udjEuT3BlblJvdW5kUmVzcG9uc2UwARJUCg1TdHJlYW1CaWRLZXlzEh8udHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXF1ZXN0GiAudHV2YWxvLnYxLlN0cmVhbUJpZEtleXNSZXNwb25zZTABEkkKCkdldEJpZEtleXMSHC50dXZhbG8udjEuR2V0QmlkS2V5c1JlcXVlc3QaHS50dXZhbG8udjEuR2V0QmlkS2V5c1Jlc3BvbnNlElIKDUVucm9sbFRyYWRlcnMSHy50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuRW5yb2xsVHJhZGVyc1Jlc3BvbnNlElIKDVJldm9rZVRyYWRlcnMSHy50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1JlcXVlc3QaIC50dXZhbG8udjEuUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEkwKC0xpc3RUcmFkZXJzEh0udHV2YWxvLnYxLkxpc3RUcmFkZXJzUmVxdWVzdBoeLnR1dmFsby52MS5MaXN0VHJhZGVyc1Jlc3BvbnNlElgKD1NldEN1dG9mZk1hcmdpbhIhLnR1dmFsby52MS5TZXRDdXRvZmZNYXJnaW5SZXF1ZXN0GiIudHV2YWxvLnYxLlNldEN1dG9mZk1hcmdpblJlc3BvbnNlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM", [file_tuvalo_v1_network, file_tuvalo_v1_node]);
+  fileDesc("Chd0dXZhbG8vdjEvZ2F0ZXdheS5wcm90bxIJdHV2YWxvLnYxIj8KEVN1Ym1pdEJpZHNSZXF1ZXN0EgwKBGJpZHMYASADKAwSHAoUYWNjZXB0X3JlY2VpcHRfcGF0aHMYAiABKAgiVQoSU3VibWl0Qmlkc1Jlc3BvbnNlEiQKCHZlcmRpY3RzGAEgAygLMhIudHV2YWxvLnYxLlZlcmRpY3QSGQoRaW5jb21wbGV0ZV9yb3VuZHMYKCADKAQiYgoHVmVyZGljdBIlCgdyZWNlaXB0GAEgASgLMhIudHV2YWxvLnYxLlJlY2VpcHRIABIlCgdyZWZ1c2FsGAIgASgLMhIudHV2YWxvLnYxLlJlZnVzYWxIAEIJCgdvdXRjb21lIqMBCgdSZWNlaXB0Eg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEg4KBnRyYWRlchgDIAEoDBIOCgZiaWRfaWQYBCABKAwSEAoIYmlkX2hhc2gYBSABKAwSDwoHZ2F0ZXdheRgGIAEoDBIWCg5yb3N0ZXJfdmVyc2lvbhgHIAEoBBIRCglzaWduYXR1cmUYCCABKAwSDAoEcGF0aBgJIAEoDCKDAQoHUmVmdXNhbBIoCgZyZWFzb24YASABKA4yGC50dXZhbG8udjEuUmVmdXNhbFJlYXNvbhIPCgdtZXNzYWdlGAIgASgJEhwKFGxhc3Rfc2NoZWR1bGVkX3JvdW5kGAMgASgEEh8KBWxpbWl0GAQgASgOMhAudHV2YWxvLnYxLkxpbWl0IkUKEExvb2t1cEJpZFJlcXVlc3QSDgoGdHJhZGVyGAEgASgMEg4KBmJpZF9pZBgCIAEoDBIRCglzaWduYXR1cmUYAyABKAwiZQoRTG9va3VwQmlkUmVzcG9uc2USIwoHcmVjZWlwdBgBIAEoCzISLnR1dmFsby52MS5SZWNlaXB0EhQKDGNsb3NlZF9yb3VuZBgCIAEoBBIVCg1leHBpcmVkX3JvdW5kGAMgASgEIpABCgdCaWRSb290Eg0KBXJvdW5kGAEgASgEEhEKCWJpZF9jb3VudBgCIAEoBBIMCgRyb290GAMgASgMEg8KB2dhdGV3YXkYBCABKAwSFgoOcm9zdGVyX3ZlcnNpb24YBSABKAQSEQoJc2lnbmF0dXJlGAYgASgMEhkKEW1heV9iZV9pbmNvbXBsZXRlGAcgASgIIiIKEUdldEJpZFJvb3RSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEIjYKEkdldEJpZFJvb3RSZXNwb25zZRIgCgRyb290GAEgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QiOQoTR2V0QmlkSGFzaGVzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBITCgtmaXJzdF9pbmRleBgCIAEoBCIqChRHZXRCaWRIYXNoZXNSZXNwb25zZRISCgpiaWRfaGFzaGVzGAEgAygMIjsKCk1lcmtsZUxlYWYSDQoFaW5kZXgYASABKAQSEAoIYmlkX2hhc2gYAiABKAwSDAoEcGF0aBgDIAMoDCJVChNHZXRJbmNsdXNpb25SZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEhAKCGJpZF9oYXNoGAIgASgMEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgDIAEoCCLrAQoUR2V0SW5jbHVzaW9uUmVzcG9uc2USIAoEcm9vdBgBIAEoCzISLnR1dmFsby52MS5CaWRSb290EiUKBmxlYXZlcxgCIAMoCzIVLnR1dmFsby52MS5NZXJrbGVMZWFmEiEKBmFuY2hvchgDIAEoCzIRLnR1dmFsby52MS5BbmNob3ISEAoIYmlkX2hhc2gYBCABKAwSMwoNYW5jaG9yX3N0YXR1cxgFIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUipwEKEEdldFByb29mc1JlcXVlc3QSEwoLZmlyc3Rfcm91bmQYASABKAQSDQoFY291bnQYAiABKA0SIgoaaW5jbHVkZV9sYXRlcl9hdHRlc3RhdGlvbnMYAyABKAgSFQoNb21pdF9iaWRfc2V0cxgEIAEoCBIVCg1vbWl0X3NjaGVkdWxlGAUgASgIEh0KFWluY2x1ZGVfYW5jaG9yX3N0YXR1cxgGIAEoCCI4ChNTdWJtaXRBbmNob3JSZXF1ZXN0EiEKBmFuY2hvchgBIAEoCzIRLnR1dmFsby52MS5BbmNob3IiFgoUU3VibWl0QW5jaG9yUmVzcG9uc2UiYwoRR2V0UHJvb2ZzUmVzcG9uc2USIAoGcHJvb2ZzGAEgAygLMhAudHV2YWxvLnYxLlByb29mEiwKCHNjaGVkdWxlGAIgASgLMhoudHV2YWxvLnYxLlNjaGVkdWxlUmVjb3JkcyLdAgoFUHJvb2YSIwoHcmVsZWFzZRgBIAEoCzISLnR1dmFsby52MS5SZWxlYXNlEiwKDGF0dGVzdGF0aW9ucxgCIAMoCzIWLnR1dmFsby52MS5BdHRlc3RhdGlvbhIyChJsYXRlcl9hdHRlc3RhdGlvbnMYAyADKAsyFi50dXZhbG8udjEuQXR0ZXN0YXRpb24SIQoGYW5jaG9yGAQgASgLMhEudHV2YWxvLnYxLkFuY2hvchIrCg9pbmNvbXBsZXRlX3Jvb3QYBSABKAsyEi50dXZhbG8udjEuQmlkUm9vdBImCgtsb3N0X2FuY2hvchgGIAEoCzIRLnR1dmFsby52MS5BbmNob3ISMwoNYW5jaG9yX3N0YXR1cxgUIAEoDjIcLnR1dmFsby52MS5Sb3VuZEFuY2hvclN0YXR1cxIgCgdkZW5pYWxzGBUgAygLMg8udHV2YWxvLnYxLlZvdGUiRwoQT3BlblJvdW5kUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIOCgZzdHJpcGUYAiABKA0SFAoMc3RyaXBlX2NvdW50GAMgASgNImEKEU9wZW5Sb3VuZFJlc3BvbnNlEiIKBGJpZHMYASADKAsyFC50dXZhbG8udjEuT3BlbmVkQmlkEigKB3N1bW1hcnkYAiABKAsyFy50dXZhbG8udjEuUm91bmRTdW1tYXJ5Im4KCU9wZW5lZEJpZBINCgVpbmRleBgBIAEoBBIOCgZ0cmFkZXIYAiABKAwSDgoGYmlkX2lkGAMgASgMEhAKCGJpZF9oYXNoGAQgASgMEg8KB2ludmFsaWQYBSABKAgSDwoHcGF5bG9hZBgGIAEoDCKTAgoMUm91bmRTdW1tYXJ5EiMKB3JlbGVhc2UYASABKAsyEi50dXZhbG8udjEuUmVsZWFzZRIgCgRyb290GAIgASgLMhIudHV2YWxvLnYxLkJpZFJvb3QSGAoQc3RyaXBlX2JpZF9jb3VudBgDIAEoBBIoCgdiaWRfc2V0GAQgASgLMhcudHV2YWxvLnYxLlNpZ25lZEJpZFNldBIhCgZhbmNob3IYBSABKAsyES50dXZhbG8udjEuQW5jaG9yEjMKDWFuY2hvcl9zdGF0dXMYBiABKA4yHC50dXZhbG8udjEuUm91bmRBbmNob3JTdGF0dXMSIAoHZGVuaWFscxgHIAMoCzIPLnR1dmFsby52MS5Wb3RlIksKFFN0cmVhbUJpZEtleXNSZXF1ZXN0Eg0KBXJvdW5kGAEgASgEEg4KBnN0cmlwZRgCIAEoDRIUCgxzdHJpcGVfY291bnQYAyABKA0idQoVU3RyZWFtQmlkS2V5c1Jlc3BvbnNlEhMKC3NlYWxlZF9iaWRzGAEgAygMEg8KB2luZGV4ZXMYAiADKAQSDAoEa2V5cxgDIAEoDBIoCgdzdW1tYXJ5GAQgASgLMhcudHV2YWxvLnYxLlJvdW5kU3VtbWFyeSJGChFHZXRCaWRLZXlzUmVxdWVzdBINCgVyb3VuZBgBIAEoBBIPCgdpbmRleGVzGAIgAygEEhEKCHNlcXVlbmNlGIcBIAEoDSIiChJHZXRCaWRLZXlzUmVzcG9uc2USDAoEa2V5cxgBIAEoDCIzCgZUcmFkZXISEAoIaWRlbnRpdHkYASABKAwSFwoPYmlkc19wZXJfc2Vjb25kGAIgASgNImEKFEVucm9sbFRyYWRlcnNSZXF1ZXN0EiIKB3RyYWRlcnMYASADKAsyES50dXZhbG8udjEuVHJhZGVyEiUKBWd1YXJkGAIgASgLMhYudHV2YWxvLnYxLkNoYW5nZUd1YXJkIkAKFUVucm9sbFRyYWRlcnNSZXNwb25zZRInCgZyZXN1bHQYASABKAsyFy50dXZhbG8udjEuQ2hhbmdlUmVzdWx0IjgKC0NoYW5nZUd1YXJkEhEKCWNoYW5nZV9pZBgBIAEoDBIWCg5rbm93bl9yZXZpc2lvbhgCIAEoBCJICgxDaGFuZ2VSZXN1bHQSEAoIcmV2aXNpb24YASABKAQSEAoIY29uZmxpY3QYAiABKAgSFAoMd2FzX2Vucm9sbGVkGAMgAygIIlEKFFJldm9rZVRyYWRlcnNSZXF1ZXN0EhIKCmlkZW50aXRpZXMYASADKAwSJQoFZ3VhcmQYAiABKAsyFi50dXZhbG8udjEuQ2hhbmdlR3VhcmQiQAoVUmV2b2tlVHJhZGVyc1Jlc3BvbnNlEicKBnJlc3VsdBgBIAEoCzIXLnR1dmFsby52MS5DaGFuZ2VSZXN1bHQiIwoSTGlzdFRyYWRlcnNSZXF1ZXN0Eg0KBWFmdGVyGAEgASgMIjkKE0xpc3RUcmFkZXJzUmVzcG9uc2USIgoHdHJhZGVycxgBIAMoCzIRLnR1dmFsby52MS5UcmFkZXIiPQoWU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBIRCgltYXJnaW5fbXMYASABKA0SEAoIcmV2aXNpb24YAiABKAQiPgoXU2V0Q3V0b2ZmTWFyZ2luUmVzcG9uc2USEQoJbWFyZ2luX21zGAEgASgNEhAKCHJldmlzaW9uGAIgASgEKl4KBUxpbWl0EhUKEUxJTUlUX1VOU1BFQ0lGSUVEEAASEAoMTElNSVRfVFJBREVSEAESFgoSTElNSVRfR0FURVdBWV9MT0FEEAISFAoQTElNSVRfRElTS19TUEFDRRADKtADCg1SZWZ1c2FsUmVhc29uEh4KGlJFRlVTQUxfUkVBU09OX1VOU1BFQ0lGSUVEEAASHAoYUkVGVVNBTF9SRUFTT05fTUFMRk9STUVEEAESHAoYUkVGVVNBTF9SRUFTT05fT1ZFUlNJWkVEEAISIAocUkVGVVNBTF9SRUFTT05fQkFEX1NJR05BVFVSRRADEh8KG1JFRlVTQUxfUkVBU09OX05PVF9FTlJPTExFRBAEEh4KGlJFRlVTQUxfUkVBU09OX1VOU0NIRURVTEVEEAUSHgoaUkVGVVNBTF9SRUFTT05fV1JPTkdfRVBPQ0gQBhIbChdSRUZVU0FMX1JFQVNPTl9UT09fTEFURRAHEh4KGlJFRlVTQUxfUkVBU09OX0lEX0NPTkZMSUNUEAgSHwobUkVGVVNBTF9SRUFTT05fUkFURV9MSU1JVEVEEAkSHQoZUkVGVVNBTF9SRUFTT05fUk9VTkRfRlVMTBAKEhoKFlJFRlVTQUxfUkVBU09OX0VYUElSRUQQCxIiCh5SRUZVU0FMX1JFQVNPTl9NQVJLRVRfUkVUSVJJTkcQMhIjCh9SRUZVU0FMX1JFQVNPTl9ST1VORF9TSEFSRV9VU0VEEFoylgMKCkJpZFNlcnZpY2USSQoKU3VibWl0QmlkcxIcLnR1dmFsby52MS5TdWJtaXRCaWRzUmVxdWVzdBodLnR1dmFsby52MS5TdWJtaXRCaWRzUmVzcG9uc2USRgoJTG9va3VwQmlkEhsudHV2YWxvLnYxLkxvb2t1cEJpZFJlcXVlc3QaHC50dXZhbG8udjEuTG9va3VwQmlkUmVzcG9uc2USTwoMR2V0SW5jbHVzaW9uEh4udHV2YWxvLnYxLkdldEluY2x1c2lvblJlcXVlc3QaHy50dXZhbG8udjEuR2V0SW5jbHVzaW9uUmVzcG9uc2USTgoKR2V0QmlkUm9vdBIcLnR1dmFsby52MS5HZXRCaWRSb290UmVxdWVzdBodLnR1dmFsby52MS5HZXRCaWRSb290UmVzcG9uc2UiA5ACARJUCgxHZXRCaWRIYXNoZXMSHi50dXZhbG8udjEuR2V0QmlkSGFzaGVzUmVxdWVzdBofLnR1dmFsby52MS5HZXRCaWRIYXNoZXNSZXNwb25zZSIDkAIBMqwBCgxQcm9vZlNlcnZpY2USSwoJR2V0UHJvb2ZzEhsudHV2YWxvLnYxLkdldFByb29mc1JlcXVlc3QaHC50dXZhbG8udjEuR2V0UHJvb2ZzUmVzcG9uc2UiA5ACARJPCgxTdWJtaXRBbmNob3ISHi50dXZhbG8udjEuU3VibWl0QW5jaG9yUmVxdWVzdBofLnR1dmFsby52MS5TdWJtaXRBbmNob3JSZXNwb25zZTLMBAoPRXhjaGFuZ2VTZXJ2aWNlEkgKCU9wZW5Sb3VuZBIbLnR1dmFsby52MS5PcGVuUm91bmRSZXF1ZXN0GhwudHV2YWxvLnYxLk9wZW5Sb3VuZFJlc3BvbnNlMAESVAoNU3RyZWFtQmlkS2V5cxIfLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVxdWVzdBogLnR1dmFsby52MS5TdHJlYW1CaWRLZXlzUmVzcG9uc2UwARJJCgpHZXRCaWRLZXlzEhwudHV2YWxvLnYxLkdldEJpZEtleXNSZXF1ZXN0Gh0udHV2YWxvLnYxLkdldEJpZEtleXNSZXNwb25zZRJSCg1FbnJvbGxUcmFkZXJzEh8udHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLkVucm9sbFRyYWRlcnNSZXNwb25zZRJSCg1SZXZva2VUcmFkZXJzEh8udHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXF1ZXN0GiAudHV2YWxvLnYxLlJldm9rZVRyYWRlcnNSZXNwb25zZRJMCgtMaXN0VHJhZGVycxIdLnR1dmFsby52MS5MaXN0VHJhZGVyc1JlcXVlc3QaHi50dXZhbG8udjEuTGlzdFRyYWRlcnNSZXNwb25zZRJYCg9TZXRDdXRvZmZNYXJnaW4SIS50dXZhbG8udjEuU2V0Q3V0b2ZmTWFyZ2luUmVxdWVzdBoiLnR1dmFsby52MS5TZXRDdXRvZmZNYXJnaW5SZXNwb25zZUI6WjhnaXRodWIuY29tL3R1dmFsby1leGNoYW5nZS90dXZhbG8vYXBpL3R1dmFsby92MTt0dXZhbG92MWIGcHJvdG8z", [file_tuvalo_v1_network, file_tuvalo_v1_node]);
 
 /**
  * @generated from message tuvalo.v1.SubmitBidsRequest
@@ -429,6 +429,13 @@ export type GetInclusionRequest = Message<"tuvalo.v1.GetInclusionRequest"> & {
    * @generated from field: bytes bid_hash = 2;
    */
   bidHash: Uint8Array;
+
+  /**
+   * Also returns `anchor_status` and `denials`, which earlier verifiers refuse in a saved response.
+   *
+   * @generated from field: bool include_anchor_status = 3;
+   */
+  includeAnchorStatus: boolean;
 };
 
 /**
@@ -455,7 +462,7 @@ export type GetInclusionResponse = Message<"tuvalo.v1.GetInclusionResponse"> & {
   leaves: MerkleLeaf[];
 
   /**
-   * Unset if the round is unanchored.
+   * Unset if the round is unanchored or undecided.
    *
    * @generated from field: tuvalo.v1.Anchor anchor = 3;
    */
@@ -467,6 +474,18 @@ export type GetInclusionResponse = Message<"tuvalo.v1.GetInclusionResponse"> & {
    * @generated from field: bytes bid_hash = 4;
    */
   bidHash: Uint8Array;
+
+  /**
+   * Only with `include_anchor_status`. `denials` are indexed like the signatures of an anchor.
+   *
+   * @generated from field: tuvalo.v1.RoundAnchorStatus anchor_status = 5;
+   */
+  anchorStatus: RoundAnchorStatus;
+
+  /**
+   * @generated from field: repeated tuvalo.v1.Vote denials = 6;
+   */
+  denials: Vote[];
 };
 
 /**
@@ -510,6 +529,13 @@ export type GetProofsRequest = Message<"tuvalo.v1.GetProofsRequest"> & {
    * @generated from field: bool omit_schedule = 5;
    */
   omitSchedule: boolean;
+
+  /**
+   * As in GetInclusionRequest.
+   *
+   * @generated from field: bool include_anchor_status = 6;
+   */
+  includeAnchorStatus: boolean;
 };
 
 /**
@@ -518,6 +544,36 @@ export type GetProofsRequest = Message<"tuvalo.v1.GetProofsRequest"> & {
  */
 export const GetProofsRequestSchema: GenMessage<GetProofsRequest> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_gateway, 15);
+
+/**
+ * @generated from message tuvalo.v1.SubmitAnchorRequest
+ */
+export type SubmitAnchorRequest = Message<"tuvalo.v1.SubmitAnchorRequest"> & {
+  /**
+   * @generated from field: tuvalo.v1.Anchor anchor = 1;
+   */
+  anchor?: Anchor | undefined;
+};
+
+/**
+ * Describes the message tuvalo.v1.SubmitAnchorRequest.
+ * Use `create(SubmitAnchorRequestSchema)` to create a new message.
+ */
+export const SubmitAnchorRequestSchema: GenMessage<SubmitAnchorRequest> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 16);
+
+/**
+ * @generated from message tuvalo.v1.SubmitAnchorResponse
+ */
+export type SubmitAnchorResponse = Message<"tuvalo.v1.SubmitAnchorResponse"> & {
+};
+
+/**
+ * Describes the message tuvalo.v1.SubmitAnchorResponse.
+ * Use `create(SubmitAnchorResponseSchema)` to create a new message.
+ */
+export const SubmitAnchorResponseSchema: GenMessage<SubmitAnchorResponse> = /*@__PURE__*/
+  messageDesc(file_tuvalo_v1_gateway, 17);
 
 /**
  * @generated from message tuvalo.v1.GetProofsResponse
@@ -541,7 +597,7 @@ export type GetProofsResponse = Message<"tuvalo.v1.GetProofsResponse"> & {
  * Use `create(GetProofsResponseSchema)` to create a new message.
  */
 export const GetProofsResponseSchema: GenMessage<GetProofsResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 16);
+  messageDesc(file_tuvalo_v1_gateway, 18);
 
 /**
  * @generated from message tuvalo.v1.Proof
@@ -565,7 +621,7 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
   laterAttestations: Attestation[];
 
   /**
-   * Unset if the round is unanchored.
+   * Unset if the round is unanchored or undecided.
    *
    * @generated from field: tuvalo.v1.Anchor anchor = 4;
    */
@@ -584,6 +640,18 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
    * @generated from field: tuvalo.v1.Anchor lost_anchor = 6;
    */
   lostAnchor?: Anchor | undefined;
+
+  /**
+   * As in GetInclusionResponse.
+   *
+   * @generated from field: tuvalo.v1.RoundAnchorStatus anchor_status = 20;
+   */
+  anchorStatus: RoundAnchorStatus;
+
+  /**
+   * @generated from field: repeated tuvalo.v1.Vote denials = 21;
+   */
+  denials: Vote[];
 };
 
 /**
@@ -591,7 +659,7 @@ export type Proof = Message<"tuvalo.v1.Proof"> & {
  * Use `create(ProofSchema)` to create a new message.
  */
 export const ProofSchema: GenMessage<Proof> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 17);
+  messageDesc(file_tuvalo_v1_gateway, 19);
 
 /**
  * @generated from message tuvalo.v1.OpenRoundRequest
@@ -621,7 +689,7 @@ export type OpenRoundRequest = Message<"tuvalo.v1.OpenRoundRequest"> & {
  * Use `create(OpenRoundRequestSchema)` to create a new message.
  */
 export const OpenRoundRequestSchema: GenMessage<OpenRoundRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 18);
+  messageDesc(file_tuvalo_v1_gateway, 20);
 
 /**
  * The stream is any number of messages with bids, in any order of index, and ends with the summary.
@@ -645,7 +713,7 @@ export type OpenRoundResponse = Message<"tuvalo.v1.OpenRoundResponse"> & {
  * Use `create(OpenRoundResponseSchema)` to create a new message.
  */
 export const OpenRoundResponseSchema: GenMessage<OpenRoundResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 19);
+  messageDesc(file_tuvalo_v1_gateway, 21);
 
 /**
  * @generated from message tuvalo.v1.OpenedBid
@@ -691,7 +759,7 @@ export type OpenedBid = Message<"tuvalo.v1.OpenedBid"> & {
  * Use `create(OpenedBidSchema)` to create a new message.
  */
 export const OpenedBidSchema: GenMessage<OpenedBid> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 20);
+  messageDesc(file_tuvalo_v1_gateway, 22);
 
 /**
  * @generated from message tuvalo.v1.RoundSummary
@@ -720,11 +788,23 @@ export type RoundSummary = Message<"tuvalo.v1.RoundSummary"> & {
   bidSet?: SignedBidSet | undefined;
 
   /**
-   * Unset if the round is unanchored.
+   * Unset if the round is unanchored or undecided.
    *
    * @generated from field: tuvalo.v1.Anchor anchor = 5;
    */
   anchor?: Anchor | undefined;
+
+  /**
+   * Always set. `denials` are indexed like the signatures of an anchor.
+   *
+   * @generated from field: tuvalo.v1.RoundAnchorStatus anchor_status = 6;
+   */
+  anchorStatus: RoundAnchorStatus;
+
+  /**
+   * @generated from field: repeated tuvalo.v1.Vote denials = 7;
+   */
+  denials: Vote[];
 };
 
 /**
@@ -732,7 +812,7 @@ export type RoundSummary = Message<"tuvalo.v1.RoundSummary"> & {
  * Use `create(RoundSummarySchema)` to create a new message.
  */
 export const RoundSummarySchema: GenMessage<RoundSummary> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 21);
+  messageDesc(file_tuvalo_v1_gateway, 23);
 
 /**
  * The fields are those of OpenRoundRequest.
@@ -761,7 +841,7 @@ export type StreamBidKeysRequest = Message<"tuvalo.v1.StreamBidKeysRequest"> & {
  * Use `create(StreamBidKeysRequestSchema)` to create a new message.
  */
 export const StreamBidKeysRequestSchema: GenMessage<StreamBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 22);
+  messageDesc(file_tuvalo_v1_gateway, 24);
 
 /**
  * The stream is complete once it has delivered the summary and a key for every bid.
@@ -804,7 +884,7 @@ export type StreamBidKeysResponse = Message<"tuvalo.v1.StreamBidKeysResponse"> &
  * Use `create(StreamBidKeysResponseSchema)` to create a new message.
  */
 export const StreamBidKeysResponseSchema: GenMessage<StreamBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 23);
+  messageDesc(file_tuvalo_v1_gateway, 25);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysRequest
@@ -835,7 +915,7 @@ export type GetBidKeysRequest = Message<"tuvalo.v1.GetBidKeysRequest"> & {
  * Use `create(GetBidKeysRequestSchema)` to create a new message.
  */
 export const GetBidKeysRequestSchema: GenMessage<GetBidKeysRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 24);
+  messageDesc(file_tuvalo_v1_gateway, 26);
 
 /**
  * @generated from message tuvalo.v1.GetBidKeysResponse
@@ -854,7 +934,7 @@ export type GetBidKeysResponse = Message<"tuvalo.v1.GetBidKeysResponse"> & {
  * Use `create(GetBidKeysResponseSchema)` to create a new message.
  */
 export const GetBidKeysResponseSchema: GenMessage<GetBidKeysResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 25);
+  messageDesc(file_tuvalo_v1_gateway, 27);
 
 /**
  * @generated from message tuvalo.v1.Trader
@@ -878,7 +958,7 @@ export type Trader = Message<"tuvalo.v1.Trader"> & {
  * Use `create(TraderSchema)` to create a new message.
  */
 export const TraderSchema: GenMessage<Trader> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 26);
+  messageDesc(file_tuvalo_v1_gateway, 28);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersRequest
@@ -902,7 +982,7 @@ export type EnrollTradersRequest = Message<"tuvalo.v1.EnrollTradersRequest"> & {
  * Use `create(EnrollTradersRequestSchema)` to create a new message.
  */
 export const EnrollTradersRequestSchema: GenMessage<EnrollTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 27);
+  messageDesc(file_tuvalo_v1_gateway, 29);
 
 /**
  * @generated from message tuvalo.v1.EnrollTradersResponse
@@ -919,7 +999,7 @@ export type EnrollTradersResponse = Message<"tuvalo.v1.EnrollTradersResponse"> &
  * Use `create(EnrollTradersResponseSchema)` to create a new message.
  */
 export const EnrollTradersResponseSchema: GenMessage<EnrollTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 28);
+  messageDesc(file_tuvalo_v1_gateway, 30);
 
 /**
  * Makes an enrolment or revocation safe to send more than once. Without it, a
@@ -948,7 +1028,7 @@ export type ChangeGuard = Message<"tuvalo.v1.ChangeGuard"> & {
  * Use `create(ChangeGuardSchema)` to create a new message.
  */
 export const ChangeGuardSchema: GenMessage<ChangeGuard> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 29);
+  messageDesc(file_tuvalo_v1_gateway, 31);
 
 /**
  * @generated from message tuvalo.v1.ChangeResult
@@ -981,7 +1061,7 @@ export type ChangeResult = Message<"tuvalo.v1.ChangeResult"> & {
  * Use `create(ChangeResultSchema)` to create a new message.
  */
 export const ChangeResultSchema: GenMessage<ChangeResult> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 30);
+  messageDesc(file_tuvalo_v1_gateway, 32);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersRequest
@@ -1005,7 +1085,7 @@ export type RevokeTradersRequest = Message<"tuvalo.v1.RevokeTradersRequest"> & {
  * Use `create(RevokeTradersRequestSchema)` to create a new message.
  */
 export const RevokeTradersRequestSchema: GenMessage<RevokeTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 31);
+  messageDesc(file_tuvalo_v1_gateway, 33);
 
 /**
  * @generated from message tuvalo.v1.RevokeTradersResponse
@@ -1022,7 +1102,7 @@ export type RevokeTradersResponse = Message<"tuvalo.v1.RevokeTradersResponse"> &
  * Use `create(RevokeTradersResponseSchema)` to create a new message.
  */
 export const RevokeTradersResponseSchema: GenMessage<RevokeTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 32);
+  messageDesc(file_tuvalo_v1_gateway, 34);
 
 /**
  * @generated from message tuvalo.v1.ListTradersRequest
@@ -1041,7 +1121,7 @@ export type ListTradersRequest = Message<"tuvalo.v1.ListTradersRequest"> & {
  * Use `create(ListTradersRequestSchema)` to create a new message.
  */
 export const ListTradersRequestSchema: GenMessage<ListTradersRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 33);
+  messageDesc(file_tuvalo_v1_gateway, 35);
 
 /**
  * @generated from message tuvalo.v1.ListTradersResponse
@@ -1060,7 +1140,7 @@ export type ListTradersResponse = Message<"tuvalo.v1.ListTradersResponse"> & {
  * Use `create(ListTradersResponseSchema)` to create a new message.
  */
 export const ListTradersResponseSchema: GenMessage<ListTradersResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 34);
+  messageDesc(file_tuvalo_v1_gateway, 36);
 
 /**
  * @generated from message tuvalo.v1.SetCutoffMarginRequest
@@ -1087,7 +1167,7 @@ export type SetCutoffMarginRequest = Message<"tuvalo.v1.SetCutoffMarginRequest">
  * Use `create(SetCutoffMarginRequestSchema)` to create a new message.
  */
 export const SetCutoffMarginRequestSchema: GenMessage<SetCutoffMarginRequest> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 35);
+  messageDesc(file_tuvalo_v1_gateway, 37);
 
 /**
  * The setting after the call.
@@ -1111,7 +1191,7 @@ export type SetCutoffMarginResponse = Message<"tuvalo.v1.SetCutoffMarginResponse
  * Use `create(SetCutoffMarginResponseSchema)` to create a new message.
  */
 export const SetCutoffMarginResponseSchema: GenMessage<SetCutoffMarginResponse> = /*@__PURE__*/
-  messageDesc(file_tuvalo_v1_gateway, 36);
+  messageDesc(file_tuvalo_v1_gateway, 38);
 
 /**
  * @generated from enum tuvalo.v1.Limit
@@ -1315,6 +1395,16 @@ export const ProofService: GenService<{
     methodKind: "unary";
     input: typeof GetProofsRequestSchema;
     output: typeof GetProofsResponseSchema;
+  },
+  /**
+   * Verifies and stores a client's copy of an anchor, which decides a round whose anchor the network has lost.
+   *
+   * @generated from rpc tuvalo.v1.ProofService.SubmitAnchor
+   */
+  submitAnchor: {
+    methodKind: "unary";
+    input: typeof SubmitAnchorRequestSchema;
+    output: typeof SubmitAnchorResponseSchema;
   },
 }> = /*@__PURE__*/
   serviceDesc(file_tuvalo_v1_gateway, 1);

@@ -4,15 +4,15 @@
 // @generated from file tuvalo/v1/network.proto (package tuvalo.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Message } from "@bufbuild/protobuf";
 
 /**
  * Describes the file tuvalo/v1/network.proto.
  */
 export const file_tuvalo_v1_network: GenFile = /*@__PURE__*/
-  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCLkAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlchIQCghleGNoYW5nZRgHIAEoDBIiCgdtYXJrZXRzGDIgAygLMhEudHV2YWxvLnYxLk1hcmtldCJmCgZNYXJrZXQSDAoEbmFtZRgBIAEoCRIXCg9jcmVhdGVkX3ZlcnNpb24YAiABKAQSIwoIZ2F0ZXdheXMYAyADKAsyES50dXZhbG8udjEuTWVtYmVyEhAKCHJldGlyaW5nGAQgASgIIigKBFZvdGUSDQoFaW5kZXgYASABKA0SEQoJc2lnbmF0dXJlGAIgASgMInAKDFJvc3RlckNoYW5nZRIhCgZyb3N0ZXIYASABKAsyES50dXZhbG8udjEuUm9zdGVyEiIKCWFwcHJvdmFscxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlEhkKEWV4Y2hhbmdlX2FwcHJvdmFsGAMgASgMIqEBCg1FbmRvcnNlZEVwb2NoEg0KBWVwb2NoGAEgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAIgASgEEhMKC3Jvc3Rlcl9oYXNoGAMgASgMEhIKCnB1YmxpY19rZXkYBCABKAwSGQoRdmVyaWZpY2F0aW9uX2tleXMYBSADKAwSJQoMZW5kb3JzZW1lbnRzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUiqgEKEFNpZ25lZEFzc2lnbm1lbnQSDQoFaW5kZXgYASABKAQSEwoLZmlyc3Rfcm91bmQYAiABKAQSEgoKbGFzdF9yb3VuZBgDIAEoBBINCgVlcG9jaBgEIAEoBBISCgplcG9jaF9oYXNoGAUgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAYgASgEEiMKCnNpZ25hdHVyZXMYByADKAsyDy50dXZhbG8udjEuVm90ZSJHCgdSZWxlYXNlEg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEgsKA2tleRgDIAEoDBIRCglzaWduYXR1cmUYBCABKAwiRAoLQXR0ZXN0YXRpb24SDgoGa2V5cGVyGAEgASgNEhIKCmhlbGRfYXRfbXMYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMIkwKBkJpZFNldBINCgVyb3VuZBgBIAEoBBIRCgliaWRfY291bnQYAiABKAQSDAoEcm9vdBgDIAEoDBISCgpvcmRlcl9oYXNoGAQgASgMIm4KDFNpZ25lZEJpZFNldBIiCgdiaWRfc2V0GAEgASgLMhEudHV2YWxvLnYxLkJpZFNldBIPCgdnYXRld2F5GAIgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAMgASgEEhEKCXNpZ25hdHVyZRgEIAEoDCJRCgZBbmNob3ISIgoHYmlkX3NldBgBIAEoCzIRLnR1dmFsby52MS5CaWRTZXQSIwoKc2lnbmF0dXJlcxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlQjpaOGdpdGh1Yi5jb20vdHV2YWxvLWV4Y2hhbmdlL3R1dmFsby9hcGkvdHV2YWxvL3YxO3R1dmFsb3YxYgZwcm90bzM");
+  fileDesc("Chd0dXZhbG8vdjEvbmV0d29yay5wcm90bxIJdHV2YWxvLnYxIncKBk1lbWJlchIMCgRuYW1lGAEgASgJEhAKCGlkZW50aXR5GAIgASgMEhYKDmVuY3J5cHRpb25fa2V5GAMgASgMEhQKDHBlZXJfYWRkcmVzcxgEIAEoCRILCgN1cmwYBSABKAkSEgoKbm9uX3ZvdGluZxgGIAEoCCLkAQoGUm9zdGVyEg8KB3ZlcnNpb24YASABKAQSEAoIcHJldmlvdXMYAiABKAwSEQoJdGhyZXNob2xkGAMgASgNEiIKB2tleXBlcnMYBCADKAsyES50dXZhbG8udjEuTWVtYmVyEiUKCnJlZ2lzdHJpZXMYBSADKAsyES50dXZhbG8udjEuTWVtYmVyEiMKCGdhdGV3YXlzGAYgAygLMhEudHV2YWxvLnYxLk1lbWJlchIQCghleGNoYW5nZRgHIAEoDBIiCgdtYXJrZXRzGDIgAygLMhEudHV2YWxvLnYxLk1hcmtldCJmCgZNYXJrZXQSDAoEbmFtZRgBIAEoCRIXCg9jcmVhdGVkX3ZlcnNpb24YAiABKAQSIwoIZ2F0ZXdheXMYAyADKAsyES50dXZhbG8udjEuTWVtYmVyEhAKCHJldGlyaW5nGAQgASgIIigKBFZvdGUSDQoFaW5kZXgYASABKA0SEQoJc2lnbmF0dXJlGAIgASgMInAKDFJvc3RlckNoYW5nZRIhCgZyb3N0ZXIYASABKAsyES50dXZhbG8udjEuUm9zdGVyEiIKCWFwcHJvdmFscxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlEhkKEWV4Y2hhbmdlX2FwcHJvdmFsGAMgASgMIqEBCg1FbmRvcnNlZEVwb2NoEg0KBWVwb2NoGAEgASgEEhYKDnJvc3Rlcl92ZXJzaW9uGAIgASgEEhMKC3Jvc3Rlcl9oYXNoGAMgASgMEhIKCnB1YmxpY19rZXkYBCABKAwSGQoRdmVyaWZpY2F0aW9uX2tleXMYBSADKAwSJQoMZW5kb3JzZW1lbnRzGAYgAygLMg8udHV2YWxvLnYxLlZvdGUiqgEKEFNpZ25lZEFzc2lnbm1lbnQSDQoFaW5kZXgYASABKAQSEwoLZmlyc3Rfcm91bmQYAiABKAQSEgoKbGFzdF9yb3VuZBgDIAEoBBINCgVlcG9jaBgEIAEoBBISCgplcG9jaF9oYXNoGAUgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAYgASgEEiMKCnNpZ25hdHVyZXMYByADKAsyDy50dXZhbG8udjEuVm90ZSJHCgdSZWxlYXNlEg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgEEgsKA2tleRgDIAEoDBIRCglzaWduYXR1cmUYBCABKAwiRAoLQXR0ZXN0YXRpb24SDgoGa2V5cGVyGAEgASgNEhIKCmhlbGRfYXRfbXMYAiABKAQSEQoJc2lnbmF0dXJlGAMgASgMIkwKBkJpZFNldBINCgVyb3VuZBgBIAEoBBIRCgliaWRfY291bnQYAiABKAQSDAoEcm9vdBgDIAEoDBISCgpvcmRlcl9oYXNoGAQgASgMIm4KDFNpZ25lZEJpZFNldBIiCgdiaWRfc2V0GAEgASgLMhEudHV2YWxvLnYxLkJpZFNldBIPCgdnYXRld2F5GAIgASgMEhYKDnJvc3Rlcl92ZXJzaW9uGAMgASgEEhEKCXNpZ25hdHVyZRgEIAEoDCJRCgZBbmNob3ISIgoHYmlkX3NldBgBIAEoCzIRLnR1dmFsby52MS5CaWRTZXQSIwoKc2lnbmF0dXJlcxgCIAMoCzIPLnR1dmFsby52MS5Wb3RlKqEBChFSb3VuZEFuY2hvclN0YXR1cxIjCh9ST1VORF9BTkNIT1JfU1RBVFVTX1VOU1BFQ0lGSUVEEAASIQodUk9VTkRfQU5DSE9SX1NUQVRVU19VTkRFQ0lERUQQARIgChxST1VORF9BTkNIT1JfU1RBVFVTX0FOQ0hPUkVEEAISIgoeUk9VTkRfQU5DSE9SX1NUQVRVU19VTkFOQ0hPUkVEEANCOlo4Z2l0aHViLmNvbS90dXZhbG8tZXhjaGFuZ2UvdHV2YWxvL2FwaS90dXZhbG8vdjE7dHV2YWxvdjFiBnByb3RvMw");
 
 /**
  * @generated from message tuvalo.v1.Member
@@ -450,4 +450,43 @@ export type Anchor = Message<"tuvalo.v1.Anchor"> & {
  */
 export const AnchorSchema: GenMessage<Anchor> = /*@__PURE__*/
   messageDesc(file_tuvalo_v1_network, 11);
+
+/**
+ * @generated from enum tuvalo.v1.RoundAnchorStatus
+ */
+export enum RoundAnchorStatus {
+  /**
+   * The request did not ask for the status.
+   *
+   * @generated from enum value: ROUND_ANCHOR_STATUS_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * The gateway can show neither an anchor nor denials. A later answer can have either.
+   *
+   * @generated from enum value: ROUND_ANCHOR_STATUS_UNDECIDED = 1;
+   */
+  UNDECIDED = 1,
+
+  /**
+   * Final. The answer has the anchor.
+   *
+   * @generated from enum value: ROUND_ANCHOR_STATUS_ANCHORED = 2;
+   */
+  ANCHORED = 2,
+
+  /**
+   * Final. The answer has the denials of enough registry nodes to rule an anchor out.
+   *
+   * @generated from enum value: ROUND_ANCHOR_STATUS_UNANCHORED = 3;
+   */
+  UNANCHORED = 3,
+}
+
+/**
+ * Describes the enum tuvalo.v1.RoundAnchorStatus.
+ */
+export const RoundAnchorStatusSchema: GenEnum<RoundAnchorStatus> = /*@__PURE__*/
+  enumDesc(file_tuvalo_v1_network, 0);
 

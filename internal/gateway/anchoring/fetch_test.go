@@ -12,7 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Without the others' signatures, no response of one of five registry nodes decides a search, however often it is repeated.
+// Without the others' signatures, no response of one of five registry nodes decides a round, however often it is repeated.
 func FuzzAddResponse(f *testing.F) {
 	const round = 7
 	fixture := networktest.New(f, networktest.Options{Registries: 5})
@@ -20,8 +20,9 @@ func FuzzAddResponse(f *testing.F) {
 	var signed anchor.Countersignature
 	signed.Offer.Round = round
 	signed.Signature = networktest.SignVotes(fixture.Registries, 1, signed.Offer.ComputeAnchorDigest(fixture.Chain.MarketID))[0].Signature
+	denial := anchor.EncodeMessage(anchor.SignDenial(fixture.Registries[0].Key, fixture.Chain.MarketID, round))
 	for _, countersignatures := range [][][]byte{nil, {anchor.EncodeMessage(signed)}} {
-		encoded, err := proto.Marshal(&peerpb.Countersignatures{Countersignatures: countersignatures, FirstKnownRound: 1})
+		encoded, err := proto.Marshal(&peerpb.Countersignatures{Countersignatures: countersignatures, Denials: [][]byte{denial, denial}})
 		require.NoError(f, err)
 		f.Add(encoded)
 	}
@@ -30,10 +31,10 @@ func FuzzAddResponse(f *testing.F) {
 		if proto.Unmarshal(encoded, response) != nil {
 			return
 		}
-		search := anchor.NewSearch(fixture.Chain.MarketID, roster)
+		collector := newRoundCollector(fixture.Chain.MarketID, roster)
 		for range roster.Registries {
-			addResponse(map[network.Round]*anchor.Search{round: search}, roster.Registries[0].Identity, response)
+			addResponse(map[network.Round]*roundCollector{round: collector}, roster.Registries[0].Identity, response)
 		}
-		require.True(t, search.IsUndecided())
+		require.False(t, collector.GetDecision().IsFinal())
 	})
 }

@@ -1,0 +1,200 @@
+package gateway_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+const (
+	statusUndecided  = tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNDECIDED
+	statusAnchored   = tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_ANCHORED
+	statusUnanchored = tuvalov1.RoundAnchorStatus_ROUND_ANCHOR_STATUS_UNANCHORED
+)
+
+func startAnchorNetwork(t *testing.T, options devnet.Options) *fixture {
+	options.KeyperCount = 1
+	cluster := devnettest.OpenInProcess(t.Context(), t, options)
+	cluster.StartNodes()
+	n := &fixture{InProcessCluster: cluster, t: t, ctx: devnettest.NewContext(t), gateways: cluster.GetNodes(network.RoleGateway)}
+	n.client, n.exchange = devnettest.Connect(t, n.Cluster)
+	return n
+}
+
+// waitForAnchorStatus fails if gateway gives the other final status meanwhile.
+func (n *fixture) waitForAnchorStatus(gateway *devnettest.InProcessNode, round network.Round, expected tuvalov1.RoundAnchorStatus) {
+	wait.Until(n.t, wait.NewCheck("a final anchor status", func() bool {
+		status := n.fetchAnchorStatus(gateway, round)
+		require.Contains(n.t, []tuvalov1.RoundAnchorStatus{statusUndecided, expected}, status, "round %d", round)
+		return status == expected
+	}))
+}
+
+// getUnsignedRound returns a round that no registry node can have countersigned yet.
+func (n *fixture) getUnsignedRound() network.Round {
+	return n.Genesis.GetDueRound(time.Now().Add(anchor.Window)) + 1
+}
+
+func (n *fixture) openAnchoredRound() (served *proof.Anchor) {
+	requireValue(n.client.GetLatestRelease(n.ctx))(n.t)
+	wait.Until(n.t, wait.NewCheck("an anchored round", func() bool {
+		served = requireValue(n.exchange.OpenRound(n.ctx, n.getUnsignedRound()))(n.t).Anchor
+		return served != nil
+	}))
+	return served
+}
+
+func (n *fixture) fetchSummary(gateway *devnettest.InProcessNode, round network.Round) *tuvalov1.RoundSummary {
+	request := connect.NewRequest(&tuvalov1.OpenRoundRequest{Round: uint64(round)})
+	request.Header().Set("Authorization", "Bearer "+requireValue(n.exchange.IssueToken(time.Hour))(n.t))
+	stream := requireValue(tuvalov1connect.NewExchangeServiceClient(http.DefaultClient, gateway.URL).OpenRound(n.ctx, request))(n.t)
+	defer stream.Close()
+	require.True(n.t, stream.Receive(), stream.Err())
+	return stream.Msg().GetSummary()
+}
+
+func getAnchorPath(member *devnettest.InProcessNode) string {
+	return filepath.Join(member.Config.DataDirectory, registry.AnchorSubdirectory)
+}
+
+func TestRoundIsUndecidedUntilTwoAbsentRegistryNodesDenyIt(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 5, GatewayCount: 1, EpochDuration: time.Hour})
+	gateway, registries := n.gateways[0], n.GetNodes(network.RoleRegistry)
+	n.openAnchoredRound()
+	devnettest.StopNodes(registries[:2]...)
+	round := n.getUnsignedRound()
+	require.Equal(t, proof.Undecided, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus)
+	require.Equal(t, statusUndecided, n.fetchSummary(gateway, round).GetAnchorStatus())
+
+	// The restarted gateway cannot vouch for the round, so only the three running nodes can.
+	gateway.Stop()
+	gateway.Start()
+	registries[0].Start()
+	n.openAnchoredRound()
+	require.Equal(t, statusUndecided, n.fetchAnchorStatus(gateway, round))
+	require.NoError(t, os.RemoveAll(getAnchorPath(registries[1])))
+	registries[1].Start()
+	n.waitForAnchorStatus(gateway, round, statusUnanchored)
+
+	// The gateway's log keeps the denials. The later round leaves time for their commit.
+	n.openAnchoredRound()
+	devnettest.StopNodes(n.GetNodes()...)
+	for _, member := range registries {
+		require.NoError(t, os.RemoveAll(getAnchorPath(member)))
+	}
+	n.StartNodes()
+	require.Equal(t, statusUnanchored, n.fetchAnchorStatus(gateway, round))
+	require.Equal(t, proof.Unanchored, requireValue(n.exchange.OpenRound(n.ctx, round))(t).AnchorStatus)
+}
+
+func TestRoundsOfAnOutageAreDecidedAfterwards(t *testing.T) {
+	t.Parallel()
+	for name, roles := range map[string][]network.Role{
+		"registry": {network.RoleRegistry}, "gateways": {network.RoleGateway}, "both": {network.RoleGateway, network.RoleRegistry},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 3, EpochDuration: time.Hour})
+			n.openAnchoredRound()
+			first := n.openAnchoredRound().Round
+			for _, role := range roles {
+				devnettest.StopNodes(n.GetNodes(role)...)
+			}
+			round := n.getUnsignedRound()
+			wait.Until(t, wait.NewCheck("the trigger time", func() bool { return n.Genesis.GetDueRound(time.Now()) > round }))
+			for _, member := range n.GetNodes(roles...) {
+				member.Start()
+			}
+			for _, gateway := range n.gateways {
+				n.waitForAnchorStatus(gateway, round, statusUnanchored)
+			}
+			if len(roles) > 1 {
+				first = round // No running process can vouch for a round that had just closed.
+			}
+			for last := n.openAnchoredRound().Round; first <= last; first++ {
+				wait.Until(t, wait.NewCheck("a final anchor status", func() bool { return n.fetchAnchorStatus(n.gateways[0], first) != statusUndecided }))
+			}
+		})
+	}
+}
+
+func TestFirstRoundsOfANetworkAreDecided(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1, Period: 50 * time.Millisecond, EpochDuration: time.Hour})
+	latest := requireValue(n.client.GetLatestRelease(n.ctx))(t).Round
+	first := requireValue(n.client.GetScheduleEntry(n.ctx, latest))(t).Assignment.FirstRound
+	wait.Until(t, wait.NewCheck("a final anchor status", func() bool { return n.fetchAnchorStatus(n.gateways[0], first) != statusUndecided }))
+}
+
+// A gateway asks the restored node to deny both a round that it has missed and one that it has signed.
+func TestRestoredRegistryNodeDoesNotDenyARoundThatItHasSigned(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour})
+	restored, backupPath := n.GetNodes(network.RoleRegistry)[0], t.TempDir()
+	n.openAnchoredRound()
+	restored.Stop()
+	require.NoError(t, os.CopyFS(backupPath, os.DirFS(getAnchorPath(restored))))
+	missedRound := requireValue(n.client.GetRelease(n.ctx, n.getUnsignedRound()))(t).Round
+	restored.Start()
+	signedRound := n.openAnchoredRound().Round
+	restored.Stop()
+	require.NoError(t, errors.Join(os.RemoveAll(getAnchorPath(restored)), os.CopyFS(getAnchorPath(restored), os.DirFS(backupPath))))
+	restored.Start()
+
+	rounds := []uint64{uint64(missedRound), uint64(signedRound)}
+	request := &peerpb.CountersignatureRequest{Rounds: rounds, ObservedRounds: rounds}
+	fetch := transport.NewCall[peerpb.Countersignatures](n.gateways[0].Server.Runtime.Mesh, transport.KindFetchCountersignatures, request)
+	var denials [][]byte
+	wait.Until(t, wait.NewCheck("a denial", func() bool {
+		response, _ := fetch(n.ctx, restored.Identity)
+		denials = response.GetDenials()
+		return denials != nil
+	}))
+	require.Len(t, denials, 1)
+	require.Equal(t, missedRound, requireValue(anchor.ParseMessage[anchor.Denial](denials[0]))(t).Round)
+}
+
+func TestGatewayThatLacksAnAnchorCallsItsRoundUndecidedUntilAClientSubmitsIt(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 1, GatewayCount: 1})
+	gateway, signer := n.gateways[0], n.GetNodes(network.RoleRegistry)[0].Server.Runtime
+	gateway.Server.Runtime.Mesh.Handle(transport.KindCountersignature, func(network.Identity, []byte) {})
+	signer.Mesh.HandleCall(transport.KindFetchCountersignatures, func(context.Context, network.Identity, []byte) ([]byte, error) {
+		return nil, errors.New("refused")
+	})
+	kept := n.openAnchoredRound()
+	require.Equal(t, statusUndecided, n.fetchSummary(gateway, kept.Round).GetAnchorStatus())
+	request := &tuvalov1.GetInclusionRequest{Round: uint64(kept.Round), BidHash: make([]byte, 32), IncludeAnchorStatus: true}
+	require.Equal(t, statusUndecided, requireValue(callUntilAvailable(n, newBidClient(gateway).GetInclusion, request))(t).GetAnchorStatus())
+
+	require.ErrorContains(t, n.client.SubmitAnchor(n.ctx, nil), "anchor is missing")
+	other := &proof.Anchor{BidSet: proof.ComputeBidSet(kept.Round, []network.Hash{{1}}), Signatures: kept.Signatures}
+	require.ErrorContains(t, n.client.SubmitAnchor(n.ctx, other), "invalid signature")
+	other.Signatures = []network.Vote{{Signature: network.Sign(signer.Keys.Identity, other.ComputeAnchorDigest(signer.Chain.ID))}}
+	require.ErrorContains(t, n.client.SubmitAnchor(n.ctx, other), "other bids")
+	require.Equal(t, statusUndecided, n.fetchAnchorStatus(gateway, kept.Round))
+	for range 2 {
+		require.NoError(t, n.client.SubmitAnchor(n.ctx, kept))
+		require.Equal(t, statusAnchored, n.fetchAnchorStatus(gateway, kept.Round))
+	}
+}

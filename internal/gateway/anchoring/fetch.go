@@ -1,0 +1,89 @@
+package anchoring
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
+)
+
+// fetchTimeout is how long a silent registry node can delay a fetch, and so a recovery.
+const fetchTimeout = time.Second
+
+// fetchRecords asks every registry node about at most anchor.MaxRequestRoundCount rounds, and returns as soon
+// as all are decided. It omits a round without a schedule entry. observed is as in anchor.Inquiry.
+func (r replica) fetchRecords(ctx context.Context, rounds []network.Round, observed roundset.Set) map[network.Round]*roundCollector {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	collectors, request := map[network.Round]*roundCollector{}, &peerpb.CountersignatureRequest{IncludeCopies: true}
+	for _, round := range rounds {
+		entry, err := r.follower.FetchEntry(ctx, round)
+		if err != nil {
+			continue
+		}
+		collectors[round], request.Rounds = newRoundCollector(r.runtime.MarketID, entry.Epoch.Roster), append(request.Rounds, uint64(round))
+		if observed.Contains(round) {
+			request.ObservedRounds = append(request.ObservedRounds, uint64(round))
+		}
+	}
+	if len(collectors) == 0 {
+		return nil
+	}
+	call := transport.NewCall[peerpb.Countersignatures](r.runtime.Mesh, transport.KindFetchCountersignatures, request)
+	open := maps.Clone(collectors)
+	for result := range transport.CallAll(ctx, r.follower.ListPeers(network.RoleRegistry), call) {
+		if result.Err == nil {
+			addResponse(open, result.Peer, result.Value)
+		}
+		if maps.DeleteFunc(open, func(_ network.Round, collector *roundCollector) bool { return collector.isDurable() }); len(open) == 0 {
+			break
+		}
+	}
+	return collectors
+}
+
+// addResponse ignores whatever is invalid in response, or about a round without a collector.
+func addResponse(collectors map[network.Round]*roundCollector, from network.Identity, response *peerpb.Countersignatures) {
+	for _, encoded := range response.GetCountersignatures() {
+		if signed, err := anchor.ParseMessage[anchor.Countersignature](encoded); err == nil && collectors[signed.Offer.Round] != nil {
+			_ = collectors[signed.Offer.Round].AddCountersignature(from, signed)
+		}
+	}
+	copyCounts := map[proof.BidSet]int{}
+	for _, encoded := range response.GetCopies() {
+		if copied, err := anchor.ParseMessage[anchor.Copy](encoded); err == nil && collectors[copied.Offer.Round] != nil {
+			collector := collectors[copied.Offer.Round]
+			_ = collector.AddCountersignature(copied.Signer, copied.Countersignature)
+			if copyCounts[copied.Offer.BidSet]++; copyCounts[copied.Offer.BidSet] == proof.GetAnchorThreshold(collector.roster) {
+				collector.addHolder(from, copied.Offer.BidSet)
+			}
+		}
+	}
+	for _, encoded := range response.GetDenials() {
+		if denial, err := anchor.ParseMessage[anchor.Denial](encoded); err == nil && collectors[denial.Round] != nil {
+			_ = collectors[denial.Round].AddDenial(from, denial)
+		}
+	}
+}
+
+// listUndecidedRounds returns those of rounds that the log has no decision of. It omits and reports the unreadable ones.
+func (r replica) listUndecidedRounds(rounds roundset.Set) (undecided []network.Round, unreadable roundset.Set) {
+	for _, span := range rounds {
+		stored, err := r.readWithoutRepair(span.First, int(span.Count()))
+		if err != nil {
+			unreadable = unreadable.Union(roundset.Set{span})
+			continue
+		}
+		undecided = append(undecided, slices.DeleteFunc(slices.Collect(roundset.Set{span}.All()), func(round network.Round) bool {
+			return stored[round-span.First].IsFinal()
+		})...)
+	}
+	return undecided, unreadable
+}

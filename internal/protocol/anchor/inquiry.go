@@ -1,0 +1,48 @@
+package anchor
+
+import "github.com/tuvalo-exchange/tuvalo/network"
+
+// Inquiry decides whether a registry node may deny a round that an earlier process of it could have signed.
+//
+// The node's own disk cannot decide that, because a restored backup looks like a node that was down. But a
+// countersignature reaches a client, and an anchor counts, only once a majority has synced a copy. So the node asks every
+// registry node, itself included, and denies the round if none has a copy although one of any majority would have kept it.
+//
+// A majority of restored disks would pass that test too. So a process that has been running since
+// before the round must agree: one of any registry majority, or a gateway, to which each signer sends its signature.
+type Inquiry struct {
+	// Roster is that of the round's epoch record.
+	Roster  *network.Roster
+	Answers map[network.Identity]InquiryAnswer
+	// IsObservedByGateway is set if a gateway that has been running since before the round's close has no anchor of it.
+	IsObservedByGateway bool
+}
+
+// InquiryAnswer is what one registry node knows about the inquirer's countersignature of a round.
+type InquiryAnswer struct {
+	// HasCopy includes a copy that is not synced yet.
+	HasCopy bool
+	// IsRecorded is set if the node's disk predates the round, and has lost none of its copies as far as the node can tell.
+	IsRecorded bool
+	// WasRunning is set if the node's present process started before the round could be signed.
+	WasRunning bool
+}
+
+// PermitsDenial reports whether the inquirer's countersignature, if it ever made one, is gone without having been used.
+func (q Inquiry) PermitsDenial() bool {
+	recordedCount, runningCount := 0, 0
+	for _, member := range q.Roster.Registries {
+		answer, hasAnswered := q.Answers[member.Identity]
+		if !hasAnswered || answer.HasCopy {
+			return false // A gateway would complete the anchor from a single copy.
+		}
+		if answer.IsRecorded {
+			recordedCount++
+		}
+		if answer.IsRecorded && answer.WasRunning {
+			runningCount++
+		}
+	}
+	overlapCount := len(q.Roster.Registries) - q.Roster.GetRegistryMajority() + 1
+	return runningCount >= overlapCount || recordedCount >= overlapCount && q.IsObservedByGateway
+}
