@@ -89,6 +89,7 @@ type Client struct {
 	schedule         scheduleCache
 	sealers          sealerCache
 	encapsulations   encapsulationCache
+	bidHashes        bidHashCache
 	triggers         triggerTracker
 	submissions      chan *submission
 	distances        *distanceMeter

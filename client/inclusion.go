@@ -16,11 +16,19 @@ import (
 
 // CheckInclusion waits until round has closed and returns a verified proof that
 // the bid with bidHash is, or is not, in it. A receipt together with a proof of
-// absence is evidence that a gateway broke its promise.
+// absence is evidence that a gateway broke its promise. A proof of absence has all bid hashes
+// of the round, 32 bytes for each bid, which the caller must not modify.
 //
 // The proof has the round's AnchorStatus and any anchor, and proof.VerifyEvidence checks its JSON offline.
 func (c *Client) CheckInclusion(ctx context.Context, round network.Round, bidHash network.Hash) (included bool, inclusion *proof.Inclusion, err error) {
-	return c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete)
+	included, inclusion, err = c.fetchInclusion(ctx, round, bidHash, c.options.AcceptIncomplete)
+	if err == nil && !included {
+		err = c.completeAbsence(ctx, inclusion)
+	}
+	if err != nil {
+		return false, nil, err
+	}
+	return included, inclusion, nil
 }
 
 func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHash network.Hash, acceptsIncomplete bool) (bool, *proof.Inclusion, error) {
@@ -52,7 +60,7 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 		result.inclusion.Anchor, result.inclusion.Denials = nil, nil
 		err = c.verifyGatewayAnswer(ctx, gateway, result.inclusion.Root.Gateway, func(chain *network.Chain) (err error) {
 			result.included, err = result.inclusion.Verify(chain, round, bidHash)
-			return err
+			return proof.AssumeSortedLeaves(err)
 		})
 		if err == nil {
 			decision, result.inclusion.LostAnchor, err = c.reconcileAnchor(ctx, entry, result.inclusion.Root, decision)
@@ -67,8 +75,8 @@ func (c *Client) fetchInclusion(ctx context.Context, round network.Round, bidHas
 	return result.included, &result.inclusion, nil
 }
 
-// AddBidHashes adds all bid hashes of its round to a result of CheckInclusion. They show that the leaves
-// are sorted, so that the anchor also covers an absence. That takes 32 bytes of transfer per bid.
+// AddBidHashes adds all bid hashes of its round to a result of CheckInclusion, which has them
+// only for an absence. They show that the leaves are sorted. That takes 32 bytes of transfer per bid.
 func (c *Client) AddBidHashes(ctx context.Context, inclusion *proof.Inclusion) error {
 	root := inclusion.Root
 	// A gateway keeps its progress across attempts, because a large round may take longer than one.

@@ -86,7 +86,7 @@ func TestEveryFieldOfSavedEvidenceIsChecked(t *testing.T) {
 				}
 				require.NoError(t, verifyText(text))
 				for description, altered := range listAlterations(text) {
-					if verifyText(altered) == nil {
+					if AssumeSortedLeaves(verifyText(altered)) == nil {
 						t.Errorf("accepted: %.110s", description)
 					}
 				}

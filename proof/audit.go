@@ -75,6 +75,10 @@ func AuditRound(ctx context.Context, genesis *network.Genesis, input io.Reader, 
 // It opens the bids on all cores and keeps only their hashes. It calls visit for each of them on the
 // calling goroutine, in commit order. They are the round's bids only if the result has no error.
 func AuditMarketRound(ctx context.Context, chain *network.Chain, input io.Reader, visit func(AuditedBid) error) (*Audit, error) {
+	chain, err := pinMarket(chain)
+	if err != nil {
+		return nil, err
+	}
 	header, lines, err := readExportHeader(input)
 	if err != nil {
 		return nil, err

@@ -64,6 +64,8 @@ func (e *BidEvidence) Verify(chain *network.Chain) (finding Finding, err error) 
 	}
 	if err != nil {
 		return Finding{}, err
+	} else if finding.AssumesSortedLeaves {
+		return finding, newUnprovenAbsenceError(finding.Round)
 	}
 	return finding, nil
 }
@@ -100,7 +102,8 @@ func (f *Finding) addInclusion(inclusion *Inclusion) error {
 	if inclusion.Anchor != nil {
 		f.Anchored, f.orderHash = true, inclusion.Anchor.OrderHash
 	}
-	return err
+	f.hasAllLeaves = inclusion.HasAllLeaves()
+	return AssumeSortedLeaves(err)
 }
 
 // addRelease opens the bid as an audit of the whole round would.

@@ -58,6 +58,8 @@ type Finding struct {
 	// chain includes the rosters that the evidence holds.
 	chain     *network.Chain
 	orderHash network.Hash
+	// hasAllLeaves is true if the evidence shows that the leaves of BidRoot are sorted.
+	hasAllLeaves bool
 }
 
 // GetChain returns the chain that the evidence was verified against, with the rosters that it holds.
@@ -66,6 +68,7 @@ func (f *Finding) GetChain() *network.Chain { return f.chain }
 // VerifyEvidence verifies any saved evidence offline: a proof file, a round export, a response of GetProofs or GetRound, an
 // inclusion proof or receipts, from the CLI, either SDK or the HTTP API. A receipt or a response can need more rosters in chain than the genesis.
 //
+// chain must select a named market by its ID, or hold the rosters that resolve its name.
 // It calls visit for each finding that has a signature. The evidence as a whole is valid only if the result is nil.
 func VerifyEvidence(ctx context.Context, chain *network.Chain, input io.Reader, visit func(Finding) error) error {
 	set := NewEvidenceSet(chain, 1, func(_ string, finding Finding) error {

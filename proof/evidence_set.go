@@ -40,9 +40,7 @@ type EvidenceSet struct {
 	// exports holds the bid hashes of the exports with which a statement may still have to be compared.
 	exports         map[network.Round]exportedBids
 	hasAllSavedBids bool
-	// marketID is that of the first finding about bids, which is in the file marketFileName.
-	marketID       network.Hash
-	marketFileName string
+	absences        absenceTracker
 }
 
 type postponedBid struct {
@@ -72,7 +70,7 @@ type exportedBids struct {
 // NewEvidenceSet returns a set for fileCount files of the market that chain selects. It calls visit for each
 // finding. The evidence is valid only if every AddFile, and then Finish, returns nil.
 func NewEvidenceSet(chain *network.Chain, fileCount int, visit func(fileName string, finding Finding) error) *EvidenceSet {
-	set := &EvidenceSet{chain: chain, longestChain: chain, visit: visit}
+	set := &EvidenceSet{chain: chain, longestChain: chain, visit: visit, absences: absenceTracker{}}
 	set.memberships, set.exports = map[network.Round]map[network.Hash]statedMembership{}, map[network.Round]exportedBids{}
 	if fileCount > 1 {
 		set.rounds = map[network.Round]statedBids{}
@@ -90,6 +88,11 @@ func (s *EvidenceSet) EndSavedBids() { s.hasAllSavedBids = true }
 
 // AddFile verifies a proof file, a round export, responses about rounds, or what ReadSavedBids reads. Errors start with fileName, if it is set.
 func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Reader) (err error) {
+	pinned, err := pinMarket(s.chain)
+	if err != nil {
+		return err
+	}
+	s.chain, s.longestChain = pinned, s.longestChain.SelectMarketID(pinned.MarketID)
 	buffered := bufio.NewReader(input)
 	start, _ := buffered.Peek(buffered.Size()) // A lasting error recurs below.
 	switch {
@@ -105,14 +108,14 @@ func (s *EvidenceSet) AddFile(ctx context.Context, fileName string, input io.Rea
 	return addFileName(fileName, err)
 }
 
-// Finish verifies what has waited for the rosters or the schedule records of other files.
+// Finish verifies what has waited for the rosters, the schedule records or the bid hashes of other files.
 func (s *EvidenceSet) Finish() error {
 	if err := s.verifyPostponedRounds(); err != nil {
 		return err
 	}
 	for _, waiting := range s.postponed {
 		finding, err := waiting.saved.Verify(s.longestChain)
-		if err == nil {
+		if AssumeSortedLeaves(err) == nil {
 			err = s.addFinding(waiting.fileName, finding)
 		}
 		if err != nil {
@@ -123,7 +126,7 @@ func (s *EvidenceSet) Finish() error {
 	if len(s.entries) > 0 && !s.hasFinding {
 		return errNoEvidence
 	}
-	return nil
+	return s.absences.checkAbsences()
 }
 
 func addFileName(fileName string, err error) error {
@@ -139,7 +142,7 @@ func (s *EvidenceSet) addExport(ctx context.Context, fileName string, input io.R
 		return err
 	}
 	finding := newRoundFinding(FindingExport, audit.chain, audit.Opening, &audit.BidSet)
-	finding.MayBeIncomplete, finding.LostAnchor = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor
+	finding.MayBeIncomplete, finding.LostAnchor, finding.hasAllLeaves = audit.SignedRoot.MayBeIncomplete, audit.LostAnchor, true
 	if err := s.addFinding(fileName, finding); err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func (s *EvidenceSet) addSavedBids(ctx context.Context, fileName string, input i
 		hasSignature = hasSignature || finding.Kind != FindingUnsigned
 		if errors.Is(err, network.ErrUnknownRoster) {
 			s.postponed, err = append(s.postponed, postponedBid{fileName, saved}), nil
-		} else if err == nil {
+		} else if AssumeSortedLeaves(err) == nil {
 			err = s.addFinding(fileName, finding)
 		}
 		return cmp.Or(err, context.Cause(ctx))
@@ -194,13 +197,7 @@ func (s *EvidenceSet) addFinding(fileName string, finding Finding) error {
 	if err := s.visit(fileName, finding); err != nil || s.rounds == nil || (finding.BidCount == nil && finding.Receipt == nil) {
 		return err
 	}
-	// Each file resolves a market's name by its own rosters.
-	if s.marketID == (network.Hash{}) {
-		s.marketID, s.marketFileName = finding.chain.MarketID, fileName
-	} else if s.marketID != finding.chain.MarketID {
-		return fmt.Errorf("is of market %s, but %s is of market %s: the newer one has reused its name",
-			finding.chain.MarketID, describeFile(s.marketFileName), s.marketID)
-	}
+	s.absences.addFinding(finding)
 	if err := s.addBidSet(fileName, finding); err != nil {
 		return err
 	}

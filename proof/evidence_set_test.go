@@ -92,11 +92,11 @@ func TestProofFileOfACreatedMarketVerifies(t *testing.T) {
 		})
 	}
 	market := a.Chain.SelectMarket("bonds")
-	require.NoError(t, verifyFile(market, network.NewChain(a.Genesis).SelectMarket("bonds")))
+	require.NoError(t, verifyFile(market, network.NewChain(a.Genesis).SelectMarketID(marketID)))
 	require.NoError(t, verifyFile(a.Chain, market), "an earlier version's file lacks the market's rosters")
 }
 
-func TestFilesMustBeOfOneMarket(t *testing.T) {
+func TestNoFileDecidesWhichMarketANameMeans(t *testing.T) {
 	a := newAuction(t, 1)
 	entry := a.GetEntry(auditedRound)
 	var texts []string
@@ -108,9 +108,36 @@ func TestFilesMustBeOfOneMarket(t *testing.T) {
 		texts = append(texts, encodeJSON(inclusion))
 		a.RetireMarket("bonds")
 	}
-	a.Chain = network.NewChain(a.Genesis).SelectMarket("bonds")
-	require.NoError(t, a.verifyTogether(t, texts[1]))
-	a.requireContradiction(t, "has reused its name", texts[0], texts[1])
+	verify := func(chain *network.Chain, text string) error {
+		return VerifyEvidence(t.Context(), chain, strings.NewReader(text), func(Finding) error { return nil })
+	}
+	former, newest := texts[0], texts[1]
+	require.ErrorIs(t, verify(network.NewChain(a.Genesis).SelectMarket("bonds"), former), network.ErrUnknownMarket)
+	for _, chain := range []*network.Chain{a.Chain.SelectMarket("bonds"), a.Chain.SelectMarket("bonds").Rewind()} {
+		require.Error(t, verify(chain, former))
+		require.NoError(t, verify(chain, newest))
+	}
+	outdated := requireValue(network.NewChain(a.Genesis).Extend(a.Chain.GetChangesAfter(0)[0])).SelectMarket("bonds")
+	require.NoError(t, verify(outdated, former))
+	require.Error(t, verify(outdated, newest))
+}
+
+func TestAbsenceNeedsAllLeavesInSomeFile(t *testing.T) {
+	a := newAuction(t, 1)
+	tree := NewBidTree([]network.Hash{{2}, {4}, {6}})
+	absence := Inclusion{BidHash: network.Hash{3}, Root: tree.ComputeRoot(auditedRound), Leaves: tree.Prove(network.Hash{3})}
+	absence.Root.Sign(a.Gateways[0].Key, a.Chain.ID, 0)
+	partial := encodeJSON(absence)
+	require.ErrorContains(t, a.verifyTogether(t, partial), "sorted")
+	_, err := absence.Verify(a.Chain, auditedRound, absence.BidHash)
+	require.ErrorContains(t, err, "sorted")
+	_, err = (&BidEvidence{Inclusion: &absence}).Verify(a.Chain)
+	require.ErrorContains(t, err, "sorted")
+	require.ErrorContains(t, a.verifyTogether(t, `{"included":true,`+partial[1:]), `field "included"`)
+
+	absence.BidHash, absence.Leaves, absence.BidHashes = network.Hash{5}, tree.Prove(network.Hash{5}), tree.ListHashes(0, 3)
+	require.NoError(t, a.verifyTogether(t, partial, encodeJSON(absence)))
+	require.NoError(t, a.verifyTogether(t, encodeJSON(absence), partial))
 }
 
 func TestResponseForAMarkedRoundVerifies(t *testing.T) {

@@ -68,7 +68,7 @@ func TestInclusionAndAbsenceOfEveryHash(t *testing.T) {
 		}
 		for first := range byte(2*count + 1) {
 			hash := network.Hash{first}
-			if included, err := (&Inclusion{Root: root, Leaves: tree.Prove(hash)}).Verify(n.Chain, 7, hash); err != nil || included != (first%2 == 1) {
+			if included, err := (&Inclusion{Root: root, Leaves: tree.Prove(hash), BidHashes: tree.ListHashes(0, uint64(count))}).Verify(n.Chain, 7, hash); err != nil || included != (first%2 == 1) {
 				t.Errorf("%d bids, hash %d: included = %t, error %v", count, first, included, err)
 			}
 		}
@@ -88,7 +88,7 @@ func TestNoChoiceOfLeavesGivesAWrongAnswer(t *testing.T) {
 	for first := range byte(9) {
 		for _, left := range choices {
 			for _, right := range choices {
-				if included, err := (&Inclusion{Root: root, Leaves: slices.Concat(left, right)}).Verify(n.Chain, 7, network.Hash{first}); err == nil && included != (first%2 == 1) {
+				if included, err := (&Inclusion{Root: root, Leaves: slices.Concat(left, right)}).Verify(n.Chain, 7, network.Hash{first}); AssumeSortedLeaves(err) == nil && included != (first%2 == 1) {
 					t.Errorf("hash %d: leaves %v and %v show included = %t", first, left, right, included)
 				}
 			}
@@ -103,7 +103,7 @@ func TestNoChoiceOfLeavesGivesAWrongAnswer(t *testing.T) {
 	} {
 		inclusion := &Inclusion{Root: root, Leaves: tree.Prove(network.Hash{1})}
 		edit(inclusion)
-		if _, err := inclusion.Verify(n.Chain, 7, network.Hash{1}); err == nil {
+		if _, err := inclusion.Verify(n.Chain, 7, network.Hash{1}); AssumeSortedLeaves(err) == nil {
 			t.Errorf("accepted a changed %s", name)
 		}
 	}

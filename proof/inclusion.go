@@ -71,7 +71,7 @@ type Inclusion struct {
 	Root    BidRoot      `json:"root"`
 	// Leaves is the bid's own leaf or, if it is absent, its at most two neighbours.
 	Leaves []Leaf `json:"leaves"`
-	// BidHashes, if set, are all leaves. Without them a proof of absence relies on the gateway to have sorted the leaves.
+	// BidHashes, if set, are all leaves. A proof of absence needs them; see ErrUnprovenAbsence.
 	BidHashes []network.Hash `json:"bid_hashes,omitempty"`
 	// Anchor shows that Root was fixed before the trigger time. It is nil unless the round is known to be anchored.
 	Anchor *Anchor `json:"anchor,omitempty"`
@@ -186,6 +186,8 @@ func (n *Inclusion) Verify(chain *network.Chain, round network.Round, bidHash ne
 	}
 	if start != end || len(leaves) > 0 {
 		return false, fmt.Errorf("round %d: the leaves are neither bid hash %s nor its neighbours", round, bidHash)
+	} else if !n.HasAllLeaves() {
+		return false, newUnprovenAbsenceError(round)
 	}
 	return false, nil
 }

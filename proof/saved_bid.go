@@ -164,14 +164,14 @@ func (s *savedFields) verify(chain *network.Chain) (Finding, error) {
 		evidence.Release = &s.Release.Release
 	}
 	finding, err := evidence.Verify(chain)
-	if err != nil {
+	if AssumeSortedLeaves(err) != nil {
 		return Finding{}, err
 	}
 	finding.Unsigned = s.listUnsignedFields()
 	if finding.Kind == FindingUnsigned && finding.Sealed == nil && s.Round != nil {
 		finding.Round = *s.Round
 	}
-	return finding, s.checkClaims(chain.Genesis, finding)
+	return finding, cmp.Or(s.checkClaims(chain.Genesis, finding), err)
 }
 
 // extractInclusion returns a copy of the inclusion proof that names its bid, or nil if there is none.

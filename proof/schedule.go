@@ -34,6 +34,10 @@ func (s *ScheduleRecords) Verify(chain *network.Chain) (_ *network.Chain, _ *net
 }
 
 func (s *ScheduleRecords) extendChain(chain *network.Chain) (*network.Chain, error) {
+	chain, err := pinMarket(chain)
+	if err != nil {
+		return nil, err
+	}
 	known := chain.GetChangesAfter(0)
 	sharedCount := min(len(known), len(s.RosterChanges))
 	// The records' copy of a known change may have other approvals, but these must be valid too.

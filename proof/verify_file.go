@@ -61,10 +61,14 @@ func VerifyMarketFile(ctx context.Context, chain *network.Chain, input io.Reader
 func verifyProofFile(
 	ctx context.Context, chain *network.Chain, input io.Reader, visit func(*network.Chain, *Opening, Progress) error,
 ) (Range, error) {
+	chain, err := pinMarket(chain)
+	if err != nil {
+		return Range{}, err
+	}
 	reader := newFileReader(chain, input)
 	var verifiedCount uint64
 	var visitErr error
-	err := runPipeline(ctx, func(submit submitFunc[*batch]) error {
+	err = runPipeline(ctx, func(submit submitFunc[*batch]) error {
 		return readBatches(reader, func(next *batch) error { return submit(next.verifyProofs) })
 	}, func(verified *batch) error {
 		for index := 0; index < len(verified.openings) && visitErr == nil; index++ {

@@ -43,10 +43,13 @@ func TestAnchorOfAnUnsortedTreeProvesNoAbsence(t *testing.T) {
 		arguments := append([]string{"verify", saveJSON("absence.json", absence), "--network", networkPath}, flags...)
 		return devnettest.RunCommandInProcess(t.Context(), "", io.Discard, arguments...)
 	}
-	require.NoError(t, verify(), "as the gateway's statement")
+	require.ErrorContains(t, verify(), "sorted")
 	require.ErrorContains(t, verify("--require-anchor"), "sorted")
+	require.NoError(t, verify("--assume-sorted-leaves"), "as the gateway's statement")
+	require.Error(t, verify("--assume-sorted-leaves", "--require-anchor"))
 	absence.BidHashes = []network.Hash{first, second}
 	require.ErrorContains(t, verify(), "bid_hashes")
+	require.ErrorContains(t, verify("--assume-sorted-leaves"), "bid_hashes")
 
 	sorted := proof.NewBidTree(absence.BidHashes)
 	set = sorted.ComputeBidSet(7)
@@ -56,7 +59,7 @@ func TestAnchorOfAnUnsortedTreeProvesNoAbsence(t *testing.T) {
 	require.NoError(t, verify("--require-anchor"))
 }
 
-func TestRequireAnchorSavesTheHashesThatProveAnAbsence(t *testing.T) {
+func TestBidInclusionSavesTheHashesThatProveAnAbsence(t *testing.T) {
 	t.Parallel()
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.Start(t, devnet.Options{Command: []string{"tuvalo"}, KeyperCount: 1, RegistryCount: 1, GatewayCount: 1})
@@ -72,11 +75,12 @@ func TestRequireAnchorSavesTheHashesThatProveAnAbsence(t *testing.T) {
 			}
 		}
 		if err == nil {
-			line := fmt.Sprintf("bid inclusion %d %s --require-anchor --json", round, network.Hash{1})
+			line := fmt.Sprintf("bid inclusion %d %s --json", round, network.Hash{1})
 			evidence, err = devnettest.RunCommand(newClusterCommand(t, cluster, line), "")
 		}
 		return err
 	})
-	_, err := devnettest.RunCommand(newClusterCommand(t, cluster, "verify - --require-anchor"), string(evidence))
+	_, err := devnettest.RunCommand(newClusterCommand(t, cluster, "verify -"), string(evidence))
 	require.NoError(t, err)
+	require.Contains(t, string(evidence), "bid_hashes")
 }

@@ -41,7 +41,7 @@ func newBidCheckCommand() *cobra.Command {
 			return err
 		}
 		defer input.Close()
-		checker := &bidChecker{session: s, path: arguments[0], anchors: anchors}
+		checker := &bidChecker{session: s, path: arguments[0], anchors: anchors, printedRoots: map[network.Round]network.Hash{}}
 		err = runInOrder(s.ctx, bufferOutput(command), maxPendingChecks, func(ctx context.Context, start startFunc) error {
 			err := proof.ReadSavedBids(newCancellableReader(ctx, input), func(saved *proof.SavedBid) error {
 				return checker.startCheck(ctx, saved, start)
@@ -72,6 +72,8 @@ type bidChecker struct {
 	// firstUncheckedErr is the cause of the first of uncheckedCount bids, and uncheckedRound the round of the last.
 	firstUncheckedErr error
 	uncheckedRound    network.Round
+	// printedRoots has the root of each round whose bid hashes are in the output.
+	printedRoots map[network.Round]network.Hash
 }
 
 func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, start startFunc) error {
@@ -83,7 +85,8 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 			subject, err = saved.Verify(c.client.GetChain())
 		}
 	}
-	if err != nil {
+	// The check fetches its own proof.
+	if err := proof.AssumeSortedLeaves(err); err != nil {
 		return err
 	}
 	// A line of "bid stream" with an unknown outcome has no receipt, but its sealed bid.
@@ -96,7 +99,7 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 		c.announceWait(subject.Round)
 	}
 	return start(func() printFunc {
-		evidence, finding, err := c.fetchBidEvidence(ctx, subject, c.anchors)
+		evidence, finding, err := c.fetchBidEvidence(ctx, subject)
 		return func() error {
 			// These concern one round, so the later receipts can still be checked.
 			if errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrIncomplete) {
@@ -108,10 +111,20 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
 				c.missingCount++
 			}
-			c.anchors.addFinding(finding)
+			c.anchors.addRound(finding.Round, finding.Anchored)
+			c.omitPrintedHashes(evidence.Inclusion)
 			return printCheck(c.command, evidence, finding)
 		}
 	})
+}
+
+// omitPrintedHashes keeps a round's bid hashes only in its first proof of absence. "verify" applies them to the others.
+func (c *bidChecker) omitPrintedHashes(inclusion *proof.Inclusion) {
+	if root := inclusion.Root; c.printedRoots[root.Round] == root.Root {
+		inclusion.BidHashes = nil
+	} else if inclusion.BidHashes != nil {
+		c.printedRoots[root.Round] = root.Root
+	}
 }
 
 func (c *bidChecker) recordUncheckedBid(round network.Round, cause error) {
@@ -145,19 +158,14 @@ func (c *bidChecker) getVerdict() error {
 }
 
 // fetchBidEvidence waits for the inclusion proof of subject's bid and, if subject has the sealed bid, for the round key.
-func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding, anchors *anchorRequirement,
-) (evidence proof.BidEvidence, finding proof.Finding, err error) {
+func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding) (evidence proof.BidEvidence, finding proof.Finding, err error) {
 	ctx, cancel := withTimeout(ctx, max(s.timeout, s.getWaitLimit(subject.Round)))
 	defer cancel()
 	if subject.Receipt != nil {
 		evidence.Receipt = new(*subject.Receipt)
 		evidence.Receipt.TriggerTime = "" // Earlier verifiers know the field only in a receipt by itself.
 	}
-	included, inclusion, err := s.client.CheckInclusion(ctx, subject.Round, subject.BidHash)
-	if err == nil && !included && inclusion.Anchor != nil && !inclusion.HasAllLeaves() {
-		err = anchors.completeAbsence(ctx, s.client, inclusion)
-	}
-	if evidence.Inclusion = inclusion; err != nil {
+	if _, evidence.Inclusion, err = s.client.CheckInclusion(ctx, subject.Round, subject.BidHash); err != nil {
 		return evidence, finding, err
 	}
 	if subject.Sealed != nil {
@@ -202,11 +210,11 @@ func newBidInclusionCommand() *cobra.Command {
 			return err
 		}
 		s.announceWait(subject.Round)
-		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject, anchors)
+		evidence, finding, err := s.fetchBidEvidence(s.ctx, subject)
 		if err != nil {
 			return err
 		}
-		anchors.addFinding(finding)
+		anchors.addRound(finding.Round, finding.Anchored)
 		return errors.Join(printCheck(command, evidence, finding), anchors.checkRounds())
 	})
 }

@@ -70,7 +70,7 @@ func newProofVerifyCommand() *cobra.Command {
 		Use: "verify FILE", Short: "Verify exported proofs offline, and print who signed and when each round opened", Args: cobra.ExactArgs(1),
 		Long: "Needs only the network file. The file as a whole is valid only if the exit status is 0.",
 	}
-	loadChain := addChainFlags(command)
+	loadChain := addVerifierFlags(command)
 	quiet := command.Flags().BoolP("quiet", "q", false, "print only progress and the summary")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		chain, err := loadChain()

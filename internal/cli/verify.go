@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/network"
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
@@ -21,22 +20,19 @@ func newVerifyCommand() *cobra.Command {
 			"It also fails if two files disagree on the bids of a round. The files are valid only if the exit status is 0.",
 		Example: "  tuvalo verify receipt.json check.json round-42.jsonl --network network.json",
 	}
-	loadChain := addChainFlags(command)
-	rosterPath := command.Flags().String("rosters", "", "the `FILE` of \"committee export\", for evidence that lacks a later roster")
+	loadChain := addVerifierFlags(command)
 	anchors := addRequireAnchorFlag(command)
+	assumesSortedLeaves := command.Flags().Bool("assume-sorted-leaves", false,
+		"accept a proof of absence that lacks its round's bid hashes, and so trust its gateway")
+	command.MarkFlagsMutuallyExclusive("assume-sorted-leaves", "require-anchor")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		chain, err := loadChain()
 		if err != nil {
 			return err
 		}
-		if *rosterPath != "" {
-			if chain, err = descriptor.ExtendChainFromFile(chain, *rosterPath); err != nil {
-				return err
-			}
-		}
 		set := proof.NewEvidenceSet(chain, len(paths), func(path string, finding proof.Finding) error {
 			if finding.Kind != proof.FindingUnsigned {
-				anchors.addFinding(finding)
+				anchors.addRound(finding.Round, finding.Anchored)
 			}
 			return printFinding(command, path, finding)
 		})
@@ -54,8 +50,10 @@ func newVerifyCommand() *cobra.Command {
 		}
 		if err = set.Finish(); errors.Is(err, network.ErrUnknownRoster) {
 			return fmt.Errorf("%w; add --rosters, or the output of \"bid check --json\", which holds the rosters", err)
+		} else if errors.Is(err, proof.ErrUnprovenAbsence) && !*assumesSortedLeaves {
+			return fmt.Errorf("%w; add the round's export, save the proof again, or pass --assume-sorted-leaves", err)
 		}
-		return cmp.Or(err, anchors.checkRounds())
+		return cmp.Or(proof.AssumeSortedLeaves(err), anchors.checkRounds())
 	}
 	return command
 }
@@ -113,8 +111,8 @@ func describeMembership(included bool) string {
 // describeDetails says how far the round's bids can be trusted, and how a kept bid opens.
 func describeDetails(finding proof.Finding) string {
 	details := describeAnchor(finding.Anchored)
-	if finding.Anchored && finding.AssumesSortedLeaves {
-		details += "; only a gateway vouches for the absence"
+	if finding.AssumesSortedLeaves {
+		details += "; that needs the round's bid hashes from other evidence"
 	}
 	if finding.MayBeIncomplete {
 		details += "; the round MAY LACK acknowledged bids"

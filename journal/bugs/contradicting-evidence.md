@@ -14,7 +14,12 @@ A receipt together with its own proof of absence, as `bid check` saves it, is st
 It costs memory for each receipt, and about 75 bytes per bid for an export that precedes a file of receipts on the command line.
 
 Tests: `TestEmptyRoundHasOnlyTheEmptyRoot`, `TestFilesMustAgreeOnTheBidCount`, `TestReceiptContradictsEvidenceThatLacksItsBid`,
-`TestBidIsNotBothPresentAndAbsent`, `TestFilesMustBeOfOneMarket`.
+`TestBidIsNotBothPresentAndAbsent`.
 
 **What no verifier can see.** A model that tested the operator's tools saw `verify --market NAME` accept a former market's file alone. That file and the network file
 are the same bytes as before the name was reused, when accepting them was right, so no offline check can tell the two cases apart. The market's ID does.
+
+That argument shows only that the file must not resolve the name. So a verifier now fixes the market's ID before it reads a file, and refuses a name that its caller's rosters do not resolve.
+That replaced the check that all files are of one market. Demanding an ID or `--rosters` on the command line would have broken every `verify --market NAME`, so without them the command asks the network,
+as `credential issue` does. Only a use that is really offline must change. Outdated `--rosters` still mean the market that they list.
+`proof.TestNoFileDecidesWhichMarketANameMeans` failed before the fix.

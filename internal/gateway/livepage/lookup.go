@@ -212,7 +212,8 @@ func (s *server) checkReceipt(ctx context.Context, request *http.Request) ([]byt
 	}
 	if err == nil {
 		// The viewer takes the verdict for all of the text, which may be the output of "bid check".
-		err = proof.VerifyEvidence(ctx, chain, bytes.NewReader(data), func(proof.Finding) error { return nil })
+		// The verdict on an absence is this gateway's own, so the text need not prove one.
+		err = proof.AssumeSortedLeaves(proof.VerifyEvidence(ctx, chain, bytes.NewReader(data), func(proof.Finding) error { return nil }))
 	}
 	if errors.Is(err, network.ErrUnknownRoster) {
 		return nil, fmt.Errorf("this gateway may be behind, or the receipt was changed: %w", err)

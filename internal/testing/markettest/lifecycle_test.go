@@ -157,6 +157,10 @@ func TestMarketIsCreatedUsedAndRetiredUnderLoad(t *testing.T) {
 	require.Contains(t, requireSuccess(t, cluster, "market list --retired"), firstID.String()+"  retired")
 	requireSuccess(t, cluster, "verify first.jsonl --market %s", firstID)
 	requireFailure(t, cluster, "expected market", "verify second.jsonl --market %s", firstID)
+	for _, command := range []string{"verify", "round audit"} {
+		requireSuccess(t, cluster, "%s second.jsonl --market closing", command)
+		requireFailure(t, cluster, "unknown market", "%s first.jsonl --market closing", command)
+	}
 	requireSuccess(t, cluster, "committee export -o rosters.json")
 	requireSuccess(t, cluster, "verify second.jsonl --market closing --rosters rosters.json")
 	requireFailure(t, cluster, "unknown market", "verify first.jsonl --market closing --rosters rosters.json")

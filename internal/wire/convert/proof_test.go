@@ -52,7 +52,7 @@ func FuzzReadInclusion(f *testing.F) {
 			return
 		}
 		inclusion := new(Reader).ReadInclusion(&message)
-		if included, err := inclusion.Verify(n.Chain, 7, network.Hash{first}); err == nil && included != (first == 1 || first == 3 || first == 5) {
+		if included, err := inclusion.Verify(n.Chain, 7, network.Hash{first}); proof.AssumeSortedLeaves(err) == nil && included != (first == 1 || first == 3 || first == 5) {
 			t.Fatalf("hash %d: included = %t", first, included)
 		}
 	})

@@ -1,5 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
+import { AbsenceProver } from "./absence.js";
 import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, isSignedForMarket, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
@@ -78,6 +79,7 @@ export class Client {
   readonly #schedule: Schedule;
   readonly #submitter: Submitter;
   readonly #membership: MembershipChecker;
+  readonly #absences: AbsenceProver;
   readonly #triggers: TriggerTracker;
   readonly #statusBatchers = new Map<string, QueryBatcher<TimedStatus>>();
   readonly #encapsulators = new Map<number, Encapsulator>();
@@ -97,8 +99,9 @@ export class Client {
     this.#rostersLoaded = options.rosters === undefined ? Promise.resolve() : extendChainFromFile(this.#nodes.chain, options.rosters);
     this.#rostersLoaded.catch(() => {}); // Every call reports the error.
     this.#schedule = new Schedule(this.#nodes);
+    this.#absences = new AbsenceProver(this.#nodes);
     this.#membership = new MembershipChecker(this.#nodes, ({ signal }, { round, hash }) =>
-      this.checkInclusion({ round, bidHash: hash }, { signal, timeoutMs: Infinity, acceptIncomplete: true }));
+      this.#fetchInclusion({ round, bidHash: hash }, { signal, timeoutMs: Infinity, acceptIncomplete: true, assumeSortedLeaves: true }));
     this.#submitter = new Submitter(this.#nodes, options.sendMarginMs);
     this.#triggers = new TriggerTracker(this.#genesis, (scope) => this.#schedule.fetchTrigger(scope));
   }
@@ -234,8 +237,9 @@ export class Client {
   /**
    * Checks a saved receipt in any form of `parseReceipt`, and every field that was saved with it. The receipt must be of this
    * client's market. It contacts a node only if the receipt names a roster version that this client lacks.
+   * A proof of absence needs its `bidHashes`, unless `assumeSortedLeaves` trusts its gateway.
    */
-  async verifyReceipt(saved: Receipt | string | object, options?: CallOptions): Promise<void> {
+  async verifyReceipt(saved: Receipt | string | object, options?: CallOptions & { assumeSortedLeaves?: boolean }): Promise<void> {
     const [{ chain }, parsed] = [this.#nodes, readSavedReceipt(saved)];
     await verifyReceipt(chain, parsed.receipt).catch(async (error: unknown) => {
       if (!(error instanceof UnknownRosterError)) throw error;
@@ -252,7 +256,7 @@ export class Client {
       });
       await verifyReceipt(chain, parsed.receipt);
     });
-    await verifySurroundings(chain, parsed);
+    await verifySurroundings(chain, parsed, options?.assumeSortedLeaves);
   }
 
   /** Is `checkInclusion`, but also waits for the round key and opens `bid` with it. */
@@ -275,6 +279,10 @@ export class Client {
    * After a recovery of the gateways, a round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
    */
   async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CallOptions & { acceptIncomplete?: boolean }): Promise<Inclusion> {
+    return this.#fetchInclusion(subject, { ...options, assumeSortedLeaves: false });
+  }
+
+  async #fetchInclusion(subject: Pick<Receipt, "round" | "bidHash">, options: CallOptions & { acceptIncomplete?: boolean; assumeSortedLeaves: boolean }): Promise<Inclusion> {
     const { round } = subject;
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
@@ -291,7 +299,8 @@ export class Client {
         return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, ...anchors, schedule };
       }));
     };
-    return this.#run(options, fetchInclusion, dueAtMs).catch((error: unknown) => {
+    const fetchProof = async (scope: Scope) => this.#absences.addBidHashes(scope, await fetchInclusion(scope));
+    return this.#run<Inclusion>(options, options.assumeSortedLeaves ? fetchInclusion : fetchProof, dueAtMs).catch((error: unknown) => {
       throw hasCode(error, Code.FailedPrecondition) ? new RefusalError("expired", error.rawMessage) : error;
     });
   }

@@ -1,5 +1,6 @@
 // Saved evidence: receipts in the forms of every client, with whatever was saved around them.
 import { type JsonObject, toJson } from "@bufbuild/protobuf";
+import { needsBidHashes } from "./absence.js";
 import { verifyAnchor, verifyLostAnchor } from "./anchor.js";
 import { type OpenedBid, openBid, parseBid } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
@@ -62,17 +63,20 @@ function checkTriggerTime(chain: Chain, round: number, claimed: unknown): void {
 }
 
 /** Checks everything that was saved with a verified receipt. A reader sees those conclusions first, so they must be right. */
-export async function verifySurroundings(chain: Chain, { receipt, triggerTime, surroundings }: SavedReceipt): Promise<void> {
+export async function verifySurroundings(chain: Chain, { receipt, triggerTime, surroundings }: SavedReceipt, assumeSortedLeaves = false): Promise<void> {
   const { round, epoch, bidId, bidHash } = receipt;
   checkTriggerTime(chain, round, triggerTime);
   // Nobody signs the two round numbers of a lookup.
   const { closedRound: _closed, expiredRound: _expired, inclusion, sealed, release, ...flat } = surroundings;
-  const { root, leaves, anchor, lostAnchor, schedule, ...claims } = flat;
-  const flatInclusion = readFields({ root, leaves, anchor, lostAnchor, schedule });
+  const { root, leaves, bidHashes, anchor, lostAnchor, schedule, ...claims } = flat;
+  const flatInclusion = readFields({ root, leaves, bidHashes, anchor, lostAnchor, schedule });
   const hasFlatInclusion = Object.keys(flatInclusion).length > 0;
   if (inclusion !== undefined && hasFlatInclusion) throw new TypeError("found two inclusion proofs, expected 1");
 
   const proven = inclusion !== undefined || hasFlatInclusion ? await verifySavedInclusion(chain, receipt, inclusion ?? flatInclusion) : undefined;
+  if (proven?.isUnprovenAbsence && !assumeSortedLeaves) {
+    throw new VerificationError(`round ${round}: an absence is unproven without bidHashes, which show that the leaves are sorted; save the proof again, or set assumeSortedLeaves`);
+  }
   const shown = new Map<string, unknown>(Object.entries({ round, epoch, bidId, bidHash, ...proven?.conclusions }));
   const bid = sealed === undefined ? undefined : await parseBid(readBytes("sealed", sealed));
   if (bid && bid.hash !== bidHash) throw new VerificationError(`the sealed bid has the hash ${bid.hash}, but the receipt states ${bidHash}`);
@@ -109,11 +113,12 @@ async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Re
   for (const [version, change] of readList("rosterChanges", rosterChanges).entries()) await chain.extend(version, readMessage(RosterChangeSchema, change));
   const endorsed = readMessage(EndorsedEpochSchema, { ...readFields(record), endorsements });
   const entry = await chain.verifyEntry(round, readMessage(SignedAssignmentSchema, assignment), endorsed);
-  const { included, root } = await verifyInclusion(chain, round, bidHash, readMessage(GetInclusionResponseSchema, response));
+  const proof = await verifyInclusion(chain, round, bidHash, readMessage(GetInclusionResponseSchema, response));
+  const { included, root } = proof;
   if (bidHashes !== undefined) checkLeaves(root, readList("bidHashes", bidHashes).map((hash) => readBytes("bidHashes", hash)));
   if (anchor !== undefined) await verifyAnchor(chain, entry, root, readAnchor(anchor));
   if (lostAnchor !== undefined) await verifyLostAnchor(chain, entry, root, readAnchor(lostAnchor));
-  return { entry, conclusions: { included, anchored: anchor !== undefined } };
+  return { entry, isUnprovenAbsence: bidHashes === undefined && needsBidHashes(proof), conclusions: { included, anchored: anchor !== undefined } };
 }
 
 /** Returns the signed records between the network file and the rounds of `entry`, as `tuvalo verify` reads them. */

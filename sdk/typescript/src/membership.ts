@@ -1,10 +1,9 @@
 // Decides whether a closed round holds a bid, for any number of concurrent submissions.
-import { ACCEPT_INCOMPLETE_HEADERS } from "./anchor.js";
+import { fetchBidHashes } from "./absence.js";
 import { Scope } from "./deadline.js";
-import { encodeHex } from "./digest.js";
 import type { NodePool } from "./nodes.js";
 import type { SealedBid } from "./sealed.js";
-import { checkLeaves, type MerkleProof } from "./statements.js";
+import type { MerkleProof } from "./statements.js";
 
 /** More concurrent queries would delay each other until they are hedged, which multiplies them. */
 const MAX_ACTIVE_QUERIES = 16;
@@ -76,22 +75,8 @@ export class MembershipChecker {
     }
     const { included, root } = await this.fetchInclusion(scope, bid);
     if (round.bidCount > Math.max(MAX_ACTIVE_QUERIES, root.bidCount / HASHES_PER_QUERY)) {
-      round.hashes ??= round.scope.setTimeout(HASH_FETCH_TIMEOUT_MS).run((query) => this.#fetchHashes(query, root)).catch(() => undefined);
+      round.hashes ??= round.scope.setTimeout(HASH_FETCH_TIMEOUT_MS).run((query) => fetchBidHashes(this.nodes, query, root)).then((hashes) => new Set(hashes)).catch(() => undefined);
     }
     return included;
-  }
-
-  #fetchHashes(scope: Scope, root: MerkleProof["root"]): Promise<Set<string>> {
-    return this.nodes.call(scope, { roles: ["gateways"], hedgesSingly: true }, async (gateway, signal) => {
-      let hashes: Uint8Array[] = [];
-      while (hashes.length < root.bidCount) {
-        const request = { round: BigInt(root.round), firstIndex: BigInt(hashes.length) };
-        const { bidHashes } = await gateway.bids.getBidHashes(request, { signal, headers: ACCEPT_INCOMPLETE_HEADERS });
-        if (bidHashes.length === 0) break;
-        hashes = hashes.concat(bidHashes);
-      }
-      checkLeaves(root, hashes);
-      return new Set(hashes.map((hash) => encodeHex(hash)));
-    });
   }
 }

@@ -57,6 +57,8 @@ export interface Inclusion extends MerkleProof {
   anchor: Anchor | undefined;
   /** The signatures of a registry majority on other bids than the gateways have. Only an incomplete round can have them. */
   lostAnchor?: Anchor;
+  /** For an absence, all bid hashes of the round, unless `leaves` has them. They show that the leaves are sorted. */
+  bidHashes?: readonly string[];
   /** The signed records between the network file and the round. */
   schedule: object;
 }

@@ -4,7 +4,7 @@ import { create, toBinary, toJson } from "@bufbuild/protobuf";
 import { verifyAnchor } from "../dist/anchor.js";
 import { Chain } from "../dist/chain.js";
 import { GetCountersignatureResponseSchema } from "../dist/generated/tuvalo/v1/anchor_pb.js";
-import { GetInclusionResponseSchema, ReceiptSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
+import { GetBidHashesResponseSchema, GetInclusionResponseSchema, ReceiptSchema } from "../dist/generated/tuvalo/v1/gateway_pb.js";
 import { AnchorSchema } from "../dist/generated/tuvalo/v1/network_pb.js";
 import { GetAssignmentResponseSchema, GetRosterChangesResponseSchema } from "../dist/generated/tuvalo/v1/node_pb.js";
 import { Genesis } from "../dist/genesis.js";
@@ -26,6 +26,7 @@ function createClient(inclusionJson, signatures) {
       GetAssignment: [GetAssignmentResponseSchema, scheduleAnswer],
       GetRosterChanges: [GetRosterChangesResponseSchema, create(GetRosterChangesResponseSchema)],
       GetInclusion: [GetInclusionResponseSchema, convertMessage(GetInclusionResponseSchema, inclusions[0])],
+      GetBidHashes: [GetBidHashesResponseSchema, create(GetBidHashesResponseSchema, { bidHashes: [1, 2].map((first) => new Uint8Array(32).fill(first, 0, 1)) })],
       GetCountersignature: [GetCountersignatureResponseSchema, convertMessage(GetCountersignatureResponseSchema, countersignature)],
     }[new URL(url).pathname.split("/").at(-1)];
     if (schema === GetInclusionResponseSchema && inclusions.length > 1) inclusions.shift();

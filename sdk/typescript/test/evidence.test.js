@@ -9,6 +9,8 @@ import { checkLeaves, verifyInclusion } from "../dist/statements.js";
 import { decodeHex, readVectors } from "./support/vectors.js";
 
 const { genesis, receipt, inclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
+const absence = { ...incompleteInclusion, schedule: inclusion.schedule };
+const bidHashes = ["01", "02"].map((first) => first.padEnd(64, "0"));
 
 function alterValue(value) {
   if (value === "true" || value === "false") return String(value === "false");
@@ -29,7 +31,7 @@ for (const [kind, saved] of Object.entries({
   receipt: { ...receipt, trigger_time: "2026-01-01T00:00:06Z" },
   submission: { verdicts: [{ receipt }] },
   check: { round: receipt.round, bid_id: receipt.bid_id, included: true, anchored: true, receipt, inclusion },
-  "check with a lost anchor": { included: false, anchored: false, receipt, inclusion: { ...incompleteInclusion, schedule: inclusion.schedule, lost_anchor: inclusion.anchor } },
+  "check with a lost anchor": { included: false, anchored: false, receipt, inclusion: { ...absence, bid_hashes: bidHashes, lost_anchor: inclusion.anchor } },
 })) {
   test(`every field of a saved ${kind} is checked`, async () => {
     // Only an altered roster version makes the client ask a node.
@@ -38,6 +40,13 @@ for (const [kind, saved] of Object.entries({
     for (const [description, altered] of listAlterations(JSON.stringify(saved))) await assert.rejects(client.verifyReceipt(altered), Error, description);
   });
 }
+
+test("a saved absence needs its round's bid hashes", async () => {
+  const client = new Client(genesis);
+  await assert.rejects(client.verifyReceipt({ receipt, inclusion: absence }), /absence is unproven/);
+  await client.verifyReceipt({ receipt, inclusion: absence }, { assumeSortedLeaves: true });
+  await client.verifyReceipt({ receipt, ...absence, bidHashes });
+});
 
 test("a conclusion without its proof is refused", async () => {
   await assert.rejects(new Client(genesis).verifyReceipt({ receipt, included: true }), VerificationError);
