@@ -163,7 +163,8 @@ func (r *replica) proposeReports(desired []Member, rosterVersion uint64) {
 	_ = r.node.ProposeConfChange(change) // The next tick repeats a dropped proposal.
 }
 
-// rejectIncompatiblePeer reports whether the sender of status cannot read the group's data, and forgets it if so.
+// rejectIncompatiblePeer reports whether the sender of status cannot read the group's data. Such a peer takes no part in Raft,
+// but its statuses are echoed. Otherwise it would report this replica as unreachable, and advise a recovery from older data.
 func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.ReplicationStatus) bool {
 	format := r.getRequiredFormat()
 	if max(firstFormat, status.GetMaxFormat()) >= format {
@@ -172,7 +173,7 @@ func (r *replica) rejectIncompatiblePeer(from network.Identity, status *peerpb.R
 	r.group.oldVersionWarning.Do(func() {
 		r.log.Error("ignoring a peer whose version cannot read the group's format; upgrade it", "peer", from, "format", format)
 	})
-	r.peers.Forget(from)
+	r.peers.RecordStatus(from, status, true)
 	return true
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -161,7 +160,6 @@ func TestRestoredMembersSurveyAVoterThatTheirMembershipLacks(t *testing.T) {
 	})
 }
 
-// The survivor ignores peers whose version cannot read its format, so it never echoes their statuses.
 func TestRestoredMembersOfAnOldVersionSurveyTheUpgradedSurvivor(t *testing.T) {
 	runStoppedCluster(t, 3, 1, func(c *cluster) {
 		maxFormats := []uint32{3, 3, 3}
@@ -182,9 +180,9 @@ func TestRestoredMembersOfAnOldVersionSurveyTheUpgradedSurvivor(t *testing.T) {
 		c.start(0, 1, 2)
 		c.requireNoLeader()
 		survey := c.surveyReplicas(0)
-		knownbug.ExpectFailure(c.t, "gateways of an old version call a running, upgraded one unreachable", func(t require.TestingT) {
-			require.Empty(t, survey.Unreachable)
-		})
+		require.Empty(c.t, survey.Unreachable)
+		require.Equal(c.t, getTestIdentity(2), survey.Newest)
+		require.ElementsMatch(c.t, []network.Identity{getTestIdentity(0), getTestIdentity(1)}, c.surveyReplicas(2).Outdated)
 
 		c.kill(0, 1)
 		maxFormats = []uint32{4, 4, 4}
