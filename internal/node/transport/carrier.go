@@ -23,7 +23,7 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-func (m *Mesh) dial(ctx context.Context, target Peer, address string, lane Lane) (connection, error) {
+func (m *Mesh) dial(ctx context.Context, target *peer, address string, lane Lane) (connection, error) {
 	if m.IsDuplicate() {
 		return nil, ErrDuplicate
 	}
@@ -35,7 +35,7 @@ func (m *Mesh) dial(ctx context.Context, target Peer, address string, lane Lane)
 	}
 	switch lane {
 	case Live:
-		m.waitToDial(ctx, target)
+		m.waitToDial(ctx, target.Peer)
 	case Raft:
 		socket = congestion.NewBidConn(socket)
 	case Bulk:
@@ -57,6 +57,10 @@ func (m *Mesh) dial(ctx context.Context, target Peer, address string, lane Lane)
 	}
 	conn := newFramedConnection(stream, socket, lane)
 	_, conn.level = m.parseProtocol(stream.ConnectionState().NegotiatedProtocol)
+	if err := target.checkWireLevel(conn.level); err != nil {
+		conn.close()
+		return nil, err
+	}
 	defer context.AfterFunc(ctx, conn.close)()
 	// In TLS 1.3 the client finishes before the server has checked it, so the
 	// connection counts only once the server has answered a ping.
@@ -125,6 +129,9 @@ func (m *Mesh) serveSocket(handshakeContext context.Context, socket net.Conn, co
 	}
 	if m.IsDuplicate() {
 		return ErrDuplicate // Peers that know this process's address as a former one move on to the other.
+	}
+	if err := source.checkWireLevel(level); err != nil {
+		return err
 	}
 	source.symptoms.recordProcess(state.PeerCertificates[0].Raw)
 	lease.Release()

@@ -64,6 +64,8 @@ type peerSymptoms struct {
 	oneWay symptom
 	// duplicate is a connection from another process with this node's own identity.
 	duplicate symptom
+	// outdated is a handshake below minWireLevel.
+	outdated symptom
 	// certificate is that of the peer's last connection to this node.
 	certificate atomic.Pointer[[]byte]
 }
@@ -131,6 +133,9 @@ func (m *Mesh) ListWarnings() (warnings []string) {
 	for _, p := range *m.peers.Load() {
 		if host, found := p.symptoms.duplicate.findRecent(1); found {
 			warnings = append(warnings, fmt.Sprintf("a second process, at %s, runs with this node's keys; stop it", host))
+		}
+		if cause, found := p.symptoms.outdated.findRecent(1); found {
+			warnings = append(warnings, fmt.Sprintf("%s is not connected: %s; upgrade it", p.Name, cause))
 		}
 		if _, found := p.symptoms.replacement.findRecent(minReplacementCount); found {
 			warnings = append(

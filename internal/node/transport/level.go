@@ -13,7 +13,8 @@ import (
 const (
 	// WireLevel is the level of this version.
 	WireLevel = 5
-	// minWireLevel is the level of the previous version. An older node fails the handshake.
+	// minWireLevel is the level of the previous version. An older node completes the handshake, which
+	// identifies it for the diagnosis, and is then refused.
 	minWireLevel = 4
 )
 
@@ -30,7 +31,7 @@ func (m *Mesh) formatProtocol(lane Lane, level int) string {
 
 // listProtocols returns the ALPN names of a lane, the highest wire level first.
 func (m *Mesh) listProtocols(lane Lane) (names []string) {
-	for level := WireLevel; level >= minWireLevel; level-- {
+	for level := WireLevel; level > 0; level-- {
 		names = append(names, m.formatProtocol(lane, level))
 	}
 	return names
@@ -39,13 +40,24 @@ func (m *Mesh) listProtocols(lane Lane) (names []string) {
 // parseProtocol is the inverse of formatProtocol. The level of an unknown name is 0.
 func (m *Mesh) parseProtocol(name string) (lane Lane, level int) {
 	for lane := range laneCount {
-		for level := minWireLevel; level <= WireLevel; level++ {
+		for level := 1; level <= WireLevel; level++ {
 			if name == m.formatProtocol(lane, level) {
 				return lane, level
 			}
 		}
 	}
 	return 0, 0
+}
+
+// checkWireLevel refuses a peer that has agreed on a level below minWireLevel.
+func (p *peer) checkWireLevel(level int) error {
+	if level >= minWireLevel {
+		p.symptoms.outdated.reset()
+		return nil
+	}
+	err := fmt.Errorf("its version has wire level %d, but this version needs at least %d", level, minWireLevel)
+	p.symptoms.outdated.record(err.Error())
+	return err
 }
 
 type callerLevelKey struct{}

@@ -82,7 +82,7 @@ func (p *peer) maintain() {
 
 func (p *peer) dial(ctx context.Context, address string, lane Lane) (connection, error) {
 	if p.Identity != p.mesh.self {
-		return p.mesh.dial(ctx, p.Peer, address, lane)
+		return p.mesh.dial(ctx, p, address, lane)
 	}
 	local, remote := newLoopback()
 	p.mesh.goroutines.Go(func() { p.serve(remote, lane) })
