@@ -158,26 +158,29 @@ test-next-go:
 	GOTOOLCHAIN=go1.27.3 go build ./...
 	GOTOOLCHAIN=go1.27.3 go test ./internal/crypto/pairing/... ./bid
 
-# Upgrades running networks of the second and the third version, runs their clients against this one,
-# and repairs damaged data of the first version. Needs the git history.
+# Upgrades a running network of the previous version, runs its clients against this one, and upgrades
+# stopped networks of formats 1 to 3, also with damaged data. Needs the git history.
 FIRST := $(TOOLS)/version-a70d850
 SECOND := $(TOOLS)/version-c75aba3
 THIRD := $(TOOLS)/version-a8101f2
-.PHONY: test-upgrade test-upgrade-rolling test-upgrade-third test-upgrade-damage
+PREVIOUS := $(TOOLS)/version-c8ecc101
+.PHONY: test-upgrade test-upgrade-networks test-upgrade-damage
 test-upgrade:
-	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-rolling test-upgrade-third test-upgrade-damage
+	$(MAKE) -j $(DEADLINE_JOB_COUNT) test-upgrade-networks test-upgrade-damage
 
-test-upgrade-rolling: build $(FIRST)/bin/tuvalo $(SECOND)/bin/tuvalo
-	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -previous-directory $(SECOND)/bin \
+test-upgrade-networks: build $(addsuffix /bin/tuvalo,$(FIRST) $(SECOND) $(THIRD) $(PREVIOUS)) $(PREVIOUS)/sdk/dist/index.js
+	go test ./internal/testing/upgradetest -count 1 -first-directory $(FIRST)/bin -second-directory $(SECOND)/bin \
+		-third-directory $(THIRD)/bin -previous-directory $(PREVIOUS)/bin -previous-sdk $(PREVIOUS)/sdk/dist/index.js \
 		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
 
-# The tests that it leaves out are about the change of a format.
-test-upgrade-third: build $(THIRD)/bin/tuvalo
-	go test ./internal/testing/upgradetest -count 1 -skip 'Format1|WaitForUpgradedNodes' -previous-directory $(THIRD)/bin -previous-format 3 \
-		-current-directory $(CURDIR)/bin $(UPGRADE_FLAGS)
+test-upgrade-damage: $(FIRST)/bin/tuvalo $(PREVIOUS)/bin/tuvalo
+	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(PREVIOUS)/bin/tuvalo
 
-test-upgrade-damage: $(FIRST)/bin/tuvalo $(SECOND)/bin/tuvalo
-	go test ./internal/testing/damagetest -count 1 -run Upgrade -first-binary $(FIRST)/bin/tuvalo -previous-binary $(SECOND)/bin/tuvalo
+$(TOOLS)/version-%/sdk/dist/index.js:
+	mkdir -p $(TOOLS)/version-$*/sdk
+	git archive $*:sdk/typescript | tar -x -C $(TOOLS)/version-$*/sdk
+	npm --prefix $(TOOLS)/version-$*/sdk ci --ignore-scripts --no-audit --no-fund
+	npm --prefix $(TOOLS)/version-$*/sdk run build
 
 $(TOOLS)/version-%/bin/tuvalo:
 	mkdir -p $(TOOLS)/version-$*/source

@@ -35,14 +35,14 @@ func (n *fixture) runCLI(binaryDirectory string, arguments ...string) string {
 	return string(output)
 }
 
-// submitBid stores a bid offset rounds ahead with the previous version's CLI. On a slow
+// submitBid stores a bid offset rounds ahead with the old version's CLI. On a slow
 // machine the round can close first or be unscheduled, so it tries until it has a receipt.
 func (n *fixture) submitBid(offset int) acknowledgedBid {
 	n.t.Helper()
 	bid := acknowledgedBid{payload: fmt.Sprint("bid ", len(n.bids)), receiptPath: n.Join(fmt.Sprintf("receipt-%d.json", len(n.bids)))}
 	var receipt []byte
 	wait.Until(n.t, func() (err error) {
-		receipt, err = n.runClient(filepath.Join(*previousDirectory, "tuvalo"), bid.payload,
+		receipt, err = n.runClient(filepath.Join(n.oldDirectory, "tuvalo"), bid.payload,
 			"bid", "submit", "--key", n.Join(devnet.TraderKeyFileName), "--round", fmt.Sprint("+", offset), "--json")
 		return err
 	})
@@ -56,7 +56,7 @@ func (n *fixture) submitBid(offset int) acknowledgedBid {
 func (n *fixture) requireBids() {
 	n.t.Helper()
 	for _, bid := range n.bids {
-		for _, directory := range []string{*previousDirectory, *currentDirectory} {
+		for _, directory := range []string{n.oldDirectory, *currentDirectory} {
 			n.runCLI(directory, "bid", "check", bid.receiptPath, "--timeout", "2m")
 			opened := n.runCLI(directory, "round", "open", fmt.Sprint(bid.Round),
 				"--key", n.Join(devnet.ExchangeKeyFileName), "--json", "--timeout", "2m")
@@ -77,15 +77,15 @@ func (n *fixture) exportProofs(binaryDirectory string) string {
 // requireProofs requires that each version verifies the files at paths, and what either exports.
 func (n *fixture) requireProofs(paths ...string) {
 	n.t.Helper()
-	for _, path := range append(paths, n.exportProofs(*previousDirectory), n.exportProofs(*currentDirectory)) {
-		n.runCLI(*previousDirectory, "proof", "verify", path)
+	for _, path := range append(paths, n.exportProofs(n.oldDirectory), n.exportProofs(*currentDirectory)) {
+		n.runCLI(n.oldDirectory, "proof", "verify", path)
 		n.runCLI(*currentDirectory, "proof", "verify", path)
 	}
 }
 
-// runLoad runs testdata/NAME.toml with the previous version's tuvalo-bench, that is, with its Go SDK and its checker.
+// runLoad runs testdata/NAME.toml with the old version's tuvalo-bench, that is, with its Go SDK and its checker.
 func (n *fixture) runLoad(name string, flags ...string) error {
-	output, err := n.runClient(filepath.Join(*previousDirectory, "tuvalo-bench"), "",
+	output, err := n.runClient(filepath.Join(n.oldDirectory, "tuvalo-bench"), "",
 		append([]string{"run", filepath.Join("testdata", name+".toml"), "--json"}, flags...)...)
 	if writeErr := os.WriteFile(n.Join(name+".jsonl"), output, 0o600); err == nil {
 		return writeErr
@@ -99,7 +99,9 @@ func TestPreviousClientsUseANewNetwork(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 200*time.Millisecond, margin)
 	n.submitBid(3)
+	stopTrader := n.startTypeScriptTrader()
 	require.NoError(t, n.runLoad("small"))
+	n.requirePayloads(stopTrader())
 	n.requireBids()
 	n.requireProofs()
 }

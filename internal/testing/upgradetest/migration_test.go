@@ -56,9 +56,6 @@ func (n *fixture) settleLargeBids(payloads payloadsByRound, count int) {
 }
 
 func TestPowerLossDuringTheMigrationFromFormat1(t *testing.T) {
-	if *firstDirectory == "" {
-		t.Skip("needs -first-directory; run `make test-upgrade`")
-	}
 	n := startNetwork(t, *firstDirectory, devnet.Options{
 		KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond,
 		Configure: func(_ string, _ network.Role, config *nodeconfig.Config) {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
@@ -29,7 +30,6 @@ import (
 
 var (
 	previousDirectory = flag.String("previous-directory", "", "absolute directory of the previous version's tuvalo and tuvalo-bench")
-	previousFormat    = flag.Int("previous-format", 2, "the highest group format of the previous version")
 	currentDirectory  = flag.String("current-directory", "", "absolute directory of this version's tuvalo and tuvalo-bench")
 	outputDirectory   = flag.String("output-directory", "", "keep the devnet and the load's report in this directory")
 )
@@ -43,16 +43,18 @@ const (
 // fixture is a devnet whose nodes are processes of either version's tuvalo-bench, which journals unsynced writes.
 type fixture struct {
 	*devnet.Cluster
-	t          *testing.T
-	ctx        context.Context
-	client     *client.Client
-	bids       []acknowledgedBid
-	outageText []byte
+	t      *testing.T
+	ctx    context.Context
+	client *client.Client
+	// oldDirectory has the clients that run beside this version's.
+	oldDirectory string
+	bids         []acknowledgedBid
+	outageText   []byte
 }
 
 func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) *fixture {
-	if *previousDirectory == "" || *currentDirectory == "" {
-		t.Skip("needs -previous-directory and -current-directory; run `make test-upgrade`")
+	if binaryDirectory == "" || *previousDirectory == "" || *currentDirectory == "" {
+		t.Skip("needs the directory of each version; run `make test-upgrade`")
 	}
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
@@ -72,7 +74,11 @@ func startNetwork(t *testing.T, binaryDirectory string, options devnet.Options) 
 	}
 	require.NoError(t, cluster.StartNodes(ctx))
 	connection, _ := devnettest.Connect(t, cluster)
-	return &fixture{Cluster: cluster, t: t, ctx: ctx, client: connection}
+	n := &fixture{Cluster: cluster, t: t, ctx: ctx, client: connection, oldDirectory: binaryDirectory}
+	if binaryDirectory == *currentDirectory {
+		n.oldDirectory = *previousDirectory
+	}
+	return n
 }
 
 func (n *fixture) logStep(format string, arguments ...any) {
@@ -172,6 +178,14 @@ func (n *fixture) requireDowngradeRefusal(node *devnet.Node) {
 
 // getCurrentFormat returns the group format that this version activates for role.
 func getCurrentFormat(role network.Role) int {
+	if role == network.RoleRegistry {
+		return 3
+	}
+	return replication.CurrentFormat
+}
+
+// getPreviousFormat returns the group format that the previous version activates for role.
+func getPreviousFormat(role network.Role) int {
 	if role == network.RoleRegistry {
 		return 3
 	}

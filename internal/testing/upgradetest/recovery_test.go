@@ -37,9 +37,17 @@ func (n *fixture) recoverGateways(binaryDirectory string) {
 	n.waitForAdminText("/readyz", "", gateways...)
 }
 
-// The registry of the previous version has no record of its recovery, and learns it from the upgraded gateways.
-func TestGroupThatThePreviousVersionRecoveredKeepsItsGeneration(t *testing.T) {
-	n := startNetwork(t, *previousDirectory, devnet.Options{
+// The registry of the second version has no record of a recovery, and learns it from the upgraded gateways.
+func TestGroupThatAnEarlierVersionRecoveredKeepsItsGeneration(t *testing.T) {
+	t.Parallel()
+	t.Run("previous version", func(t *testing.T) { upgradeRecoveredGroup(t, *previousDirectory) })
+	for format, directory := range olderDirectories {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { upgradeRecoveredGroup(t, *directory) })
+	}
+}
+
+func upgradeRecoveredGroup(t *testing.T, oldDirectory string) {
+	n := startNetwork(t, oldDirectory, devnet.Options{
 		KeyperCount: 1, RegistryCount: 1, GatewayCount: 3, Period: 250 * time.Millisecond, EpochDuration: 5 * time.Second,
 	})
 	gateways := n.GetNodes(network.RoleGateway)
@@ -54,12 +62,17 @@ func TestGroupThatThePreviousVersionRecoveredKeepsItsGeneration(t *testing.T) {
 			require.NoError(t, node.Start())
 		}
 	}
-	n.runCLI(*previousDirectory, "bid", "check", n.submitBid(3).receiptPath, "--timeout", "2m")
+	n.runCLI(oldDirectory, "bid", "check", n.submitBid(3).receiptPath, "--timeout", "2m")
 	swapDisks()
-	n.recoverGateways(*previousDirectory)
-	for _, node := range append(n.GetNodes(network.RoleRegistry), gateways...) {
+	n.recoverGateways(oldDirectory)
+	if oldDirectory == *previousDirectory {
+		for _, node := range append(n.GetNodes(network.RoleRegistry), gateways...) {
+			n.submitBid(4)
+			n.upgradeNodes(node)
+		}
+	} else {
 		n.submitBid(4)
-		n.upgradeNodes(node)
+		n.upgradeNodes(n.GetNodes()...)
 	}
 	n.waitForActivation(network.RoleGateway)
 

@@ -16,7 +16,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/gateway/bidstore"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -87,20 +86,7 @@ func TestRecoveryCopiesHistoryFromARemovedGatewayOfThePreviousVersion(t *testing
 		status, _ := n.runClient(filepath.Join(*currentDirectory, "tuvalo"), "", "status") // It fails while a node reports a problem.
 		return strings.Count(string(status), `run "tuvalo admin recover" at `+successor.Name) >= len(gateways)
 	}))
-	runRecovery := func() error {
-		_, err := devnettest.RunCommand(exec.CommandContext(n.ctx, successor.Command[0], "admin", "recover", "--admin", successor.AdminURL), "")
-		return err
-	}
-	err = runRecovery()
-	knownbug.ExpectFailure(t, "a recovery advises --discard-lost-rounds for a round that an older, removed gateway has", func(t require.TestingT) {
-		require.NoError(t, err)
-	})
-
-	// The same recovery loses nothing once the removed gateway is upgraded.
-	require.ErrorContains(t, err, "pass --discard-lost-rounds to give up their bids")
-	removed.Stop()
-	removed.Command[0] = filepath.Join(*currentDirectory, "tuvalo-bench")
-	require.NoError(t, removed.Start())
-	wait.Until(t, runRecovery)
+	_, err = devnettest.RunCommand(exec.CommandContext(n.ctx, successor.Command[0], "admin", "recover", "--admin", successor.AdminURL), "")
+	require.NoError(t, err)
 	require.Contains(t, openRound(bid.Round), fmt.Sprintf(`"payload":"%x"`, bid.payload))
 }

@@ -2,6 +2,7 @@ package upgradetest
 
 import (
 	"flag"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -54,14 +55,18 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 
 	var load errgroup.Group
-	if *isFullSize {
-		var flags []string
-		if *isPowerLossTotal {
-			flags = []string{"--promises-only", "--outages", n.Join(outageFileName)}
-		}
-		load.Go(func() error { return n.runLoad("peak", flags...) })
-		wakeup.Sleep(n.ctx, historyDuration)
+	var loadFlags []string
+	if *isPowerLossTotal {
+		loadFlags = []string{"--promises-only", "--outages", n.Join(outageFileName)}
+		require.NoError(t, os.WriteFile(n.Join(outageFileName), nil, 0o600))
 	}
+	if *isFullSize {
+		load.Go(func() error { return n.runLoad("peak", loadFlags...) })
+		wakeup.Sleep(n.ctx, historyDuration)
+	} else {
+		load.Go(func() error { return n.runLoad("rolling", loadFlags...) })
+	}
+	stopTrader := n.startTypeScriptTrader()
 	n.submitBid(2)
 	previousProofPath := n.exportProofs(*previousDirectory)
 	n.logStep("stop %d keypers and %s", absentCount, laggingGateway.Name)
@@ -101,6 +106,7 @@ func TestRollingUpgrade(t *testing.T) {
 	if !*isFullSize {
 		require.NoError(t, n.runLoad("small"), "the previous version's Go SDK")
 	}
+	n.requirePayloads(stopTrader())
 	progress, err := n.client.GetProgress(n.ctx)
 	require.NoError(t, err)
 
@@ -109,7 +115,7 @@ func TestRollingUpgrade(t *testing.T) {
 	_, err = n.client.GetRelease(n.ctx, progress.LastScheduledRound+1)
 	require.NoError(t, err)
 	for _, node := range []*devnet.Node{registries[0], voters[0], laggingGateway} {
-		if *previousFormat < getCurrentFormat(node.Role) {
+		if getPreviousFormat(node.Role) < getCurrentFormat(node.Role) {
 			n.requireDowngradeRefusal(node)
 		} else {
 			n.downgradeNode(node)
