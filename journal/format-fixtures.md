@@ -52,3 +52,5 @@ reaches the receiver only through the voters' flushed change logs. The test open
 
 `v5` has the archives of `TestGenerate` and `TestGenerateFormat3`, written in data format 4. Two more tests read what that format adds to a recovered market:
 the raised revision of the traders, and the revisions and term starts in the registry's record. No fixture has a full round, which takes 1.5 GiB.
+
+`v5` was written 93 commits before c8ecc101, the last commit of format 4. `v6` has the archives of all four generators, written by c8ecc101 itself.
