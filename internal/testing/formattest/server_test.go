@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/golang-jwt/jwt/v5"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
@@ -32,6 +33,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -100,8 +102,12 @@ func (f *fixture) startAlone(t *testing.T, start time.Time, name string) *server
 		role, config := f.loadNode(t, registryName)
 		config.DataDirectory = t.TempDir()
 		devnettest.RequireServer(t, role, config, env, func(runtime *node.Runtime) error {
-			runtime.Mesh.HandleCall(transport.KindGeneration, func(context.Context, network.Identity, []byte) ([]byte, error) {
-				return nil, nil
+			runtime.Mesh.HandleCall(transport.KindGeneration, func(_ context.Context, _ network.Identity, payload []byte) ([]byte, error) {
+				request := &peerpb.GenerationRequest{}
+				if err := proto.Unmarshal(payload, request); err != nil {
+					return nil, err
+				}
+				return proto.Marshal(&peerpb.GenerationResponse{Record: request.GetRecord()})
 			})
 			runtime.Mesh.HandleCall(transport.KindClockRequest, func(context.Context, network.Identity, []byte) ([]byte, error) {
 				return trigger.EncodeSample(env.Now(), 0), nil
