@@ -19,7 +19,7 @@ Only a reset discards those bytes. It applies while no gateway is known to have 
 
 The bid then counts as unanswered: an inclusion proof gives its outcome, and without one that is unknown. The Go transport's own repetition of a request now checks the round too.
 
-Node has no `SO_LINGER`, and `resetAndDestroy` refuses a TLS socket, so the SDK replaces `close` on the socket's internal handle. It finds the socket by the new request header `Tuvalo-Upload-Id`.
+Node has no `SO_LINGER`, and `resetAndDestroy` refuses a TLS socket. The SDK first replaced `close` on the socket's internal handle, and now [owns the TCP socket](../node-transport.md).
 
 With `nft` dropping the packets of a devnet's bid for 4 s, each SDK sent 3 to 6 copies after the key before the fix, and none after it.
 

@@ -20,8 +20,28 @@ In Go, submitters that had their verdicts did not leave the batch either. It was
 ## What remains
 
 A model that tested the clients sent bursts of 240 kB at 512 kbit/s. In both SDKs, some bids ended as unknown after 10 s, although one copy needs 4 s.
-A request is hedged while its bytes are still queued, which can triple them. Later hedges would slow the failover of every burst, so this was not changed.
-`uplink.test.js` and `client.TestBidsThatNeedHalfOfTheirTimeoutAt512KbitsGetTheirVerdicts` have it as an expected failure.
+A request was hedged while its bytes were still queued, which could triple them. That is fixed as follows.
+
+## Hedges count against the window
+
+A hedge leaves at once only if the link is known to carry all unanswered bytes, with their hedges, within 2 s. Otherwise it waits until they must
+have been sent, and at most 7 s. The known rate is the most bytes that were answered during one request, and at least 512 kbit/s.
+
+Bids of 16 kB that timed out in the Go SDK's simulated link, with five gateways, for a burst that needs 5 of its 10 s:
+
+| Link | Bids | Before | Hedges fit the window, or wait 2 s | Chosen |
+|---|---|---|---|---|
+| 256 kbit/s | 9 | 7 | 0 | 0 |
+| 512 kbit/s | 19 | 17 | 18 | 0 |
+| 2 Mbit/s | 77 | 69 | 57 | 0 |
+| 8 Mbit/s | 303 | 86 | 275 | 0 |
+
+The first attempt was no better than none. Two things are wrong with it: the window jumps to 1 MiB after one fast answer, which is a guess,
+and a full window takes 2 s by design, so every request reached the fixed delay. Bursts that need 7 s also have no timeout now.
+
+Cost: a burst of over 64 kB after a light load leaves a silent gateway later. In Go, the other gateways' answers soon show the real rate, unless
+almost the whole burst is in one request. The TypeScript SDK keeps to one gateway, so it always allows 34 KiB of hedges, and once one of them has
+overtaken its gateway, the other requests follow without a limit.
 
 ## Tests
 
