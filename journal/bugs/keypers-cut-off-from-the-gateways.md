@@ -13,7 +13,8 @@ but `round open` waited until the links returned. Promise 8 requires only the re
 | **Gateways pull through the registry** | No message in a healthy network, no state, and it serves every interface |
 | **The Go SDK supplies the release to the gateways** | Covers keypers that lose the registry too, between a trigger and the lookup |
 
-In the same test, the round now opens 2.05 s after `round get` has its key.
+In the same test, a gateway now has each release 0.19 to 0.35 s after `round get`, and rounds open within that time. The first round after a silent cut takes 1.6 to 2.05 s
+(11.8 s before), which matches the timeout of the gateways' confirmation at the keypers.
 
 During an outage of the keypers, every gateway asks three times a second in vain. They all ask for the same round, so a registry node shares each lookup for 100 ms.
 That bounds its calls to about 60 a second, however many markets there are. The registry verifies what it relays, because a liar answers faster than a node that reads its disk.
