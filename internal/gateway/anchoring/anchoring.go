@@ -135,23 +135,24 @@ func (s *Service) readForOpening(ctx context.Context, round network.Round) (anch
 // asks the registry, and waits until maxTransitTime after the call or after the last round's trigger.
 func (s *Service) WaitDecisions(ctx context.Context, first network.Round, count int) ([]anchor.Decision, error) {
 	// A close precedes its trigger by the margin, unless the registry has stopped.
-	deadline, isRequested := time.Now().Add(s.log.GetProgress().Cutoff.Margin+maxTransitTime), false
+	deadline, pollInterval, isRequested := time.Now().Add(s.log.GetProgress().Cutoff.Margin+maxTransitTime), maxTransitTime/2, false
 	for {
 		changed := s.decisions.changes.GetChannel()
 		decisions, undecided, err := s.listDecisions(ctx, first, count)
 		if err != nil || len(undecided) == 0 {
 			return decisions, err
 		}
-		if !isRequested && s.getTriggeredRound() >= undecided.GetHighest() {
+		if !isRequested && max(s.getTriggeredRound(), s.log.GetProgress().OpenedThrough) >= undecided.GetHighest() {
 			s.resolver.requestRounds(undecided)
-			deadline, isRequested = slices.MinFunc([]time.Time{deadline, time.Now().Add(maxTransitTime)}, time.Time.Compare), true
+			deadline = slices.MinFunc([]time.Time{deadline, time.Now().Add(maxTransitTime)}, time.Time.Compare)
+			pollInterval, isRequested = commitPollInterval, true
 		}
 		// The signatures of a round that is no longer live arrive only in answer to the request.
 		isAnswered := isRequested && undecided.GetHighest() < s.getFirstRoundWithin(liveDuration) && !s.resolver.hasPendingRequest(undecided)
 		if timeout := time.Until(deadline); timeout <= 0 || isAnswered {
 			decisions, _, err = s.listDecisions(ctx, first, count)
 			return decisions, err
-		} else if !wakeup.Wait(ctx, changed, min(timeout, commitPollInterval)) {
+		} else if !wakeup.Wait(ctx, changed, min(timeout, pollInterval)) {
 			return nil, ctx.Err()
 		}
 	}

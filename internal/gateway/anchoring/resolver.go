@@ -17,6 +17,9 @@ import (
 const (
 	// tickInterval is the shortest interval between two attempts for an undecided round. The longest is 64 s.
 	tickInterval = 250 * time.Millisecond
+	// pausePerRound is the pause for each round that an attempt leaves undecided. It limits the
+	// retries of a long outage to 250 rounds a second, each with up to a majority of signatures to verify.
+	pausePerRound = 4 * time.Millisecond
 	// reportInterval is how often the leader tells the registry which rounds the market still needs.
 	reportInterval = 10 * time.Second
 	// requestInterval limits the fetches that clients' calls cause to 20 a second.
@@ -122,12 +125,15 @@ func (r *resolver) runRequests(ctx context.Context) error {
 	}
 }
 
-func (r *resolver) fetchDecisions(ctx context.Context, rounds []network.Round, observed roundset.Set) {
+func (r *resolver) fetchDecisions(ctx context.Context, rounds []network.Round, observed roundset.Set) (undecidedCount int) {
 	for round, collector := range r.fetchRecords(ctx, slices.DeleteFunc(rounds, r.decisions.isQueued), observed) {
 		if decision := collector.GetDecision(); decision.IsFinal() {
 			r.decisions.add(round, decision, collector.isDurable())
+		} else {
+			undecidedCount++
 		}
 	}
+	return undecidedCount
 }
 
 func (r *resolver) runRetries(ctx context.Context, connections <-chan struct{}) error {
@@ -194,7 +200,7 @@ func (r *resolver) retryRounds(ctx context.Context, rounds roundset.Set) {
 		undecided, _ = r.listUndecidedRounds(roundset.CollectRounds(undecided))
 		observed = r.observeOpenRounds().Subtract(r.collectors.listAssembledRounds())
 	}
-	r.fetchDecisions(ctx, undecided, observed)
+	wakeup.Sleep(ctx, time.Duration(r.fetchDecisions(ctx, undecided, observed))*pausePerRound)
 }
 
 // reportNeededRounds lets the registry remove the records of all other rounds, once they are older than anchor.RecentDuration.

@@ -9,8 +9,8 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// decisionDelay allows for a registry node's abstention after its start, and for the denial of the rounds that it has missed.
-const decisionDelay = 3 * time.Second
+// startDelay is how long after the start of a process or a generation a round can be due that its predecessor may have signed.
+const startDelay = 3 * time.Second
 
 // anchorAnswer is what one answer says about the anchor of a round.
 type anchorAnswer struct {
@@ -40,11 +40,12 @@ func (c *checker) listAnchorAnswers() (answers []anchorAnswer) {
 // checkAnchorStatuses checks that signatures show each final status, that no round has both,
 // not even across a recovery, and that every gateway has one once the network has settled (promise 7).
 func (c *checker) checkAnchorStatuses(answers []anchorAnswer) {
-	anchorSources := map[network.Round]string{}
+	anchorSources, wasFinal := map[network.Round]string{}, map[network.Round]bool{}
 	for _, answer := range answers {
 		if answer.anchor != nil {
 			anchorSources[answer.round] = answer.source
 		}
+		wasFinal[answer.round] = wasFinal[answer.round] || answer.status == proof.Anchored || answer.status == proof.Unanchored
 	}
 	for _, answer := range answers {
 		isUnanchored := answer.status == proof.Unanchored
@@ -56,25 +57,23 @@ func (c *checker) checkAnchorStatuses(answers []anchorAnswer) {
 		}
 	}
 	for _, served := range c.Proofs {
-		if round := served.Release.Round; served.Final && served.AnchorStatus == proof.Undecided && !c.mayStayUndecided(round) {
+		round := served.Release.Round
+		// The anchor of a marked round may be of lost bids.
+		isExcused := c.markedRounds[round] || !wasFinal[round] && c.mayStayUndecided(round)
+		if served.Final && served.AnchorStatus == proof.Undecided && !isExcused {
 			c.report("undecided_round", "round %d is neither anchored nor unanchored in its final proof at %s", round, served.Node)
 		}
 	}
 }
 
-// mayStayUndecided is true of a marked round, whose anchor may be of lost bids. It is also true if the
-// registry stopped around the round, and the gateways that had closed it stopped before the registry could deny it.
+// mayStayUndecided reports whether both a registry majority and the gateways have stopped since round could first be
+// offered. No process can then vouch that the round has no countersignature, unless the round was decided before.
 func (c *checker) mayStayUndecided(round network.Round) bool {
 	due := c.GetTriggerTime(round)
 	closedAt := due.Add(-c.CutoffMargin - c.ClockTolerance)
-	return c.markedRounds[round] || slices.ContainsFunc(c.Outages, func(registry Outage) bool {
-		decidedAt := registry.End.Add(decisionDelay)
-		return registry.WithoutRegistry && registry.Start <= due.Add(decisionDelay) && due <= decidedAt &&
-			(slices.ContainsFunc(c.GatewayOutages, func(gateways Outage) bool { return closedAt <= gateways.Start && gateways.Start <= decidedAt }) ||
-				slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool {
-					return recovery.LostAt <= decidedAt && due <= max(recovery.StartedAt, recovery.LeaderAt).Add(decisionDelay)
-				}))
-	})
+	hasRegistryStopped := slices.ContainsFunc(c.Outages, func(outage Outage) bool { return outage.WithoutRegistry && due <= outage.End.Add(startDelay) })
+	return hasRegistryStopped && (slices.ContainsFunc(c.GatewayOutages, func(outage Outage) bool { return closedAt <= outage.Start }) ||
+		slices.ContainsFunc(c.Recoveries, func(recovery Recovery) bool { return due <= max(recovery.StartedAt, recovery.LeaderAt).Add(startDelay) }))
 }
 
 // verifyDenials demands that the nodes that have not denied round are too few for an anchor.

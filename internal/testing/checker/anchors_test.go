@@ -55,7 +55,12 @@ func TestEachAnchorCheckFindsItsMutation(t *testing.T) {
 		" (both groups stop)":                              func(h *History) { leaveUndecided(h, 0) },
 		"undecided_round (no fault)":                       func(h *History) { h.Proofs[len(h.Proofs)-1].AnchorStatus = proof.Undecided },
 		"undecided_round (gateways stop before the close)": func(h *History) { leaveUndecided(h, -time.Second) },
-		"undecided_round (gateways stop much later)":       func(h *History) { leaveUndecided(h, time.Minute) },
+		"undecided_round (it was unanchored before)": func(h *History) {
+			early := h.Proofs[len(h.Proofs)-1]
+			leaveUndecided(h, 0)
+			denyRound(&early, 2)
+			h.Proofs = append(h.Proofs, early)
+		},
 	} {
 		history := createHistory(fixture)
 		history.CutoffMargin = 200 * time.Millisecond
