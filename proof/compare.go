@@ -21,7 +21,7 @@ type roundFacts struct {
 }
 
 // CompareFiles verifies two proof files or two round exports for the market that chain selects, and reports whether fresh shows
-// more than saved: further rounds, signers or anchors. If so, fresh also shows all that saved does. If not, saved has the
+// more than saved: further rounds, signers, anchors or denials. If so, fresh also shows all that saved does. If not, saved has the
 // same rounds, and shows all that fresh does. In any other case the result is an error.
 func CompareFiles(ctx context.Context, chain *network.Chain, saved, fresh io.Reader) (showsMore bool, _ error) {
 	readSaved, stop := iter.Pull2(readFacts(ctx, chain, saved))
@@ -76,7 +76,8 @@ func (f *roundFacts) checkAgreement(fresh *roundFacts) error {
 
 // addsTo reports whether f has a fact that can arrive late, and that other lacks.
 func (f *roundFacts) addsTo(other *roundFacts) bool {
-	return f.Anchored && !other.Anchored || f.LostAnchor != nil && other.LostAnchor == nil ||
+	return f.Anchored && !other.Anchored || f.AnchorStatus == Unanchored && other.AnchorStatus == Undecided ||
+		f.LostAnchor != nil && other.LostAnchor == nil ||
 		slices.ContainsFunc(f.LaterSigners, func(signer string) bool { return !slices.Contains(other.LaterSigners, signer) })
 }
 

@@ -24,7 +24,9 @@ type checkOutput struct {
 	Status   proof.BidStatus `json:"status,omitempty"`
 	Payload  *proof.HexBytes `json:"payload,omitempty"`
 	Anchored bool            `json:"anchored"`
-	Included bool            `json:"included"`
+	// AnchorStatus is set only with --include-denials, because earlier verifiers refuse it.
+	AnchorStatus proof.AnchorStatus `json:"anchor_status,omitempty"`
+	Included     bool               `json:"included"`
 	proof.BidEvidence
 }
 
@@ -35,7 +37,7 @@ func newBidCheckCommand() *cobra.Command {
 			"Keep the output of --json: \"tuvalo verify\" checks it offline, also after the bids' retention has passed.",
 	}
 	anchors := addRequireAnchorFlag(command)
-	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true}, func(s *session, arguments []string) error {
 		input, err := openInput(command, arguments[0])
 		if err != nil {
 			return err
@@ -111,7 +113,7 @@ func (c *bidChecker) startCheck(ctx context.Context, saved *proof.SavedBid, star
 			if c.checkedCount++; finding.Receipt != nil && !*finding.Included {
 				c.missingCount++
 			}
-			c.anchors.addRound(finding.Round, finding.Anchored)
+			c.anchors.addRound(finding.Round, finding.AnchorStatus)
 			c.omitPrintedHashes(evidence.Inclusion)
 			return printCheck(c.command, evidence, finding)
 		}
@@ -176,6 +178,7 @@ func (s *session) fetchBidEvidence(ctx context.Context, subject proof.Finding) (
 		evidence.Sealed, evidence.Release = subject.Sealed.Bytes(), &release
 	}
 	finding, err = evidence.Verify(s.client.GetChain())
+	finding.AnchorStatus = evidence.Inclusion.AnchorStatus // The client has verified denials that the evidence may omit.
 	return evidence, finding, err
 }
 
@@ -184,6 +187,11 @@ func printCheck(command *cobra.Command, evidence proof.BidEvidence, finding proo
 	output := checkOutput{
 		Round: finding.Round, BidHash: finding.BidHash, Status: finding.Status, Payload: finding.Payload,
 		Anchored: finding.Anchored, Included: *finding.Included, BidEvidence: evidence,
+	}
+	if includesDenials, _ := command.Flags().GetBool(includeDenialsFlag); includesDenials {
+		output.AnchorStatus = finding.AnchorStatus
+	} else if isJSON(command) && !finding.Anchored {
+		printNote(command, "round %d is %s", finding.Round, describeAnchor(finding.AnchorStatus))
 	}
 	subject := fmt.Sprint("bid hash ", finding.BidHash)
 	if finding.Receipt != nil {
@@ -201,7 +209,7 @@ func newBidInclusionCommand() *cobra.Command {
 		Long: "\"bid seal --json\" prints the round and the hash. Both verdicts are signed by a gateway, and both have exit status 0.",
 	}
 	anchors := addRequireAnchorFlag(command)
-	return attachSession(command, sessionFlags{readsBids: true}, func(s *session, arguments []string) (err error) {
+	return attachSession(command, sessionFlags{readsBids: true, savesEvidence: true}, func(s *session, arguments []string) (err error) {
 		var subject proof.Finding
 		if err := network.DecodeHex("bid hash", subject.BidHash[:], []byte(arguments[1])); err != nil {
 			return err
@@ -214,7 +222,7 @@ func newBidInclusionCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		anchors.addRound(finding.Round, finding.Anchored)
+		anchors.addRound(finding.Round, finding.AnchorStatus)
 		return errors.Join(printCheck(command, evidence, finding), anchors.checkRounds())
 	})
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func newProofCommand() *cobra.Command {
-	return newGroup("proof", "Export and verify proofs of opened rounds", newProofExportCommand(), newProofVerifyCommand())
+	return newGroup("proof", "Export and verify proofs of opened rounds", newProofExportCommand(), newProofVerifyCommand(), newSubmitAnchorsCommand())
 }
 
 func newProofExportCommand() *cobra.Command {
@@ -28,7 +28,7 @@ func newProofExportCommand() *cobra.Command {
 	selectRound := addAtFlag(command)
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
 	allSigners := command.Flags().Bool("all-signers", false, "add the attestations that arrived after the proof was complete")
-	return attachSession(command, sessionFlags{}, func(s *session, arguments []string) error {
+	return attachSession(command, sessionFlags{savesEvidence: true}, func(s *session, arguments []string) error {
 		if len(arguments) == 1 && !strings.Contains(arguments[0], ":") {
 			arguments = strings.SplitN(arguments[0], "-", 2)
 		}
@@ -89,7 +89,7 @@ func newProofVerifyCommand() *cobra.Command {
 			}
 			return printResult(command, opening, "round %d  epoch %d  due %s  opened by %s (+%s)  %s\n  signed by %d keypers: %s",
 				opening.Round, opening.Epoch, formatTime(opening.TriggerTime), formatTime(opening.OpenedAt), opening.OpenedAt.Sub(opening.TriggerTime),
-				describeDetails(proof.Finding{Anchored: opening.Anchored, MayBeIncomplete: opening.MayBeIncomplete, LostAnchor: opening.LostAnchor}),
+				describeDetails(proof.Finding{AnchorStatus: opening.AnchorStatus, MayBeIncomplete: opening.MayBeIncomplete, LostAnchor: opening.LostAnchor}),
 				len(opening.Signers)+len(opening.LaterSigners), strings.Join(append(opening.Signers, opening.LaterSigners...), " "))
 		})
 		if err == nil && rounds.GetCount() == 0 {

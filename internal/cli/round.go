@@ -180,9 +180,10 @@ func newRoundWatchCommand() *cobra.Command {
 }
 
 // attachOpening makes command open the round of its argument and pass it to use.
-func attachOpening(command *cobra.Command, use func(*session, *client.OpenedRound) error) *cobra.Command {
+func attachOpening(command *cobra.Command, flags sessionFlags, use func(*session, *client.OpenedRound) error) *cobra.Command {
 	selectRound := addAtFlag(command)
-	return attachSession(command, sessionFlags{key: exchangeKey, readsBids: true}, func(s *session, arguments []string) error {
+	flags.key, flags.readsBids = exchangeKey, true
+	return attachSession(command, flags, func(s *session, arguments []string) error {
 		exchange, err := s.client.NewExchangeWithCredential(s.credential)
 		if err != nil {
 			return err
@@ -225,15 +226,15 @@ func addRecomputeFlag(command *cobra.Command) func(*session, *client.OpenedRound
 func newRoundOpenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "open N|+N|latest", Short: "Wait for a round and print its bids in plaintext, one per line", Args: cobra.MaximumNArgs(1)}
 	recomputeRound := addRecomputeFlag(command)
-	return attachOpening(command, func(s *session, opened *client.OpenedRound) error {
+	return attachOpening(command, sessionFlags{}, func(s *session, opened *client.OpenedRound) error {
 		if err := recomputeRound(s, opened); err != nil {
 			return err
 		}
 		if !isJSON(command) {
 			printNote(command, "round %d has %d bids (bid ID, trader, status, payload) and is %s",
-				opened.Release.Round, len(opened.Bids), describeAnchor(opened.Anchor != nil))
+				opened.Release.Round, len(opened.Bids), describeAnchor(opened.AnchorStatus))
 		} else if opened.Anchor == nil {
-			printNote(command, "round %d is %s", opened.Release.Round, describeAnchor(false))
+			printNote(command, "round %d is %s", opened.Release.Round, describeAnchor(opened.AnchorStatus))
 		}
 		buffer := bufio.NewWriterSize(command.OutOrStdout(), outputBufferSize)
 		printBids(command, buffer, opened.Bids, "", "\n", "")

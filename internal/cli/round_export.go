@@ -22,7 +22,7 @@ func newRoundExportCommand() *cobra.Command {
 		Example: "  tuvalo round export 42 --network network.json --key exchange.key -o round-42.jsonl",
 	}
 	outputPath := command.Flags().StringP("output", "o", "", "write to `FILE` instead of standard output")
-	return attachOpening(command, func(s *session, opened *client.OpenedRound) error {
+	return attachOpening(command, sessionFlags{savesEvidence: true}, func(s *session, opened *client.OpenedRound) error {
 		if err := s.exportRound(*outputPath, opened); err != nil {
 			return err
 		}
@@ -39,11 +39,12 @@ func (s *session) exportRound(path string, opened *client.OpenedRound) error {
 
 type auditOutput struct {
 	proof.BidSet
-	Anchored        bool          `json:"anchored"`
-	MayBeIncomplete bool          `json:"may_be_incomplete,omitzero"`
-	LostAnchor      *proof.Anchor `json:"lost_anchor,omitempty"`
-	TriggerTime     time.Time     `json:"trigger_time"`
-	OpenedAt        time.Time     `json:"opened_at"`
+	Anchored        bool               `json:"anchored"`
+	AnchorStatus    proof.AnchorStatus `json:"anchor_status"`
+	MayBeIncomplete bool               `json:"may_be_incomplete,omitzero"`
+	LostAnchor      *proof.Anchor      `json:"lost_anchor,omitempty"`
+	TriggerTime     time.Time          `json:"trigger_time"`
+	OpenedAt        time.Time          `json:"opened_at"`
 }
 
 func newRoundAuditCommand() *cobra.Command {
@@ -67,7 +68,7 @@ func newRoundAuditCommand() *cobra.Command {
 			err = checkReceiptFiles(command, audit, *receiptPaths)
 		}
 		if err == nil {
-			anchors.addRound(audit.Round, audit.Opening.Anchored)
+			anchors.addRound(audit.Round, audit.Opening.AnchorStatus)
 			err = anchors.checkRounds()
 		}
 		if err == nil {
@@ -166,8 +167,8 @@ func printAudit(command *cobra.Command, audit *proof.Audit) error {
 	opening := audit.Opening
 	output := auditOutput{
 		BidSet: audit.BidSet, Anchored: opening.Anchored, MayBeIncomplete: audit.SignedRoot.MayBeIncomplete, LostAnchor: audit.LostAnchor,
-		TriggerTime: opening.TriggerTime, OpenedAt: opening.OpenedAt,
+		AnchorStatus: opening.AnchorStatus, TriggerTime: opening.TriggerTime, OpenedAt: opening.OpenedAt,
 	}
 	return printResult(command, output, "valid: round %d opened by %s with %d bids, %s", audit.Round, formatTime(opening.OpenedAt),
-		audit.BidCount, describeDetails(proof.Finding{Anchored: opening.Anchored, LostAnchor: audit.LostAnchor}))
+		audit.BidCount, describeDetails(proof.Finding{AnchorStatus: opening.AnchorStatus, LostAnchor: audit.LostAnchor}))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/client/evidence"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // delivery decides when the cursor passes a round.
@@ -58,7 +59,7 @@ func newRoundStreamCommand() *cobra.Command {
 	flags.BoolVar(&r.isEarly, "early", false, "print a round's bids ahead of the keypers' signature, which follows on its own line")
 	flags.StringVar(&r.exportPath, "export-dir", "",
 		"also export each round below `DIRECTORY`, 10,000 per subdirectory: round 12345 to 0000010000/round-12345.jsonl")
-	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, outlastsOutages: true, beforeConnect: r.openCursor},
+	attachSession(command, sessionFlags{key: exchangeKey, timeout: noTimeout, readsBids: true, savesEvidence: true, outlastsOutages: true, beforeConnect: r.openCursor},
 		func(*session, []string) error { return r.run() })
 	runSession := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -238,10 +239,11 @@ func isBeforeSchedule(err error) bool {
 type openedRoundOutput struct {
 	releaseOutput
 	// Signature replaces that of the release, so that --early can omit it.
-	Signature       network.G2   `json:"signature,omitzero"`
-	BidRoot         network.Hash `json:"bid_root"`
-	Anchored        bool         `json:"anchored"`
-	MayBeIncomplete bool         `json:"may_be_incomplete,omitzero"`
+	Signature       network.G2         `json:"signature,omitzero"`
+	BidRoot         network.Hash       `json:"bid_root"`
+	Anchored        bool               `json:"anchored"`
+	AnchorStatus    proof.AnchorStatus `json:"anchor_status"`
+	MayBeIncomplete bool               `json:"may_be_incomplete,omitzero"`
 }
 
 // printOpenedRound prints the round with its signature or, if isEarly is set, first the round and then its release.
@@ -264,14 +266,14 @@ func (s *session) printOpenedRound(early *client.EarlyRound, isEarly bool) (err 
 func (s *session) printRoundWithBids(opened *client.OpenedRound) error {
 	header := openedRoundOutput{
 		releaseOutput: s.describeRelease(opened.Release), Signature: opened.Release.Signature,
-		BidRoot: opened.Root.Root, Anchored: opened.Anchor != nil, MayBeIncomplete: opened.Root.MayBeIncomplete,
+		BidRoot: opened.Root.Root, Anchored: opened.Anchor != nil, AnchorStatus: opened.AnchorStatus, MayBeIncomplete: opened.Root.MayBeIncomplete,
 	}
 	header.ReceivedAt = time.Now().UTC()
 	warnIfIncomplete(s.command, opened.Root)
 	// A bufio.Writer keeps its first error for Flush.
 	output := bufio.NewWriterSize(s.command.OutOrStdout(), outputBufferSize)
 	if !isJSON(s.command) {
-		anchoring := describeAnchor(header.Anchored)
+		anchoring := describeAnchor(header.AnchorStatus)
 		fmt.Fprintf(output, "round %d  due %s  %d bids  %s\n", header.Round, formatTime(header.TriggerTime), len(opened.Bids), anchoring)
 		printBids(s.command, output, opened.Bids, "  ", "\n", "")
 		return output.Flush()

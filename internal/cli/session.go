@@ -68,6 +68,8 @@ type sessionFlags struct {
 	pinnable bool
 	// readsBids adds --accept-incomplete, --openers and --trust-gateway-keys.
 	readsBids bool
+	// savesEvidence adds --include-denials.
+	savesEvidence bool
 	// spansMarkets omits --market.
 	spansMarkets bool
 	// concernsEarlierBid makes a failure to reach the market an unknown outcome, because that bid may be stored.
@@ -82,6 +84,8 @@ const (
 	traderKey   = "the trader's key `FILE`"
 	exchangeKey = "the `FILE` of a credential of the exchange, or of its root key"
 )
+
+const includeDenialsFlag = "include-denials"
 
 func addNetworkFlag(command *cobra.Command) *string {
 	path := command.Flags().String("network", "", "the network `FILE` (genesis)")
@@ -138,6 +142,10 @@ func attachSession(command *cobra.Command, flags sessionFlags, run func(s *sessi
 	if flags.readsBids {
 		command.Flags().BoolVar(&options.AcceptIncomplete, "accept-incomplete", false,
 			"also read rounds that may lack acknowledged bids after a recovery of the gateways")
+	}
+	if flags.savesEvidence {
+		command.Flags().BoolVar(&options.IncludeDenials, includeDenialsFlag, false,
+			"let the evidence prove that a round is unanchored; verifiers from before denials refuse such evidence")
 	}
 	switch flags.timeout {
 	case noTimeout:

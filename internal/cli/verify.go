@@ -32,7 +32,7 @@ func newVerifyCommand() *cobra.Command {
 		}
 		set := proof.NewEvidenceSet(chain, len(paths), func(path string, finding proof.Finding) error {
 			if finding.Kind != proof.FindingUnsigned {
-				anchors.addRound(finding.Round, finding.Anchored)
+				anchors.addRound(finding.Round, finding.AnchorStatus)
 			}
 			return printFinding(command, path, finding)
 		})
@@ -94,11 +94,15 @@ func printFinding(command *cobra.Command, path string, finding proof.Finding) er
 	return printResult(command, output, "%s: %s", path, description)
 }
 
-func describeAnchor(isAnchored bool) string {
-	if isAnchored {
+func describeAnchor(status proof.AnchorStatus) string {
+	switch status {
+	case proof.Anchored:
 		return "anchored"
+	case proof.Unanchored:
+		return "NOT anchored"
+	default:
+		return "UNDECIDED (no anchor or denials)"
 	}
-	return "NOT anchored"
 }
 
 func describeMembership(included bool) string {
@@ -110,7 +114,7 @@ func describeMembership(included bool) string {
 
 // describeDetails says how far the round's bids can be trusted, and how a kept bid opens.
 func describeDetails(finding proof.Finding) string {
-	details := describeAnchor(finding.Anchored)
+	details := describeAnchor(finding.AnchorStatus)
 	if finding.AssumesSortedLeaves {
 		details += "; that needs the round's bid hashes from other evidence"
 	}

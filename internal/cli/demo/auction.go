@@ -116,7 +116,7 @@ func (d *demo) auditRound(ctx context.Context, opened *client.OpenedRound) (*pro
 	d.printf("  Proof verified offline from the genesis: %d keypers signed key %.16s..., opened by %s.",
 		len(opening.Signers), opening.Key, opening.OpenedAt.Local().Format("15:04:05.000"))
 	if !opening.Anchored {
-		d.printf("  The round is NOT anchored: its close did not reach the registry before the trigger time.")
+		d.printf("  The round is %s: its export has no anchor, so only the gateways vouch for its cutoff.", opening.AnchorStatus)
 		return opening, nil
 	}
 	d.printf("  Anchored: the registry countersigned exactly these %d bids before the trigger time.", audit.BidCount)

@@ -5,11 +5,11 @@ import { Scope } from "./deadline.js";
 import { type Bytes, encodeHex, HASH_SIZE } from "./digest.js";
 import { verifySignature } from "./ed25519.js";
 import { VerificationError } from "./errors.js";
-import { AnchorSchema, type BidSet, BidSetSchema, type Anchor as WireAnchor } from "./generated/tuvalo/v1/network_pb.js";
+import { AnchorSchema, type BidSet, BidSetSchema, type Vote, VoteSchema, type Anchor as WireAnchor } from "./generated/tuvalo/v1/network_pb.js";
 import type { NodePool } from "./nodes.js";
-import { type Anchor, type MerkleProof, verifyBidRoot } from "./statements.js";
+import { type Anchor, type AnchorStatus, type Inclusion, type MerkleProof, verifyBidRoot } from "./statements.js";
 
-/** How long a silent registry node, or another gateway, can delay the answer about an unanchored round. */
+/** How long a silent registry node, or another gateway, can delay the answer about an undecided round. */
 const WITNESS_TIMEOUT_MS = 1000;
 
 export const ACCEPT_INCOMPLETE_HEADERS = { "Tuvalo-Accept-Incomplete": "true" };
@@ -28,6 +28,38 @@ function computeAnchorDigest(chain: Chain, set: BidSet): Bytes {
   return chain.startMarketDigest("tuvalo/anchor/v1").addUint64(set.round).addUint64(set.bidCount).addFixed(set.root).addFixed(set.orderHash).sum();
 }
 
+/** So many denials leave too few nodes for an anchor: 2 of 5, or 1 of 3. */
+function getDenialThreshold(nodeCount: number): number {
+  return nodeCount - getAnchorThreshold(nodeCount) + 1;
+}
+
+function computeDenialDigest(chain: Chain, round: number): Bytes {
+  return chain.startMarketDigest("tuvalo/anchor-denial/v1").addUint64(BigInt(round)).sum();
+}
+
+function encodeVotes(votes: Vote[]): Anchor["signatures"] {
+  return votes.map(({ index, signature }) => ({ index, signature: encodeHex(signature) }));
+}
+
+/** Checks that `denials` rule out an anchor of `round`, which `entry` covers. */
+export async function verifyDenials(chain: Chain, entry: ScheduleEntry, round: number, denials: Vote[]): Promise<void> {
+  const { registries } = chain.getRoster(entry.record.rosterVersion);
+  await verifyVotes(`denials of round ${round}`, registries, denials, computeDenialDigest(chain, round), getDenialThreshold(registries.length));
+}
+
+/** Takes a verified anchor and verified denials. Both exist only if a registry node has lied, and the anchor then prevails. */
+export function getAnchorStatus({ anchor, denials }: { anchor?: unknown; denials?: unknown }): AnchorStatus {
+  if (anchor !== undefined) return "anchored";
+  return denials === undefined ? "undecided" : "unanchored";
+}
+
+/** Returns a copy of `evidence` whose JSON has neither `denials` nor `anchorStatus`, which earlier verifiers refuse. */
+export function omitDenials<T extends Inclusion>(evidence: T): T {
+  const copy = Object.defineProperty({ ...evidence }, "anchorStatus", { enumerable: false });
+  delete copy.denials;
+  return copy;
+}
+
 type StatedBids = Pick<Anchor, "round" | "bidCount" | "root">;
 
 function haveSameBids(first: StatedBids, second: StatedBids): boolean {
@@ -40,8 +72,7 @@ async function verifyCountersignatures(
   if (bidSet?.round !== BigInt(round)) throw new VerificationError(`the anchor is for round ${bidSet?.round}, expected ${round}`);
   const { registries } = chain.getRoster(entry.record.rosterVersion);
   await verifyVotes(`anchor of round ${round}`, registries, signatures, computeAnchorDigest(chain, bidSet), getMinimum(registries.length));
-  const votes = signatures.map(({ index, signature }) => ({ index, signature: encodeHex(signature) }));
-  return { round, bidCount: Number(bidSet.bidCount), root: encodeHex(bidSet.root), orderHash: encodeHex(bidSet.orderHash), signatures: votes };
+  return { round, bidCount: Number(bidSet.bidCount), root: encodeHex(bidSet.root), orderHash: encodeHex(bidSet.orderHash), signatures: encodeVotes(signatures) };
 }
 
 function createContradictionError({ round, bidCount, root }: StatedBids): VerificationError {
@@ -63,25 +94,35 @@ export async function verifyLostAnchor(chain: Chain, entry: ScheduleEntry, root:
   return lost;
 }
 
-/** Returns the bid set of a recent round that a registry majority has countersigned, without the gateways, which could withhold it. */
-async function fetchCountersignatures(nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, round: number): Promise<WireAnchor | undefined> {
+interface RegistryAnswer {
+  /** The bid set that a majority has countersigned, which may be too few for an anchor. */
+  majoritySet?: WireAnchor;
+  /** Set only if they rule out an anchor. */
+  denials?: Vote[];
+}
+
+/** Returns the registry's verified signatures on a recent round, without the gateways, which could withhold them. */
+async function askRegistry(nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, round: number): Promise<RegistryAnswer> {
   const { registries } = nodes.chain.getRoster(entry.record.rosterVersion);
   const request = { round: BigInt(round), marketId: nodes.chain.getMarketId() };
   const outcomes = await Promise.allSettled(registries.map((member, index) =>
     new Scope(signal).setTimeout(WITNESS_TIMEOUT_MS).run(async (scope) => {
-      const { offer, signature } = await nodes.getEndpoint(member).anchors.getCountersignature(request, { signal: scope.signal });
-      const bidSet = offer?.bidSet;
-      const isValid = bidSet?.round === BigInt(round) && (await verifySignature(member.identity, computeAnchorDigest(nodes.chain, bidSet), signature));
-      return isValid ? [{ bidSet, vote: { index, signature } }] : [];
+      const { offer, signature, denial } = await nodes.getEndpoint(member).anchors.getCountersignature(request, { signal: scope.signal });
+      const bidSet = offer?.bidSet?.round === BigInt(round) ? offer.bidSet : undefined;
+      const vote = create(VoteSchema, { index, signature: bidSet ? signature : denial });
+      const digest = bidSet ? computeAnchorDigest(nodes.chain, bidSet) : computeDenialDigest(nodes.chain, round);
+      return (await verifySignature(member.identity, digest, vote.signature)) ? [{ bidSet, vote }] : [];
     }),
   ));
   signal.throwIfAborted();
   const answers = outcomes.flatMap((outcome) => (outcome.status === "fulfilled" ? outcome.value : []));
+  const denials = answers.filter(({ bidSet }) => !bidSet).map(({ vote }) => vote);
+  const result: RegistryAnswer = denials.length >= getDenialThreshold(registries.length) ? { denials } : {};
   for (const { bidSet } of answers) {
-    const signatures = answers.filter((other) => equals(BidSetSchema, other.bidSet, bidSet)).map(({ vote }) => vote);
-    if (signatures.length >= getMajority(registries.length)) return create(AnchorSchema, { bidSet, signatures });
+    const signatures = answers.filter((other) => bidSet && other.bidSet && equals(BidSetSchema, other.bidSet, bidSet)).map(({ vote }) => vote);
+    if (signatures.length >= getMajority(registries.length)) result.majoritySet = create(AnchorSchema, { bidSet, signatures });
   }
-  return undefined;
+  return result;
 }
 
 /** Throws if any gateway still serves the bids of `lost`. One gateway's mark must not outweigh them. */
@@ -99,20 +140,23 @@ async function confirmLoss(nodes: NodePool, signal: AbortSignal, lost: Anchor): 
   if (holder) throw new VerificationError(`round ${lost.round} is said to have lost bids, but ${holder.name} has those of its anchor`);
 }
 
-/** Compares a gateway's verified `root` with what the registry has countersigned. `served` is the anchor that the gateway has sent. */
+/** Compares a gateway's verified `root` with what the registry has signed. `served` is what the gateway has sent. */
 export async function reconcileAnchor(
-  nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, root: MerkleProof["root"], served: WireAnchor | undefined,
-): Promise<{ anchor: Anchor | undefined; lostAnchor?: Anchor }> {
+  nodes: NodePool, signal: AbortSignal, entry: ScheduleEntry, root: MerkleProof["root"], served: { anchor?: WireAnchor | undefined; denials: Vote[] },
+): Promise<Pick<Inclusion, "anchor" | "lostAnchor" | "denials">> {
   const { chain } = nodes;
-  // A gateway that has changed the round would call it unanchored.
-  const message = served ?? (await fetchCountersignatures(nodes, signal, entry, root.round));
-  if (!message) return { anchor: undefined };
-  const signed = await verifyCountersignatures(chain, entry, root.round, message, served ? getAnchorThreshold : getMajority);
+  if (served.denials.length > 0) await verifyDenials(chain, entry, root.round, served.denials);
+  // A gateway that has changed the round would withhold its anchor, and lying registry nodes could give it denials.
+  const answer: RegistryAnswer = served.anchor ? { majoritySet: served.anchor } : await askRegistry(nodes, signal, entry, root.round);
+  const denials = answer.denials ?? served.denials;
+  const withoutAnchor = { anchor: undefined, ...(denials.length > 0 && { denials: encodeVotes(denials) }) };
+  if (!answer.majoritySet) return withoutAnchor;
+  const signed = await verifyCountersignatures(chain, entry, root.round, answer.majoritySet, served.anchor ? getAnchorThreshold : getMajority);
   if (haveSameBids(signed, root)) {
     const threshold = getAnchorThreshold(chain.getRoster(entry.record.rosterVersion).registries.length);
-    return { anchor: signed.signatures.length >= threshold ? signed : undefined };
+    return signed.signatures.length >= threshold ? { anchor: signed } : withoutAnchor;
   }
   if (!root.mayBeIncomplete) throw createContradictionError(root);
   await confirmLoss(nodes, signal, signed);
-  return { anchor: undefined, lostAnchor: signed };
+  return { ...withoutAnchor, lostAnchor: signed };
 }

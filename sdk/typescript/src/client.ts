@@ -1,7 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { AbsenceProver } from "./absence.js";
-import { ACCEPT_INCOMPLETE_HEADERS, reconcileAnchor } from "./anchor.js";
+import { ACCEPT_INCOMPLETE_HEADERS, getAnchorStatus, omitDenials, reconcileAnchor } from "./anchor.js";
 import { BID_ID_SIZE, createSealFunction, isSignedForMarket, openBid, padPayload, type Payload, type PreparedSeal, type SealPlaintext } from "./bid.js";
 import { Chain } from "./chain.js";
 import { Encapsulator } from "./curve.js";
@@ -10,7 +10,7 @@ import { decodeHex, encodeHex, HASH_SIZE } from "./digest.js";
 import { checkSecrecy, createExposureError, deliveries, ExposureError, isUnsent, TriggerTracker } from "./due-rounds.js";
 import { getSubtleCrypto, type TraderKey } from "./ed25519.js";
 import { RefusalError, UnknownOutcomeError, UnknownRosterError, VerificationError } from "./errors.js";
-import { type BidEvidence, encodeScheduleRecords, readSavedReceipt, verifySurroundings } from "./evidence.js";
+import { type BidEvidence, encodeScheduleRecords, readAnchor, readSavedReceipt, verifySurroundings } from "./evidence.js";
 import { Genesis, readInteger } from "./genesis.js";
 import { MembershipChecker } from "./membership.js";
 import { ALL_ROLES, clampTimeUntil, type Endpoint, hasCode, NodePool } from "./nodes.js";
@@ -19,7 +19,7 @@ import { fetchLatestRelease, fetchRelease, streamReleases } from "./releases.js"
 import { extendChainFromFile } from "./roster-file.js";
 import { NeverScheduledError, Schedule, type TimedStatus } from "./schedule.js";
 import type { SealedBid } from "./sealed.js";
-import { decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
+import { type Anchor, decodeReceipt, type Inclusion, type Receipt, type Release, verifyInclusion, verifyReceipt } from "./statements.js";
 import { FINAL_REASONS, Submitter } from "./submit.js";
 
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -37,6 +37,13 @@ export interface CallOptions {
   /** The default is 10 s. For a call that waits for a round, the default counts from that round's trigger time. */
   timeoutMs?: number;
   signal?: AbortSignal;
+}
+
+export interface CheckOptions extends CallOptions {
+  /** Also reads a round that may lack acknowledged bids after a recovery of the gateways. */
+  acceptIncomplete?: boolean;
+  /** Lets the saved result prove that its round is unanchored. Verifiers from before denials refuse such a result. */
+  includeDenials?: boolean;
 }
 
 export interface ClientOptions {
@@ -260,15 +267,16 @@ export class Client {
   }
 
   /** Is `checkInclusion`, but also waits for the round key and opens `bid` with it. */
-  async checkBid(bid: SealedBid, options?: CallOptions & { acceptIncomplete?: boolean }): Promise<BidEvidence> {
+  async checkBid(bid: SealedBid, options?: CheckOptions): Promise<BidEvidence> {
     const fetchEvidence = async (scope: Scope) => {
       const bound = { ...options, signal: scope.signal };
       const [inclusion, release] = await Promise.all([
-        this.checkInclusion({ round: bid.round, bidHash: bid.hash }, bound),
+        this.checkInclusion({ round: bid.round, bidHash: bid.hash }, { ...bound, includeDenials: true }),
         this.getRelease(bid.round, bound),
       ]);
       const opened = await openBid(this.#nodes.chain, await this.#schedule.getEntry(scope, bid.round), bid, release.key);
-      return { ...opened, ...inclusion, sealed: encodeHex(bid.bytes), release };
+      const evidence = { ...opened, ...inclusion, sealed: encodeHex(bid.bytes), release };
+      return options?.includeDenials ? evidence : omitDenials(evidence);
     };
     // Each of the two calls has the timeout, and this scope ends the other one when the first fails.
     return new Scope(options?.signal).run(fetchEvidence);
@@ -278,11 +286,18 @@ export class Client {
    * Waits until the round has closed. A receipt together with a proof of absence shows that the gateways dropped an acknowledged bid.
    * After a recovery of the gateways, a round that may lack acknowledged bids is refused unless `acceptIncomplete` is set.
    */
-  async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CallOptions & { acceptIncomplete?: boolean }): Promise<Inclusion> {
-    return this.#fetchInclusion(subject, { ...options, assumeSortedLeaves: false });
+  async checkInclusion(subject: Pick<Receipt, "round" | "bidHash">, options?: CheckOptions): Promise<Inclusion> {
+    const inclusion = await this.#fetchInclusion(subject, { ...options, assumeSortedLeaves: false });
+    return options?.includeDenials ? inclusion : omitDenials(inclusion);
   }
 
-  async #fetchInclusion(subject: Pick<Receipt, "round" | "bidHash">, options: CallOptions & { acceptIncomplete?: boolean; assumeSortedLeaves: boolean }): Promise<Inclusion> {
+  /** Gives the gateways the `anchor` of a saved inclusion proof, which makes a round anchored again whose anchor the network has lost. */
+  async submitAnchor(anchor: Anchor, options?: CallOptions): Promise<void> {
+    const request = { anchor: readAnchor(anchor) };
+    await this.#run(options, (scope) => this.#nodes.call(scope, { roles: ["gateways"] }, (gateway, signal) => gateway.proofs.submitAnchor(request, { signal })));
+  }
+
+  async #fetchInclusion(subject: Pick<Receipt, "round" | "bidHash">, options: CheckOptions & { assumeSortedLeaves: boolean }): Promise<Inclusion> {
     const { round } = subject;
     const bidHash = decodeHex("bidHash", subject.bidHash, HASH_SIZE);
     const dueAtMs = this.#genesis.getTriggerTimeMs(round);
@@ -290,13 +305,13 @@ export class Client {
     const fetchInclusion = async (scope: Scope) => {
       const entry = await this.#schedule.waitEntry(scope, round);
       return this.#nodes.inclusionPolls.run(scope, round, (poll, extraHedgeDelayMs) => this.#nodes.call(poll, { roles: ["gateways"], dueAtMs, extraHedgeDelayMs }, async (gateway, signal) => {
-        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash }, { signal, headers });
+        const answer = await gateway.bids.getInclusion({ round: BigInt(round), bidHash, includeAnchorStatus: true }, { signal, headers });
         const inclusion = await this.#nodes.verifyAnswer(gateway, signal, () => verifyInclusion(this.#nodes.chain, round, encodeHex(bidHash), answer));
         await this.#nodes.requireCurrentGateway(gateway, signal, inclusion.root.gateway);
         if (inclusion.root.mayBeIncomplete && !headers) throw new VerificationError(`round ${round} is marked as incomplete, but acceptIncomplete is not set`);
-        const anchors = await reconcileAnchor(this.#nodes, signal, entry, inclusion.root, answer.anchor);
+        const anchors = await reconcileAnchor(this.#nodes, signal, entry, inclusion.root, answer);
         const schedule = encodeScheduleRecords(this.#nodes.chain, entry);
-        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, ...anchors, schedule };
+        return { ...inclusion, bidHash: encodeHex(bidHash), anchored: anchors.anchor !== undefined, anchorStatus: getAnchorStatus(anchors), ...anchors, schedule };
       }));
     };
     const fetchProof = async (scope: Scope) => this.#absences.addBidHashes(scope, await fetchInclusion(scope));

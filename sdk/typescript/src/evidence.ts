@@ -1,12 +1,12 @@
 // Saved evidence: receipts in the forms of every client, with whatever was saved around them.
 import { type JsonObject, toJson } from "@bufbuild/protobuf";
 import { needsBidHashes } from "./absence.js";
-import { verifyAnchor, verifyLostAnchor } from "./anchor.js";
+import { getAnchorStatus, verifyAnchor, verifyDenials, verifyLostAnchor } from "./anchor.js";
 import { type OpenedBid, openBid, parseBid } from "./bid.js";
 import type { Chain, ScheduleEntry } from "./chain.js";
 import { VerificationError } from "./errors.js";
 import { GetInclusionResponseSchema, ReceiptSchema } from "./generated/tuvalo/v1/gateway_pb.js";
-import { AnchorSchema, EndorsedEpochSchema, ReleaseSchema, RosterChangeSchema, SignedAssignmentSchema } from "./generated/tuvalo/v1/network_pb.js";
+import { AnchorSchema, EndorsedEpochSchema, ReleaseSchema, RosterChangeSchema, SignedAssignmentSchema, VoteSchema } from "./generated/tuvalo/v1/network_pb.js";
 import { RFC_3339_PATTERN } from "./genesis.js";
 import { type Fields, parseJson, readBytes, readFields, readList, readMessage, refuseUnknownFields } from "./json-forms.js";
 import { checkLeaves, decodeReceipt, type Inclusion, prepareVerifier, type Receipt, type Release, verifyInclusion } from "./statements.js";
@@ -68,8 +68,8 @@ export async function verifySurroundings(chain: Chain, { receipt, triggerTime, s
   checkTriggerTime(chain, round, triggerTime);
   // Nobody signs the two round numbers of a lookup.
   const { closedRound: _closed, expiredRound: _expired, inclusion, sealed, release, ...flat } = surroundings;
-  const { root, leaves, bidHashes, anchor, lostAnchor, schedule, ...claims } = flat;
-  const flatInclusion = readFields({ root, leaves, bidHashes, anchor, lostAnchor, schedule });
+  const { root, leaves, bidHashes, anchor, denials, lostAnchor, schedule, ...claims } = flat;
+  const flatInclusion = readFields({ root, leaves, bidHashes, anchor, denials, lostAnchor, schedule });
   const hasFlatInclusion = Object.keys(flatInclusion).length > 0;
   if (inclusion !== undefined && hasFlatInclusion) throw new TypeError("found two inclusion proofs, expected 1");
 
@@ -95,13 +95,13 @@ export async function verifySurroundings(chain: Chain, { receipt, triggerTime, s
   }
 }
 
-function readAnchor(saved: unknown) {
+export function readAnchor(saved: unknown) {
   const { signatures, ...bidSet } = readFields(saved);
   return readMessage(AnchorSchema, { bidSet, signatures });
 }
 
 async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Receipt, saved: unknown) {
-  const { anchor, lostAnchor, schedule, bidHashes, bidHash: namedHash = bidHash, ...response } = readFields(saved);
+  const { anchor, denials, lostAnchor, schedule, bidHashes, bidHash: namedHash = bidHash, ...response } = readFields(saved);
   if (String(namedHash).toLowerCase() !== bidHash) throw new VerificationError(`the inclusion proof is not for bid hash ${bidHash}`);
   if (schedule === undefined) throw new TypeError("the inclusion proof has no schedule records");
   const { rosterChanges = [], epoch, assignment, ...otherRecords } = readFields(schedule);
@@ -118,7 +118,9 @@ async function verifySavedInclusion(expectedChain: Chain, { round, bidHash }: Re
   if (bidHashes !== undefined) checkLeaves(root, readList("bidHashes", bidHashes).map((hash) => readBytes("bidHashes", hash)));
   if (anchor !== undefined) await verifyAnchor(chain, entry, root, readAnchor(anchor));
   if (lostAnchor !== undefined) await verifyLostAnchor(chain, entry, root, readAnchor(lostAnchor));
-  return { entry, isUnprovenAbsence: bidHashes === undefined && needsBidHashes(proof), conclusions: { included, anchored: anchor !== undefined } };
+  if (denials !== undefined) await verifyDenials(chain, entry, round, readList("denials", denials).map((vote) => readMessage(VoteSchema, readFields(vote))));
+  const conclusions = { included, anchored: anchor !== undefined, anchorStatus: getAnchorStatus({ anchor, denials }) };
+  return { entry, isUnprovenAbsence: bidHashes === undefined && needsBidHashes(proof), conclusions };
 }
 
 /** Returns the signed records between the network file and the rounds of `entry`, as `tuvalo verify` reads them. */

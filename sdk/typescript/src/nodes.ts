@@ -7,7 +7,7 @@ import { getBackoffMs, Scope } from "./deadline.js";
 import { encodeHex } from "./digest.js";
 import { UnknownRosterError, VerificationError } from "./errors.js";
 import { AnchorService } from "./generated/tuvalo/v1/anchor_pb.js";
-import { BidService } from "./generated/tuvalo/v1/gateway_pb.js";
+import { BidService, ProofService } from "./generated/tuvalo/v1/gateway_pb.js";
 import type { Member } from "./generated/tuvalo/v1/network_pb.js";
 import { NodeService, RoundService, ScheduleService } from "./generated/tuvalo/v1/node_pb.js";
 import { PollScheduler } from "./polls.js";
@@ -52,6 +52,7 @@ export interface Endpoint {
   schedule: Client<typeof ScheduleService>;
   rounds: Client<typeof RoundService>;
   bids: Client<typeof BidService>;
+  proofs: Client<typeof ProofService>;
   anchors: Client<typeof AnchorService>;
   /** A fixed random rank, so that clients spread over the nodes while each keeps to one warm connection. */
   rank: number;
@@ -149,7 +150,8 @@ export class NodePool {
       const transport = createConnectTransport({ baseUrl: this.mapUrl(url), useBinaryFormat: true, fetch: this.#fetch });
       const [node, schedule] = [createClient(NodeService, transport), createClient(ScheduleService, transport)];
       const [rounds, bids] = [createClient(RoundService, transport), createClient(BidService, transport)];
-      endpoint = { name, url, node, schedule, rounds, bids, anchors: createClient(AnchorService, transport), rank: Math.random(), lastFailure: 0 };
+      const [proofs, anchors] = [createClient(ProofService, transport), createClient(AnchorService, transport)];
+      endpoint = { name, url, node, schedule, rounds, bids, proofs, anchors, rank: Math.random(), lastFailure: 0 };
       this.#endpoints.set(url, endpoint);
     }
     return endpoint;

@@ -49,12 +49,19 @@ export interface Anchor {
   signatures: { index: number; signature: string }[];
 }
 
+/** `anchored` and `unanchored` are final. `undecided` means that neither is shown yet, so ask again. */
+export type AnchorStatus = "anchored" | "unanchored" | "undecided";
+
 /** A verified proof that a bid is, or is not, in a closed round. `tuvalo verify` checks its JSON offline. */
 export interface Inclusion extends MerkleProof {
   bidHash: string;
   /** True if `anchor` shows that the round's bids were fixed before its trigger time. */
   anchored: boolean;
+  /** It is enumerable, and so part of the JSON, only with `includeDenials`. */
+  anchorStatus: AnchorStatus;
   anchor: Anchor | undefined;
+  /** With `includeDenials`, the registry's signatures that show an unanchored round to be so. */
+  denials?: Anchor["signatures"];
   /** The signatures of a registry majority on other bids than the gateways have. Only an incomplete round can have them. */
   lostAnchor?: Anchor;
   /** For an absence, all bid hashes of the round, unless `leaves` has them. They show that the leaves are sorted. */

@@ -11,17 +11,17 @@ import { Genesis } from "../dist/genesis.js";
 import { Client, parseReceipt, VerificationError } from "../dist/index.js";
 import { convertMessage, listMutations, readVectors } from "./support/vectors.js";
 
-const { genesis, receipt, inclusion, inclusion_without_the_bid: forgedInclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
+const { genesis, receipt, denials, inclusion, inclusion_without_the_bid: forgedInclusion, incomplete_inclusion: incompleteInclusion } = readVectors("anchor");
 const anchorJson = { bid_set: inclusion.anchor, signatures: inclusion.anchor.signatures };
 const { epoch, assignment } = inclusion.schedule;
 const scheduleAnswer = convertMessage(GetAssignmentResponseSchema, { assignment, epoch: { ...epoch.record, endorsements: epoch.endorsements } });
 
-/** Returns a client whose gateways answer `inclusionJson`, or a list of them in turn, and whose registry nodes hold `signatures`. */
-function createClient(inclusionJson, signatures) {
+/** Returns a client whose gateways answer `inclusionJson`, or a list of them in turn, and whose registry nodes hold `signatures` and `heldDenials`. */
+function createClient(inclusionJson, signatures, heldDenials = []) {
   const inclusions = [inclusionJson].flat();
   const fetch = async (url) => {
-    const vote = signatures.find(({ index }) => url.startsWith(`${genesis.roster.registries[index].url}/`));
-    const countersignature = vote ? { offer: anchorJson, signature: vote.signature } : {};
+    const [vote, denial] = [signatures, heldDenials].map((votes) => votes.find(({ index }) => url.startsWith(`${genesis.roster.registries[index].url}/`)));
+    const countersignature = vote ? { offer: anchorJson, signature: vote.signature } : { denial: denial?.signature };
     const [schema, message] = {
       GetAssignment: [GetAssignmentResponseSchema, scheduleAnswer],
       GetRosterChanges: [GetRosterChangesResponseSchema, create(GetRosterChangesResponseSchema)],
@@ -81,4 +81,31 @@ test("a receipt of the CLI or the HTTP API verifies", async () => {
   }
   await assert.rejects(new Client(genesis).verifyReceipt({ ...httpReceipt, round: "8" }), VerificationError);
   assert.throws(() => parseReceipt("null"), /not a receipt/);
+});
+
+test("a round is unanchored only with two valid denials, and an anchor prevails", async () => {
+  const check = (json, signatures, held) => createClient(json, signatures, held).checkInclusion(parseReceipt(receipt));
+  const withoutAnchor = { ...inclusion, anchor: undefined };
+  const forged = [denials[0], { ...denials[0], index: 1 }];
+  for (const [expected, json, signatures, held] of [
+    ["undecided", withoutAnchor, [], []],
+    ["undecided", withoutAnchor, [], forged],
+    ["undecided", [{ ...withoutAnchor, denials: forged }, { ...withoutAnchor, denials: denials.slice(1) }, withoutAnchor], [], []],
+    ["unanchored", withoutAnchor, [], denials],
+    ["unanchored", { ...withoutAnchor, denials }, [], []],
+    ["anchored", { ...withoutAnchor, denials }, anchorJson.signatures, []],
+  ]) {
+    const result = await check(json, signatures, held);
+    assert.equal(result.anchorStatus, expected);
+    assert.doesNotMatch(JSON.stringify(result), /anchorStatus|denials/, "earlier verifiers refuse these fields");
+  }
+});
+
+test("a saved status must agree with the saved denials", async () => {
+  const client = createClient({ ...inclusion, anchor: undefined, denials }, []);
+  const saved = { receipt, ...(await client.checkInclusion(parseReceipt(receipt), { includeDenials: true })) };
+  assert.deepEqual([saved.anchorStatus, saved.denials], ["unanchored", denials]);
+  await client.verifyReceipt(JSON.stringify(saved));
+  await assert.rejects(client.verifyReceipt({ ...saved, denials: undefined }), /"anchorStatus" is unanchored, but the signed data shows undecided/);
+  await assert.rejects(client.verifyReceipt({ ...saved, denials: denials.slice(1) }), /1 signatures, expected at least 2/);
 });

@@ -46,7 +46,7 @@ test("answers about a future round update by themselves when it opens", async ()
   await lookUpRound(receipt.round);
   await waitForText("#round-message", /has not opened yet: it is due at/);
   await checkReceipt(receipt, /which has not opened yet/);
-  await waitForText("#receipt-message", new RegExp(`is in round ${receipt.round}, which is (not )?anchored`));
+  await waitForText("#receipt-message", new RegExp(`is in round ${receipt.round}, (which is (not )?anchored|whose anchor is undecided)`));
   await assertRoundIsShown(receipt.round);
   assert.equal(await page.textContent("#round-message"), "");
 });
