@@ -76,5 +76,6 @@ func newAdminCommand() *cobra.Command {
 		}
 		return markChanged(printResult(declareLost, map[string]string{"lost": arguments[0]}, "declared %s lost", arguments[0]))
 	})
-	return newGroup("admin", "Call a running node's admin listener", requestDKG, guardMarket(declareLost), guardMarket(newRecoverCommand()))
+	return newGroup("admin", "Call a running node's admin listener", requestDKG, newKeyperMinimumCommand(),
+		guardMarket(declareLost), guardMarket(newRecoverCommand()))
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
-// announcementSpacing combines the closes of a backlog.
-const announcementSpacing = 10 * time.Millisecond
+const (
+	// announcementSpacing combines the closes of a backlog.
+	announcementSpacing = 10 * time.Millisecond
+	// keyperTimeout is how long a bid set or a proof waits for the keypers. A released round must open within 3 s without them.
+	keyperTimeout = time.Second
+)
 
 // announcedState is what no restore of the gateways' disks can change undetected.
 type announcedState struct {
@@ -36,7 +40,7 @@ type announcer struct {
 	*gateway
 
 	mutex sync.Mutex
-	// announced is what the registry knows, and copied what the keypers know.
+	// announced is what the registry knows, and copied what has been sent to the keypers, until their confirmation or keyperTimeout.
 	announced, copied announcedState
 	changed           wakeup.Broadcast
 	// readAt is the last time at which a reader needed copied. Only a gateway with readers calls the keypers, whom all markets share.
@@ -72,7 +76,10 @@ func (a *announcer) run(ctx context.Context) error {
 		if next.isAheadOf(requestedCopy) && a.hasReaders() {
 			requestedCopy = requestedCopy.merge(next)
 			calls.Go(func() {
-				if a.witness.AnnounceToKeypers(ctx, position) == nil {
+				callContext, cancel := context.WithTimeout(ctx, keyperTimeout)
+				defer cancel()
+				// Each acknowledged bid of the round has its own confirmation, so a failure puts only unacknowledged ones at risk.
+				if _ = a.witness.AnnounceToKeypers(callContext, position); ctx.Err() == nil {
 					a.raiseState(&a.copied, next)
 				}
 			})

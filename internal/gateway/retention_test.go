@@ -150,6 +150,7 @@ func TestBidsDoNotExpireWhileTheGatewaysReachNoKeyper(t *testing.T) {
 		roles[member.PeerAddress] = member.Role
 	}
 	token := requireValue(n.exchange.IssueToken(time.Hour))(t)
+	devnettest.SetKeyperMinimum(t, n.Cluster, "lift")
 	n.Links.Block(func(from, to string) bool {
 		return roles[from] == network.RoleGateway && roles[to] == network.RoleKeyper
 	})

@@ -80,7 +80,7 @@ func (s bidService) submitBids(ctx context.Context, request *tuvalov1.SubmitBids
 	if s.runtime.Data.IsBlocked() {
 		err = replication.ErrDiskFull
 	}
-	if err != nil {
+	if err := cmp.Or(err, s.witness.CheckKeypers()); err != nil {
 		return nil, fmt.Errorf("%w: %w", admission.ErrNothingStored, err)
 	}
 	outcomes, err := s.admitAndConfirm(ctx, request.GetBids())
@@ -129,8 +129,8 @@ func (s bidService) admitAndConfirm(ctx context.Context, bids [][]byte) (outcome
 		}
 		outcomes, err = s.admitter.SubmitBids(ctx, node.GetClient(ctx), bids)
 		for i := range outcomes {
-			// With a short margin, the round is due before any recovery could reopen it.
-			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate && s.getCloseLead() > 0 {
+			// A recovery that knew nothing of a close could reopen its round, or commit a deposed leader's copy of the bid.
+			if outcome := &outcomes[i]; outcome.Verdict.IsStored() || outcome.Verdict == bidlog.VerdictTooLate {
 				decided = append(decided, outcome)
 			} else if outcome.Verdict == bidlog.VerdictRoundFull {
 				decided, err = append(decided, outcome), cmp.Or(err, s.witness.RecordFullRound(outcome.Sealed.Round))

@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/releasedriver"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 )
 
 // Setup builds a keyper on runtime. It is the setup function for node.Run.
@@ -28,15 +29,11 @@ func Setup(runtime *node.Runtime) error {
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, source.GetEntryCount() > 0); err != nil {
 		return err
 	}
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, source.ListPeers, source.CheckGateway)
-	if err != nil {
-		return err
-	}
-	runtime.Go("generation copies", runWriter)
 	registers, err := quorum.OpenStore(runtime, source)
 	if err != nil {
 		return err
 	}
+	witness.ServeUnsignedCopies(runtime, source, registers)
 	shares, err := openKeyShares(runtime, source)
 	if err != nil {
 		return err

@@ -57,6 +57,7 @@ var serviceRules = map[string]routeRule{
 	"OpeningService":       {exchangeOnly, []network.Role{network.RoleGateway}},
 	"OpenerService":        {exchangeOnly, nil}, // No node serves it.
 	"RegistryAdminService": {operatorOnly, []network.Role{network.RoleRegistry}},
+	"KeyperMinimumService": {operatorOnly, []network.Role{network.RoleRegistry}},
 	"ReplicaAdminService":  {operatorOnly, []network.Role{network.RoleRegistry, network.RoleGateway}},
 	"RecoveryService":      {operatorOnly, []network.Role{network.RoleRegistry, network.RoleGateway}},
 }

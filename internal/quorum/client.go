@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
@@ -50,8 +51,20 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower) *Client {
 	c := &Client{networkID: runtime.Chain.ID, key: runtime.Keys.Identity, mesh: runtime.Mesh, topology: scheduleTopology{follower, runtime.Mesh}}
 	if runtime.Role != network.RoleKeyper { // A keyper only reads.
 		runtime.Go("keyper probes", c.runProbes)
+		runtime.OnStatus(c.addWarning)
 	}
 	return c
+}
+
+// addWarning adds no problem, because a gateway that is not ready would not be asked for released rounds either.
+func (c *Client) addWarning(status *tuvalov1.NodeStatus) {
+	if c.IsLifted() {
+		status.Warnings = append(status.Warnings, "the keyper minimum is lifted, so a restore of both the registry and the gateways can lose "+
+			`bids without a mark; once the keypers run, run "tuvalo admin keyper-minimum restore" at each registry node`)
+	} else if err := c.CheckMinimum(); err != nil {
+		status.Warnings = append(status.Warnings, fmt.Sprintf("no receipt or change can be confirmed: %v; start the keypers or, "+
+			`if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`, err))
+	}
 }
 
 // SetLifted lets writes succeed with any number of holders. A restore of both groups can then go undetected.

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir/datadirtest"
@@ -90,7 +89,7 @@ func (n *testNetwork) restartKeypers(keypers []*testKeyper, changeDisk func(*fau
 		opened, damage, err := openStorage(keyper.directory)
 		require.NoError(n.t, err)
 		require.Empty(n.t, damage)
-		store := &Store{client: n.newClient(keyper.key), storage: opened, budget: founding.NewCopyBudget(), log: slog.New(slog.DiscardHandler)}
+		store := &Store{client: n.newClient(keyper.key), storage: opened, budget: NewWriteBudget(), log: slog.New(slog.DiscardHandler)}
 		keyper.store, keyper.stop = store, n.startTasks(opened.run, store.runRefill, func(ctx context.Context) error { return store.runHandovers(ctx, nil) })
 	}
 	n.connectKeypers(keypers)

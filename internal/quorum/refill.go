@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -12,8 +13,7 @@ import (
 
 const (
 	refillRetryDelay = 500 * time.Millisecond
-	// handoverName is the register in which a keyper records its last handover. The group is its own identity, and the
-	// sequence is one more than the roster version of the last predecessor that it has copied.
+	// handoverName is the local value with the roster version of the last predecessor that the keyper has copied.
 	handoverName = "handover"
 )
 
@@ -70,11 +70,9 @@ func (s *Store) runHandovers(ctx context.Context, scheduleChanges <-chan struct{
 			wakeup.Sleep(ctx, probeInterval)
 			continue
 		}
-		self := network.GetIdentity(s.client.key)
-		s.storage.addEntry(&entry{
-			Group: self[:], Name: handoverName, Version: &version{Sequence: pending[0].Version + 1},
-			Signer: self[:], Signature: new(network.Signature)[:],
-		}, false)
+		if err := s.SetLocalValue(network.GetIdentity(s.client.key), handoverName, binary.AppendUvarint(nil, pending[0].Version)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -93,9 +91,7 @@ func (s *Store) listPendingHandovers() (serving *network.Roster, pending []*netw
 
 // CheckHandover fails until this keyper has synced every entry of predecessor, which must not be retired before.
 func (s *Store) CheckHandover(predecessor *network.Roster) error {
-	self := network.GetIdentity(s.client.key)
-	query := &peerpb.QuorumQuery{Group: self[:], Name: handoverName, KnownVersions: []*version{{Sequence: predecessor.Version}}}
-	if len(s.storage.findEntries(query)) == 0 {
+	if copiedVersion, size := binary.Uvarint(s.GetLocalValue(network.GetIdentity(s.client.key), handoverName)); size <= 0 || copiedVersion < predecessor.Version {
 		return fmt.Errorf("no threshold of the keypers of roster version %d has handed over its registers", predecessor.Version)
 	}
 	return nil

@@ -28,7 +28,7 @@ const (
 	Synced
 )
 
-var errUnreadable = errors.New("it cannot read its registers")
+var errUnreadable = errors.New("it cannot read a file in " + Subdirectory + "/; check its disk or, if the file is lost for good, delete it")
 
 // Config describes a register.
 type Config[T proto.Message] struct {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -19,7 +19,7 @@ import (
 type Store struct {
 	client  *Client
 	storage *storage
-	budget  *founding.CopyBudget
+	budget  *WriteBudget
 	log     *slog.Logger
 }
 
@@ -30,7 +30,7 @@ func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, 
 		return nil, fmt.Errorf("open the registers: %w", err)
 	}
 	runtime.LogDamage("the registers are damaged; refilling them from peers", damage...)
-	s := &Store{client: NewClient(runtime, follower), storage: opened, budget: founding.NewCopyBudget(), log: runtime.Log}
+	s := &Store{client: NewClient(runtime, follower), storage: opened, budget: NewWriteBudget(), log: runtime.Log}
 	runtime.Mesh.HandleCall(transport.KindRegister, s.serveCall)
 	runtime.Go("register writes", opened.run)
 	runtime.Go("register refill", s.runRefill)
@@ -41,6 +41,9 @@ func OpenStore(runtime *node.Runtime, follower *registrysync.Follower) (*Store, 
 
 // GetAttachment is a roundlog.AttachmentSource, with which the fsync of a release covers the registers too.
 func (s *Store) GetAttachment() (data []byte, markSynced func()) { return s.storage.getAttachment() }
+
+// ChargeCall counts a write of caller, and returns the time that it should leave before its next one.
+func (s *Store) ChargeCall(caller network.Identity) time.Duration { return s.budget.ChargeCall(caller) }
 
 // ListValues returns the encoded values that this keyper holds for a register.
 func (s *Store) ListValues(group Group, name string) (values [][]byte) {
@@ -82,7 +85,7 @@ func (s *Store) serveCall(ctx context.Context, caller network.Identity, payload 
 		changeNumber, durability = s.storage.getChangeCount(), Synced
 	}
 	if e := request.GetEntry(); e != nil {
-		response.SpacingMicroseconds = uint64(s.budget.ChargeCall(caller).Microseconds())
+		response.SpacingMicroseconds = uint64(s.ChargeCall(caller).Microseconds())
 		if changeNumber = s.storage.addEntry(e, true); changeNumber == 0 {
 			response.IsFull, query = true, &peerpb.QuorumQuery{Group: e.GetGroup(), Name: e.GetName(), KnownVersions: listVersions(e)}
 		}

@@ -20,7 +20,9 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultnode"
@@ -45,6 +47,8 @@ type fixture struct {
 }
 
 type testNode struct {
+	keypers   *quorum.Client
+	registers *quorum.Store
 	*devnettest.InProcessNode
 	fixture *fixture
 	keys    *keystore.Keys
@@ -116,14 +120,16 @@ func (n *testNode) setUp(runtime *node.Runtime) (err error) {
 	if n.Role == network.RoleRegistry {
 		return registry.Setup(runtime)
 	}
-	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil || n.Role == network.RoleGateway {
+	if n.follower, err = registrysync.New(registrysync.NewConfig(runtime)); err != nil {
+		return err
+	} else if n.Role == network.RoleGateway {
+		n.keypers = quorum.NewClient(runtime, n.follower)
+		return nil
+	}
+	if n.registers, err = quorum.OpenStore(runtime, n.follower); err != nil {
 		return err
 	}
-	runWriter, err := founding.ServeGenerationCopies(runtime.Data, runtime.Mesh, n.follower.ListPeers, n.follower.CheckGateway)
-	if err != nil {
-		return err
-	}
-	runtime.Go("generation copies", runWriter)
+	witness.ServeUnsignedCopies(runtime, n.follower, n.registers)
 	if err := founding.ServeRecords(runtime.Data, runtime.Mesh, n.follower.GetEntryCount() > 0); err != nil || n.isPassive {
 		return err
 	}

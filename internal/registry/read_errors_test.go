@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -32,7 +33,7 @@ func (n *testNode) failReads(pattern string) *readFault {
 	n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch {
 		case !strings.Contains(operation.Path, pattern) || fault.isDisabled.Load():
-		case operation.Kind == errorfs.OpRename:
+		case operation.Kind == errorfs.OpRename, operation.Kind == errorfs.OpRemove:
 			fault.isDisabled.Store(true)
 		case operation.Kind == errorfs.OpFileRead:
 			fault.failureCount.Add(1)
@@ -95,7 +96,7 @@ func TestReadErrorsAtEveryRegistryNodeEraseNoWitnessFile(t *testing.T) {
 			t.Parallel()
 			c := startWitnesses(t)
 			stopNodes(c.nodes...)
-			require.NoError(t, c.keypers[0].Environment.FS.RemoveAll("/data/founding/generation-copies"))
+			require.NoError(t, c.keypers[0].Environment.FS.RemoveAll("/data/"+quorum.Subdirectory))
 			c.startWithReadErrors(pattern, c.registries...)
 			c.requireWitnessed(1)
 		})
@@ -115,16 +116,16 @@ func TestUnreadableWitnessFileIsReplacedFromThePeers(t *testing.T) {
 	c.requireWitnessed(1)
 }
 
-func (c *fixture) waitForGenerationCopies(keyper *testNode) {
-	c.WaitUntil("the keyper's copies", func() bool {
-		data, _ := keyper.runtime.Data.ReadFile("founding/generation-copies")
-		copies := &peerpb.GenerationCopies{}
-		require.NoError(c.t, proto.Unmarshal(data, copies))
-		return !slices.ContainsFunc(c.registries, func(n *testNode) bool {
-			table := &peerpb.GenerationTable{}
-			require.NoError(c.t, proto.Unmarshal(copies.GetTables()[n.Identity.String()], table))
-			return len(table.GetRecords()) == 0
-		})
+// confirmGeneration writes the market's record to the keypers, as a gateway does, and waits until all of holders have it.
+func (c *fixture) confirmGeneration(holders ...*testNode) {
+	gateway, record := c.gateways[0], &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1}
+	group := quorum.Group(gateway.runtime.MarketID)
+	register := quorum.NewRegister(gateway.keypers, quorum.Config[*peerpb.GenerationRecord]{
+		Group: group, Name: "record", Merge: func(_, _ *peerpb.GenerationRecord) *peerpb.GenerationRecord { return record },
+	})
+	c.WaitUntil("the keypers' copies", func() bool {
+		return register.WriteBlind(c.t.Context(), nil, quorum.Synced) == nil &&
+			!slices.ContainsFunc(holders, func(n *testNode) bool { return len(n.registers.ListValues(group, "record")) == 0 })
 	})
 }
 
@@ -132,19 +133,13 @@ func TestReadErrorsAtEveryKeyperEraseNoCopyOfTheGenerations(t *testing.T) {
 	t.Parallel()
 	c := startWitnesses(t)
 	keyper := c.keypers[0]
-	c.waitForGenerationCopies(keyper)
+	c.confirmGeneration(keyper)
 	stopNodes(c.nodes...)
 	for _, n := range c.registries {
 		require.NoError(t, n.Environment.FS.RemoveAll("/data/generations"))
 	}
-	c.startWithReadErrors("generation-copies", keyper)
+	c.startWithReadErrors(quorum.Subdirectory+"/", keyper)
 	c.requireWitnessed(0)
-
-	// A running registry makes a file that stays unreadable obsolete.
-	stopNodes(keyper)
-	fault := keyper.failReads("generation-copies")
-	startNodes(keyper)
-	c.WaitUntil("the file is replaced", fault.isDisabled.Load)
 }
 
 func TestUnreadableCopyAtOneOfAThresholdOfKeypersStopsNoGateway(t *testing.T) {
@@ -154,14 +149,16 @@ func TestUnreadableCopyAtOneOfAThresholdOfKeypersStopsNoGateway(t *testing.T) {
 	c.waitForEpochAfter(0)
 	registry, keyper := c.registries[0], c.keypers[0]
 	c.callWitness(t.Context(), registry, transport.KindGenerationClaim, &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1})
-	for _, n := range c.keypers {
-		c.waitForGenerationCopies(n)
-	}
+	c.confirmGeneration(c.keypers...)
 	stopNodes(c.nodes...)
 	require.NoError(t, registry.Environment.FS.RemoveAll("/data/generations"))
-	fault := keyper.failReads("generation-copies")
+	fault := keyper.failReads(quorum.Subdirectory + "/")
 	startNodes(slices.Concat(c.registries, c.keypers[:3], c.gateways)...)
 	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
 	c.requireWitnessed(0)
-	c.WaitUntil("the file is replaced", fault.isDisabled.Load)
+	c.WaitUntil("the refill", func() bool { return len(keyper.registers.ListValues(quorum.Group(c.gateways[0].runtime.MarketID), "record")) > 0 })
+	c.WaitUntil("the file is replaced", func() bool {
+		c.confirmGeneration(keyper)
+		return fault.isDisabled.Load()
+	})
 }

@@ -105,12 +105,14 @@ func Setup(runtime *node.Runtime) error {
 		return nil
 	})
 	s.keypers = quorum.NewClient(runtime, source)
-	s.keypers.SetLifted(runtime.Config.Registry.StartWithoutKeypers)
+	if err := registerMinimumService(runtime, s.keypers); err != nil {
+		return err
+	}
 	horizon.Register(runtime, source, s.group)
 	runtime.Go("replication", s.group.Run)
 	replicaadmin.Register(runtime, source, s.group)
 	replicaadmin.RegisterRecovery(runtime, source, s.group, s, nil)
-	generations, err := witness.NewServer(runtime, source, s.group)
+	generations, err := witness.NewServer(runtime, source, s.group, s.keypers)
 	if err != nil {
 		return err
 	}

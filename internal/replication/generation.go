@@ -53,8 +53,6 @@ type Checkpoint struct {
 	// Synced maps each voter's identity, in hexadecimal, to a committed entry that it has acknowledged.
 	// Until the first report of a claimed generation, it has the previous voters with a zero position.
 	Synced map[string]raftlog.Position
-	// LearnerIndexes has the index of such an entry for each member without a vote. The witness does not return it.
-	LearnerIndexes map[network.Identity]uint64
 	// FenceTerm is the highest term that a majority of the voters has reached at the request of a restarted one, or 0.
 	FenceTerm uint64
 }
@@ -127,14 +125,14 @@ func (g *Group) SetWitnessed(checkpoint Checkpoint) {
 	g.witnessed.Store(&witnessState{Checkpoint: checkpoint})
 }
 
-// GetCheckpoint returns the replica's last applied entry. Only a leader fills Synced and LearnerIndexes.
+// GetCheckpoint returns the replica's last applied entry. Only a leader fills Synced.
 func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err error) {
 	err = g.callReplica(ctx, func(r *replica) error {
 		checkpoint.Generation = getGeneration(r.applied.GetMembership())
 		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
 		checkpoint.FenceTerm = r.recovery.GetReachedFenceTerm()
 		if r.isLeaderReady() {
-			checkpoint.Synced, checkpoint.LearnerIndexes = r.listSyncedEntries(), r.listLearnerIndexes()
+			checkpoint.Synced = r.listSyncedEntries()
 		}
 		return nil
 	})
@@ -149,16 +147,6 @@ func (r *replica) listSyncedEntries() map[string]raftlog.Position {
 		synced[getIdentity(voter).String()] = raftlog.Position{Term: r.getLeaderEntryTerm(index), Index: index}
 	}
 	return synced
-}
-
-func (r *replica) listLearnerIndexes() map[network.Identity]uint64 {
-	indexes, progress := map[network.Identity]uint64{}, r.getProgress()
-	for _, member := range r.membership.GetMembers() {
-		if learner := progress[member.GetRaftId()]; learner.IsLearner {
-			indexes[getIdentity(member)] = min(learner.Match, r.applied.GetIndex())
-		}
-	}
-	return indexes
 }
 
 // isObsolete reports whether membership, which may be nil, is of a generation that the witness knows to be replaced.

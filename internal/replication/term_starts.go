@@ -18,8 +18,8 @@ type TermStart struct {
 	raftlog.Position
 }
 
-// maxAppliedTermStartCount covers the elections between two reports that reach the witness.
-const maxAppliedTermStartCount = 12
+// MaxTermStartCount bounds the starts that a replica and its witness keep. That many fit into one register of the keypers.
+const MaxTermStartCount = 5000
 
 type termStarts struct {
 	applied   atomic.Pointer[[]TermStart]
@@ -41,7 +41,7 @@ func (s *termStarts) recordApplied(generation Generation, previousTerm uint64, e
 		}
 		starts = append(starts, TermStart{generation, raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}})
 	}
-	s.applied.Store(new(starts[max(0, len(starts)-maxAppliedTermStartCount):]))
+	s.applied.Store(new(starts[max(0, len(starts)-MaxTermStartCount):]))
 }
 
 // loadApplied finds the starts that an earlier replica has applied, because it may have stopped before the witness had them.
@@ -52,7 +52,7 @@ func (s *termStarts) loadApplied(log *raftlog.Log, applied *peerpb.ReplicationAp
 	if term, err := log.Term(applied.GetIndex()); err != nil || term != applied.GetTerm() {
 		return
 	}
-	for lastIndex := applied.GetIndex(); lastIndex > base.Index && len(starts) < maxAppliedTermStartCount; {
+	for lastIndex := applied.GetIndex(); lastIndex > base.Index && len(starts) < MaxTermStartCount; {
 		// Term fails only for an index outside the log's bounds.
 		term, _ := log.Term(lastIndex)
 		if term <= base.Term {

@@ -37,7 +37,7 @@ func TestAppliedTermStartsAreTheLastOnesOfTheGeneration(t *testing.T) {
 	var batched termStarts
 	for index := uint64(3*rebuildTerm - 2); index <= 3*lastTerm; index++ {
 		term := entries[index-1].GetTerm()
-		expected := listStarts(max(rebuildTerm, term+1-min(term, maxAppliedTermStartCount)), term)
+		expected := listStarts(max(rebuildTerm, term+1-min(term, MaxTermStartCount)), term)
 		require.Equal(t, expected, loadStarts(index, term), "loaded at index %d", index)
 		var whole termStarts
 		whole.recordApplied(generation, 0, entries[:index])

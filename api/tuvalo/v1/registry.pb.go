@@ -535,6 +535,86 @@ func (x *RequestDkgResponse) GetFirstTriggerTimeMs() int64 {
 	return 0
 }
 
+type SetKeyperMinimumRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsLifted      bool                   `protobuf:"varint,1,opt,name=is_lifted,json=isLifted,proto3" json:"is_lifted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetKeyperMinimumRequest) Reset() {
+	*x = SetKeyperMinimumRequest{}
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetKeyperMinimumRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetKeyperMinimumRequest) ProtoMessage() {}
+
+func (x *SetKeyperMinimumRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetKeyperMinimumRequest.ProtoReflect.Descriptor instead.
+func (*SetKeyperMinimumRequest) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetKeyperMinimumRequest) GetIsLifted() bool {
+	if x != nil {
+		return x.IsLifted
+	}
+	return false
+}
+
+type SetKeyperMinimumResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetKeyperMinimumResponse) Reset() {
+	*x = SetKeyperMinimumResponse{}
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetKeyperMinimumResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetKeyperMinimumResponse) ProtoMessage() {}
+
+func (x *SetKeyperMinimumResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetKeyperMinimumResponse.ProtoReflect.Descriptor instead.
+func (*SetKeyperMinimumResponse) Descriptor() ([]byte, []int) {
+	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{11}
+}
+
 type DeclareReplicaLostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The member's name in the roster.
@@ -545,7 +625,7 @@ type DeclareReplicaLostRequest struct {
 
 func (x *DeclareReplicaLostRequest) Reset() {
 	*x = DeclareReplicaLostRequest{}
-	mi := &file_tuvalo_v1_registry_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +637,7 @@ func (x *DeclareReplicaLostRequest) String() string {
 func (*DeclareReplicaLostRequest) ProtoMessage() {}
 
 func (x *DeclareReplicaLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_registry_proto_msgTypes[10]
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +650,7 @@ func (x *DeclareReplicaLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareReplicaLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareReplicaLostRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{10}
+	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeclareReplicaLostRequest) GetName() string {
@@ -588,7 +668,7 @@ type DeclareReplicaLostResponse struct {
 
 func (x *DeclareReplicaLostResponse) Reset() {
 	*x = DeclareReplicaLostResponse{}
-	mi := &file_tuvalo_v1_registry_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +680,7 @@ func (x *DeclareReplicaLostResponse) String() string {
 func (*DeclareReplicaLostResponse) ProtoMessage() {}
 
 func (x *DeclareReplicaLostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_v1_registry_proto_msgTypes[11]
+	mi := &file_tuvalo_v1_registry_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +693,7 @@ func (x *DeclareReplicaLostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareReplicaLostResponse.ProtoReflect.Descriptor instead.
 func (*DeclareReplicaLostResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{11}
+	return file_tuvalo_v1_registry_proto_rawDescGZIP(), []int{13}
 }
 
 var File_tuvalo_v1_registry_proto protoreflect.FileDescriptor
@@ -651,7 +731,10 @@ const file_tuvalo_v1_registry_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x121\n" +
-	"\x15first_trigger_time_ms\x18\x03 \x01(\x03R\x12firstTriggerTimeMs\"/\n" +
+	"\x15first_trigger_time_ms\x18\x03 \x01(\x03R\x12firstTriggerTimeMs\"6\n" +
+	"\x17SetKeyperMinimumRequest\x12\x1b\n" +
+	"\tis_lifted\x18\x01 \x01(\bR\bisLifted\"\x1a\n" +
+	"\x18SetKeyperMinimumResponse\"/\n" +
 	"\x19DeclareReplicaLostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1c\n" +
 	"\x1aDeclareReplicaLostResponse2\xa2\x02\n" +
@@ -661,7 +744,9 @@ const file_tuvalo_v1_registry_proto_rawDesc = "" +
 	"\x13ListRosterProposals\x12%.tuvalo.v1.ListRosterProposalsRequest\x1a&.tuvalo.v1.ListRosterProposalsResponse\"\x03\x90\x02\x012a\n" +
 	"\x14RegistryAdminService\x12I\n" +
 	"\n" +
-	"RequestDkg\x12\x1c.tuvalo.v1.RequestDkgRequest\x1a\x1d.tuvalo.v1.RequestDkgResponse2x\n" +
+	"RequestDkg\x12\x1c.tuvalo.v1.RequestDkgRequest\x1a\x1d.tuvalo.v1.RequestDkgResponse2s\n" +
+	"\x14KeyperMinimumService\x12[\n" +
+	"\x10SetKeyperMinimum\x12\".tuvalo.v1.SetKeyperMinimumRequest\x1a#.tuvalo.v1.SetKeyperMinimumResponse2x\n" +
 	"\x13ReplicaAdminService\x12a\n" +
 	"\x12DeclareReplicaLost\x12$.tuvalo.v1.DeclareReplicaLostRequest\x1a%.tuvalo.v1.DeclareReplicaLostResponseB:Z8github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1;tuvalov1b\x06proto3"
 
@@ -677,7 +762,7 @@ func file_tuvalo_v1_registry_proto_rawDescGZIP() []byte {
 	return file_tuvalo_v1_registry_proto_rawDescData
 }
 
-var file_tuvalo_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tuvalo_v1_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tuvalo_v1_registry_proto_goTypes = []any{
 	(*RosterApproval)(nil),              // 0: tuvalo.v1.RosterApproval
 	(*RosterProposal)(nil),              // 1: tuvalo.v1.RosterProposal
@@ -689,14 +774,16 @@ var file_tuvalo_v1_registry_proto_goTypes = []any{
 	(*ListRosterProposalsResponse)(nil), // 7: tuvalo.v1.ListRosterProposalsResponse
 	(*RequestDkgRequest)(nil),           // 8: tuvalo.v1.RequestDkgRequest
 	(*RequestDkgResponse)(nil),          // 9: tuvalo.v1.RequestDkgResponse
-	(*DeclareReplicaLostRequest)(nil),   // 10: tuvalo.v1.DeclareReplicaLostRequest
-	(*DeclareReplicaLostResponse)(nil),  // 11: tuvalo.v1.DeclareReplicaLostResponse
-	(*RosterChange)(nil),                // 12: tuvalo.v1.RosterChange
-	(*Roster)(nil),                      // 13: tuvalo.v1.Roster
+	(*SetKeyperMinimumRequest)(nil),     // 10: tuvalo.v1.SetKeyperMinimumRequest
+	(*SetKeyperMinimumResponse)(nil),    // 11: tuvalo.v1.SetKeyperMinimumResponse
+	(*DeclareReplicaLostRequest)(nil),   // 12: tuvalo.v1.DeclareReplicaLostRequest
+	(*DeclareReplicaLostResponse)(nil),  // 13: tuvalo.v1.DeclareReplicaLostResponse
+	(*RosterChange)(nil),                // 14: tuvalo.v1.RosterChange
+	(*Roster)(nil),                      // 15: tuvalo.v1.Roster
 }
 var file_tuvalo_v1_registry_proto_depIdxs = []int32{
-	12, // 0: tuvalo.v1.RosterProposal.change:type_name -> tuvalo.v1.RosterChange
-	13, // 1: tuvalo.v1.ProposeRosterRequest.roster:type_name -> tuvalo.v1.Roster
+	14, // 0: tuvalo.v1.RosterProposal.change:type_name -> tuvalo.v1.RosterChange
+	15, // 1: tuvalo.v1.ProposeRosterRequest.roster:type_name -> tuvalo.v1.Roster
 	0,  // 2: tuvalo.v1.ProposeRosterRequest.approval:type_name -> tuvalo.v1.RosterApproval
 	1,  // 3: tuvalo.v1.ProposeRosterResponse.proposal:type_name -> tuvalo.v1.RosterProposal
 	0,  // 4: tuvalo.v1.ApproveRosterRequest.approval:type_name -> tuvalo.v1.RosterApproval
@@ -706,14 +793,16 @@ var file_tuvalo_v1_registry_proto_depIdxs = []int32{
 	4,  // 8: tuvalo.v1.RosterService.ApproveRoster:input_type -> tuvalo.v1.ApproveRosterRequest
 	6,  // 9: tuvalo.v1.RosterService.ListRosterProposals:input_type -> tuvalo.v1.ListRosterProposalsRequest
 	8,  // 10: tuvalo.v1.RegistryAdminService.RequestDkg:input_type -> tuvalo.v1.RequestDkgRequest
-	10, // 11: tuvalo.v1.ReplicaAdminService.DeclareReplicaLost:input_type -> tuvalo.v1.DeclareReplicaLostRequest
-	3,  // 12: tuvalo.v1.RosterService.ProposeRoster:output_type -> tuvalo.v1.ProposeRosterResponse
-	5,  // 13: tuvalo.v1.RosterService.ApproveRoster:output_type -> tuvalo.v1.ApproveRosterResponse
-	7,  // 14: tuvalo.v1.RosterService.ListRosterProposals:output_type -> tuvalo.v1.ListRosterProposalsResponse
-	9,  // 15: tuvalo.v1.RegistryAdminService.RequestDkg:output_type -> tuvalo.v1.RequestDkgResponse
-	11, // 16: tuvalo.v1.ReplicaAdminService.DeclareReplicaLost:output_type -> tuvalo.v1.DeclareReplicaLostResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
+	10, // 11: tuvalo.v1.KeyperMinimumService.SetKeyperMinimum:input_type -> tuvalo.v1.SetKeyperMinimumRequest
+	12, // 12: tuvalo.v1.ReplicaAdminService.DeclareReplicaLost:input_type -> tuvalo.v1.DeclareReplicaLostRequest
+	3,  // 13: tuvalo.v1.RosterService.ProposeRoster:output_type -> tuvalo.v1.ProposeRosterResponse
+	5,  // 14: tuvalo.v1.RosterService.ApproveRoster:output_type -> tuvalo.v1.ApproveRosterResponse
+	7,  // 15: tuvalo.v1.RosterService.ListRosterProposals:output_type -> tuvalo.v1.ListRosterProposalsResponse
+	9,  // 16: tuvalo.v1.RegistryAdminService.RequestDkg:output_type -> tuvalo.v1.RequestDkgResponse
+	11, // 17: tuvalo.v1.KeyperMinimumService.SetKeyperMinimum:output_type -> tuvalo.v1.SetKeyperMinimumResponse
+	13, // 18: tuvalo.v1.ReplicaAdminService.DeclareReplicaLost:output_type -> tuvalo.v1.DeclareReplicaLostResponse
+	13, // [13:19] is the sub-list for method output_type
+	7,  // [7:13] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -731,9 +820,9 @@ func file_tuvalo_v1_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_v1_registry_proto_rawDesc), len(file_tuvalo_v1_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_tuvalo_v1_registry_proto_goTypes,
 		DependencyIndexes: file_tuvalo_v1_registry_proto_depIdxs,

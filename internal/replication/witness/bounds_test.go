@@ -46,10 +46,6 @@ func TestRecordWithFullListsIsValid(t *testing.T) {
 		full.Synced[network.Identity{byte(index)}.String()] = &peerpb.LogPosition{Term: highest, Index: highest}
 	}
 	require.NoError(t, checkRecord(full))
-	full.NonVoterIndexes = map[uint64]uint64{}
-	for key := range uint64(1000) {
-		full.NonVoterIndexes[key] = highest
-	}
 	require.NoError(t, checkRecord(mergeRecords(nil, full)))
 	require.NoError(t, checkRecord(mergeRecords(full, full)))
 }

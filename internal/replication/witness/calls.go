@@ -63,7 +63,7 @@ func handleCall[R any, P interface {
 		if err != nil {
 			return nil, err
 		}
-		result.RosterVersion = s.follower.GetChain().GetLatestRoster().Version
+		result.RosterVersion, result.IsMinimumLifted = s.follower.GetChain().GetLatestRoster().Version, s.keypers.IsLifted()
 		return proto.Marshal(result)
 	})
 }
@@ -113,6 +113,10 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 		return nil, err
 	}
 	s.mutex.Lock()
+	if err := checkClaimFormat(s.table.GetRecords()[from.market], claimed); err != nil {
+		s.mutex.Unlock()
+		return nil, err
+	}
 	merged := s.mergeRecord(from.market, claimed)
 	changeCount, reserved := s.changeCount, s.reservations[from.market]
 	s.mutex.Unlock()

@@ -21,7 +21,7 @@ import (
 //   - If it has no records, because it is new or wiped, it has merged those of enough peers that had theirs. It can tell that from
 //     its disk, so a node that has merely restarted needs no peer, and any running majority can answer.
 //     An unreadable file counts as lost only once a complete peer of every majority has been merged.
-//   - It has the copy that it left with the keypers (keyper_copy.go), because its disk may be restored from a backup.
+//   - It has the keypers' records (keyper_read.go), because its disk may be restored from a backup.
 
 const (
 	// pullInterval bounds how long a connected node lacks a write that a majority has without it.

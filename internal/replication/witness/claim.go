@@ -1,13 +1,17 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
@@ -18,8 +22,12 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// reservationsTimeout is how long a recovery waits for a silent registry node that could spare it some marks.
-const reservationsTimeout = 2 * time.Second
+const (
+	// reservationsTimeout is how long a recovery waits for a silent registry node that could spare it some marks.
+	reservationsTimeout = 2 * time.Second
+	// unreportedMaxFormat is that of a gateway of wire level 4.
+	unreportedMaxFormat = 4
+)
 
 // ErrSuperseded means that a concurrent recovery has claimed a higher generation.
 var ErrSuperseded = errors.New(`another recovery has superseded this one; follow it with "tuvalo status"`)
@@ -50,13 +58,26 @@ func (c Claim) newRecord() *record {
 // newClaimRequest returns a claim of what this gateway knows and of claimed, which may be nil, that has a small response.
 func (c *Client) newClaimRequest(claimed *record) *record {
 	request := mergeRecords(c.getRecord(), claimed)
-	request.OmitsRevocations = true
+	request.OmitsRevocations, request.MaxFormat = true, replication.CurrentFormat
 	return request
+}
+
+// checkClaimFormat refuses a gateway that cannot read its group's data. Its upgraded peers ignore it,
+// so it would take them for unreachable, and recover without their bids.
+func checkClaimFormat(known, claimed *record) error {
+	if maxFormat := cmp.Or(claimed.GetMaxFormat(), unreportedMaxFormat); maxFormat < known.GetFormat() {
+		return fmt.Errorf("the market has data format %d, but this gateway reads at most format %d; upgrade it before a recovery", known.GetFormat(), maxFormat)
+	}
+	return nil
 }
 
 // PrepareClaim returns a claim above every generation that a registry majority knows, and changes nothing.
 // firstOpen is the first round whose close the replica does not know to be committed.
 func (c *Client) PrepareClaim(ctx context.Context, firstOpen network.Round) (Claim, error) {
+	// The registry refuses such a claim too, but only this error names the cause.
+	if err := checkClaimFormat(c.getRecord(), c.newClaimRequest(nil)); err != nil {
+		return Claim{}, err
+	}
 	if _, err := c.callMajority(ctx, transport.KindGenerationClaim, c.newClaimRequest(nil)); err != nil {
 		return Claim{}, err
 	}
@@ -83,7 +104,7 @@ type Grant struct {
 	known *record
 }
 
-// CommitClaim returns once a registry majority has synced claim and knows no higher generation. From then on no
+// CommitClaim returns once the keypers and a registry majority have synced claim, and the latter knows no higher generation. From then on no
 // older generation acknowledges a bid or a revocation. It may have that effect after an error too.
 func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	grant := Grant{Claim: claim, UncertainRounds: roundset.New(claim.firstUncertainRound, roundset.MaxRound)}
@@ -101,20 +122,54 @@ func (c *Client) CommitClaim(ctx context.Context, claim Claim) (Grant, error) {
 	if !slices.ContainsFunc(gathered.revocations, isSpan) && grant.getHighestCopiedRevision() >= grant.lastGapRevision {
 		grant.lastGapRevision = 0
 	}
-	c.group.SetWitnessedTermStarts(getTermStarts(grant.known))
-	roster := c.follower.GetChain().GetLatestRoster()
-	reserved, isKnown := uniteReservations(slices.Values(responses), roster.GetRegistryMajority())
-	if !isKnown {
-		// The fastest majority includes a restarted node, but another majority may not.
-		ctx, cancel := context.WithTimeout(ctx, reservationsTimeout)
-		defer cancel()
-		all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil))
-		reserved, isKnown = uniteReservations(all, roster.GetRegistryMajority())
+	termStarts, witnessed, err := c.exchangeWithKeypers(ctx)
+	if err != nil && !c.keypers.IsLifted() {
+		return grant, err
 	}
-	if isKnown {
+	c.group.SetWitnessedTermStarts(decodeTermStarts(slices.Concat(termStarts.GetStarts(), grant.known.GetTermStarts())))
+	if reserved, isKnown := c.findReservations(ctx, responses, witnessed); isKnown {
 		grant.UncertainRounds = grant.UncertainRounds.Intersect(reserved)
 	}
 	return grant, nil
+}
+
+// exchangeWithKeypers follows a claim at the registry. It confirms that claim, and returns what the earlier generations have confirmed.
+// It needs no fence: they wrote those registers before the registry let them answer.
+func (c *Client) exchangeWithKeypers(ctx context.Context) (termStarts *peerpb.TermStarts, witnessed *reservations, err error) {
+	var calls errgroup.Group
+	calls.Go(func() error { return c.positions.confirmRecord(ctx, c.getRecord(), c.group.ListTermStarts()) })
+	calls.Go(func() (err error) {
+		termStarts, err = c.positions.termStarts.Fetch(ctx)
+		return err
+	})
+	calls.Go(func() (err error) {
+		if witnessed, err = c.keyperReserver.register.Fetch(ctx); err != nil {
+			witnessed = nil
+		}
+		return err
+	})
+	err = calls.Wait()
+	return termStarts, witnessed, err
+}
+
+// findReservations takes the responses to a claim and the keypers' register. It prefers the
+// registry's memory, which no restore can have rolled back.
+func (c *Client) findReservations(ctx context.Context, responses []registryAnswer, witnessed *reservations) (reserved roundset.Set, isKnown bool) {
+	roster := c.follower.GetChain().GetLatestRoster()
+	if reserved, isKnown = uniteReservations(slices.Values(responses), roster.GetRegistryMajority()); isKnown {
+		return reserved, true
+	}
+	// The fastest majority includes a restarted node, but another majority may not.
+	ctx, cancel := context.WithTimeout(ctx, reservationsTimeout)
+	defer cancel()
+	all := c.callRegistry(ctx, roster, transport.KindGenerationClaim, c.newClaimRequest(nil))
+	if reserved, isKnown = uniteReservations(all, roster.GetRegistryMajority()); isKnown {
+		return reserved, true
+	}
+	known := c.getRecord()
+	// Rounds close without a reservation, also during an outage of the keypers.
+	unreserved := roundset.New(1, network.Round(min(max(known.GetUnwitnessedRound(), known.GetClosedRound()), uint64(roundset.MaxRound))))
+	return unreserved.Union(decodeRounds(witnessed.GetRounds())), witnessed.GetIsComplete() && !c.keypers.IsLifted()
 }
 
 // uniteReservations returns the reserved rounds of the first majorityCount responses that have all reservations.

@@ -13,6 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -29,6 +30,8 @@ const (
 	fullReportSpacing  = 200 * time.Millisecond
 	// reservingFormat is the first in which every gateway reserves the rounds of its bids.
 	reservingFormat = 3
+	// keyperReservingFormat is the first in which every gateway does so at the keypers too.
+	keyperReservingFormat = 5
 )
 
 // Log is the gateway's state machine.
@@ -51,9 +54,10 @@ type Client struct {
 	confirmationDue  chan struct{}
 	hasHeardMajority atomic.Bool
 	witnessedRound   prometheus.Gauge
-	// timedOutKeypers has the network.Identity of each keyper whose last call has timed out as a key.
-	timedOutKeypers sync.Map
-	keyperPacer     *keyperPacer
+	keypers          *quorum.Client
+	positions        *keyperPositions
+	keyperReserver   *keyperReserver
+	keyperPacer      *keyperPacer
 	// gathered passes from GatherRevocations to CommitClaim, which only one recovery at a time may call.
 	gathered gatheredRevocations
 
@@ -75,6 +79,11 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		reserver: newReserver(runtime.Chain.Genesis.GetPeriod()), fullReportDue: make(chan struct{}, 1),
 		confirmationDue: make(chan struct{}, 1), keyperPacer: newKeyperPacer(),
 	}
+	c.keypers = quorum.NewClient(runtime, follower)
+	c.positions = newKeyperPositions(c.keypers, runtime.Mesh, runtime.MarketID)
+	c.keyperReserver = newKeyperReserver(c.keypers, runtime.MarketID, func(round network.Round) {
+		c.learnRecord(&record{UnwitnessedRound: uint64(round)})
+	})
 	c.witnessedRound = promauto.With(runtime.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "tuvalo_gateway_witnessed_round", Help: "The last closed round that a registry majority has confirmed to this gateway.",
 	})
@@ -107,7 +116,8 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	runtime.Go("full generation reports", c.runFullReports)
 	runtime.Go("commit confirmations", c.runConfirmations)
 	runtime.Go("keyper calls", c.runKeyperCalls)
-	runtime.Go("keyper retries", c.runKeyperRetries)
+	runtime.Go("keyper reports", c.runKeyperReports)
+	runtime.Go("keyper reservations", c.keyperReserver.run)
 	return c
 }
 
@@ -151,7 +161,6 @@ func (c *Client) learnFromReplica(ctx context.Context) (generation replication.G
 	own := newRecord(replication.Checkpoint{Generation: applied.Generation, FenceTerm: applied.FenceTerm})
 	if isLeader && err == nil {
 		own = c.newOwnRecord(applied, uint64(closedRound))
-		own.NonVoterIndexes = listNonVoterIndexes(applied, c.follower.ListPeers(network.RoleGateway))
 	}
 	c.learnRecord(own)
 	return applied.Generation, applied.FenceTerm
@@ -171,6 +180,7 @@ func (c *Client) runFullReports(ctx context.Context) error {
 }
 
 func (c *Client) sendFullReport(ctx context.Context) error {
+	format := c.group.GetActiveFormat()
 	if err := c.group.WaitReadIndex(ctx); err != nil {
 		return err
 	}
@@ -179,6 +189,7 @@ func (c *Client) sendFullReport(ctx context.Context) error {
 	}
 	atRisk, err := c.log.ListRoundsAtRisk()
 	if err == nil {
+		c.keyperReserver.requestRounds(atRisk, format >= keyperReservingFormat)
 		c.sendReport(ctx, atRisk, true)
 	}
 	return err
@@ -188,13 +199,18 @@ func (c *Client) sendFullReport(ctx context.Context) error {
 func (c *Client) sendReport(ctx context.Context, atRisk roundset.Set, isFull bool) {
 	generation, fenceTerm := c.learnFromReplica(ctx)
 	requested := c.reserver.requestThrough(c.log.GetClosedRound())
+	c.keyperReserver.requestRounds(requested, false)
 	request := &peerpb.GenerationRequest{
 		Record: c.getRecord(), ReplicaNumber: generation.Number, ReplicaGroupId: generation.GroupID,
 		ReservedRounds: encodeRounds(uniteRounds(requested, atRisk)), HasAllReservations: isFull,
 	}
 	roster := c.follower.GetChain().GetLatestRoster()
 	answerCount, caughtUpCount, majority, isFenceKept := 0, 0, roster.GetRegistryMajority(), true
+	countsByLifted := map[bool]int{}
 	for answer := range c.callRegistry(ctx, roster, transport.KindGeneration, request) {
+		if countsByLifted[answer.GetIsMinimumLifted()]++; countsByLifted[answer.GetIsMinimumLifted()] == majority {
+			c.keypers.SetLifted(answer.GetIsMinimumLifted())
+		}
 		if !answer.GetHasAllReservations() {
 			wakeup.Signal(c.fullReportDue)
 		}

@@ -24,8 +24,8 @@ type confirmation struct {
 	done      chan struct{}
 	committed replication.Checkpoint
 	err       error
-	// keyperCopy is closed once the keypers know that entry too.
-	keyperCopy <-chan struct{}
+	// keyperCall takes that entry to the keypers.
+	keyperCall *keyperCall
 }
 
 // Confirm runs decide, which proposes commands or reads their effect. If decide needs a confirmation, Confirm returns nil
@@ -55,7 +55,7 @@ func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation b
 	}
 }
 
-// storeCommitted returns an entry that was committed after the call, once a registry majority has synced it.
+// storeCommitted returns an entry that was committed after the call, once a registry majority has synced it and the keypers have confirmed it.
 func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, error) {
 	for {
 		c.mutex.Lock()
@@ -68,7 +68,7 @@ func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, er
 		select {
 		case <-shared.done:
 			if shared.err == nil {
-				return shared.committed, waitForKeyperCopy(ctx, shared.keyperCopy)
+				return shared.committed, c.waitForKeypers(ctx, shared.keyperCall)
 			}
 		case <-ctx.Done():
 		}
@@ -106,6 +106,6 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	sent.committed = c.group.GetCommitted()
 	c.learnRecord(c.newOwnRecord(sent.committed, uint64(closedRound)))
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
-	sent.keyperCopy = c.keyperPacer.requestCopy()
+	sent.keyperCall = c.keyperPacer.requestCall()
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request)
 }

@@ -19,32 +19,48 @@ const (
 	keyperBurstCount = 10
 )
 
-// keyperPacer combines the requests for a copy at the keypers into few calls, because every market shares their CPU.
+// keyperCall is one attempt to confirm the record at the keypers.
+type keyperCall struct {
+	// err is valid once done is closed.
+	done chan struct{}
+	err  error
+}
+
+func (c *keyperCall) wait(ctx context.Context) error {
+	select {
+	case <-c.done:
+		return c.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// keyperPacer combines the requests for a confirmation by the keypers into few calls, because every market shares their CPU.
 type keyperPacer struct {
 	due chan struct{}
 	// spacing is the time.Duration that the keypers asked for in the last call.
 	spacing atomic.Int64
 
 	mutex sync.Mutex
-	// unsent is closed at the end of the next call. It is nil while nobody has requested one.
-	unsent chan struct{}
+	// unsent is nil while nobody has requested a call.
+	unsent *keyperCall
 }
 
 func newKeyperPacer() *keyperPacer { return &keyperPacer{due: make(chan struct{}, 1)} }
 
-// requestCopy returns a channel that is closed at the end of a call that has not started yet.
-func (p *keyperPacer) requestCopy() <-chan struct{} {
+// requestCall returns a call that has not started yet.
+func (p *keyperPacer) requestCall() *keyperCall {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.unsent == nil {
-		p.unsent = make(chan struct{})
+		p.unsent = &keyperCall{done: make(chan struct{})}
 		wakeup.Signal(p.due)
 	}
 	return p.unsent
 }
 
 // run calls send for the requests. send returns the spacing that the keypers ask for.
-func (p *keyperPacer) run(ctx context.Context, send func() time.Duration) error {
+func (p *keyperPacer) run(ctx context.Context, send func() (time.Duration, error)) error {
 	var calls errgroup.Group
 	calls.SetLimit(maxConfirmationCount)
 	limiter := rate.NewLimiter(rate.Every(minKeyperSpacing), keyperBurstCount)
@@ -59,14 +75,13 @@ func (p *keyperPacer) run(ctx context.Context, send func() time.Duration) error 
 		}
 		calls.Go(func() error {
 			p.mutex.Lock()
-			done := p.unsent
+			call := p.unsent
 			p.unsent = nil
 			p.mutex.Unlock()
-			p.spacing.Store(int64(send()))
-			// A call that the shutdown has cancelled stands for no copy.
-			if ctx.Err() == nil {
-				close(done)
-			}
+			spacing, err := send()
+			p.spacing.Store(int64(spacing))
+			call.err = err
+			close(call.done)
 			return nil
 		})
 	}

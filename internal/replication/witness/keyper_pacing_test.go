@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/founding"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -29,7 +29,7 @@ func simulatePacing(t *testing.T, load pacingLoad) (callsPerSecond int, busyWait
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), pacingDuration)
 		defer cancel()
-		budget := founding.NewCopyBudget()
+		budget := quorum.NewWriteBudget()
 		var tasks sync.WaitGroup
 		var callCount atomic.Int64
 		var mutex sync.Mutex
@@ -39,15 +39,15 @@ func simulatePacing(t *testing.T, load pacingLoad) (callsPerSecond int, busyWait
 				interval, longestWait = time.Second, &quietWait
 			}
 			tasks.Go(func() {
-				_ = pacer.run(ctx, func() time.Duration {
+				_ = pacer.run(ctx, func() (time.Duration, error) {
 					callCount.Add(1)
 					defer wakeup.Sleep(ctx, keyperRoundTrip)
-					return budget.ChargeCall(network.Identity{byte(index), byte(index >> 8)})
+					return budget.ChargeCall(network.Identity{byte(index), byte(index >> 8)}), nil
 				})
 			})
 			tasks.Go(func() {
 				for previous := (<-chan struct{})(nil); wakeup.Sleep(ctx, interval); {
-					if requestedAt, done := time.Now(), pacer.requestCopy(); done != previous {
+					if requestedAt, done := time.Now(), pacer.requestCall().done; done != previous {
 						previous = done
 						tasks.Go(func() {
 							wakeup.Wait(ctx, done, time.Hour)
@@ -88,8 +88,8 @@ func TestKeypersCopiesAreBoundedForAnyNumberOfBusyMarkets(t *testing.T) {
 	for _, gatewayCount := range []int{50, 200, 500} {
 		callsPerSecond, busyWait, quietWait := simulatePacing(t, pacingLoad{busyCount: gatewayCount, quietCount: 5})
 		// The bursts at the start add to the mean.
-		require.LessOrEqual(t, callsPerSecond, founding.MaxCopiesPerSecond*13/10)
-		require.LessOrEqual(t, busyWait, time.Duration(2*gatewayCount)*time.Second/founding.MaxCopiesPerSecond)
+		require.LessOrEqual(t, callsPerSecond, quorum.MaxWritesPerSecond*13/10)
+		require.LessOrEqual(t, busyWait, time.Duration(2*gatewayCount)*time.Second/quorum.MaxWritesPerSecond)
 		require.Zero(t, quietWait)
 	}
 }

@@ -1,4 +1,4 @@
-// Package witness keeps each gateway group's generation and progress at the registry nodes, so that a group
+// Package witness keeps each gateway group's generation and progress at the registry nodes and the keypers, so that a group
 // whose disks are all old can tell.
 //
 // A record only grows, and any two records merge. It therefore needs no log and no leader: a write
@@ -7,12 +7,12 @@
 //   - A recovery rebuilds the group only after a majority has synced its generation. A node that has it refuses the
 //     probes and offers of older generations, and no bid is acknowledged without a majority's answers to a probe.
 //   - A starting gateway hears a majority before it votes or answers, and so learns of every such generation.
-//   - No write is acknowledged before a majority has synced a record that covers it (confirm.go).
-//   - No node lowers a record. A wiped or restored one relearns it (catchup.go), also from the gateways.
+//   - No write is acknowledged before a majority has synced a record that covers it, and the keypers have confirmed one (confirm.go).
+//   - No node lowers a record. A wiped or restored one relearns it from its peers (catchup.go), the keypers and the gateways.
 //
 // For each market a registry node keeps on disk the generation, the first round that each recovery marked, the last
-// committed entry, the last entry that each voter synced, and the revocations. It accepts the keypers' copy only if
-// more of them return it than may be lying. A crash between a claim and its rebuild leaves the group stopped, and the
+// committed entry, the last entry that each voter synced, and the revocations.
+// A crash between a claim and its rebuild leaves the group stopped, and the
 // next recovery claims a higher generation.
 //
 // A recovery's survivor may have been a deposed leader, whose log has other bids under the same sequence numbers.
@@ -107,6 +107,8 @@ func mergeRecords(own, other *record) *record {
 	merged.ClosedRound = max(own.GetClosedRound(), other.GetClosedRound())
 	merged.TraderRevision, merged.OmitsRevocations = max(own.GetTraderRevision(), other.GetTraderRevision()), false
 	merged.RevocationRevision = max(own.GetRevocationRevision(), other.GetRevocationRevision())
+	merged.Format, merged.MaxFormat = max(own.GetFormat(), other.GetFormat()), 0
+	merged.UnwitnessedRound = max(own.GetUnwitnessedRound(), other.GetUnwitnessedRound())
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
@@ -115,11 +117,9 @@ func mergeRecords(own, other *record) *record {
 		if len(newer.GetSynced()) == 0 || findHighestPosition(newer.GetSynced()).Compare(findHighestPosition(older.GetSynced())) < 0 {
 			later, earlier = older, newer
 		}
-		merged.Synced, merged.NonVoterIndexes = mergeSynced(later.GetSynced(), earlier.GetSynced()), mergeNonVoterIndexes(later, earlier)
-	} else {
-		merged.NonVoterIndexes = mergeNonVoterIndexes(newer, nil)
+		merged.Synced = mergeSynced(later.GetSynced(), earlier.GetSynced())
 	}
-	merged.TermStarts = mergeTermStarts(own, other, merged)
+	merged.TermStarts = mergeTermStarts(maxTermStartCount, own.GetTermStarts(), other.GetTermStarts())
 	starts := slices.Concat(own.GetStarts(), other.GetStarts())
 	slices.SortFunc(starts, func(a, b *peerpb.GenerationStart) int {
 		return cmp.Or(cmp.Compare(a.GetNumber(), b.GetNumber()), cmp.Compare(a.GetFirstRound(), b.GetFirstRound()))

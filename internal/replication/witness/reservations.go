@@ -13,11 +13,11 @@ import (
 )
 
 // A lost log may hold a bid for any scheduled round, which is hours of rounds. So that a recovery has to mark fewer, a
-// gateway proposes a bid only after a registry majority has heard that its round is reserved.
+// gateway proposes a bid only after a registry majority and the keypers know that its round is reserved.
 //
 // The registry nodes keep reservations in memory, so no bid waits for their disks. A node that has started
 // knows all of them only once a leader has told it the rounds of the bids that are already stored,
-// or once it has pulled them from a majority, as a recovery would.
+// or once it has pulled them from a majority, as a recovery would. A recovery after the restart of a majority reads the keypers.
 
 const (
 	// reservationUnit is the granularity of reservations, and the least by which they are ahead of a bid.
@@ -138,9 +138,16 @@ func (r *reserver) forgetConfirmations() {
 	wakeup.Signal(r.reportDue)
 }
 
-// ReserveRounds returns once a registry majority knows that rounds may get bids. That
+// ReserveRounds returns once a registry majority and the keypers know that rounds may get bids. That
 // takes a round trip only for a round far from the closed one and from earlier bids.
 func (c *Client) ReserveRounds(ctx context.Context, rounds []network.Round) error {
+	if !c.reserver.requestRounds(rounds) {
+		wakeup.Signal(c.reserver.reportDue) // Both round trips run at once.
+	}
+	c.keyperReserver.requestRounds(c.reserver.requestThrough(c.log.GetClosedRound()), false)
+	if err := c.keyperReserver.waitConfirmed(ctx, rounds); err != nil {
+		return err
+	}
 	for {
 		changed := c.reserver.confirmedChanged.GetChannel()
 		if c.reserver.requestRounds(rounds) {

@@ -219,7 +219,9 @@ func (c *Client) GatherRevocations(ctx context.Context, ignoreUnreachable bool) 
 
 // fetchRevocations adds the lists of the nodes that gave answers to gathered. It transfers equal lists only once.
 func (c *Client) fetchRevocations(ctx context.Context, answers []registryAnswer, gathered *gatheredRevocations) error {
-	fetch := transport.NewCall[response](c.runtime.Mesh, transport.KindGenerationClaim, c.getRecord())
+	request := c.newClaimRequest(nil)
+	request.OmitsRevocations = false
+	fetch := transport.NewCall[response](c.runtime.Mesh, transport.KindGenerationClaim, request)
 	for _, answer := range answers {
 		if hash := string(answer.GetRevocationsHash()); !slices.Contains(gathered.hashes, hash) {
 			ctx, cancel := context.WithTimeout(ctx, getCallTimeout(maxRevocationsSize))

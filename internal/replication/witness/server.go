@@ -14,6 +14,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -32,6 +33,7 @@ type Server struct {
 	runtime     *node.Runtime
 	follower    *registrysync.Follower
 	group       *replication.Group
+	keypers     *quorum.Client
 	writeDue    chan struct{}
 	synced      wakeup.Broadcast
 	revocations revocationFiles
@@ -52,9 +54,9 @@ type Server struct {
 
 // NewServer loads the records and serves them on runtime's mesh. A damaged file is relearned like a wiped one.
 // group is the registry's own.
-func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group) (*Server, error) {
+func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *replication.Group, keypers *quorum.Client) (*Server, error) {
 	s := &Server{
-		runtime: runtime, follower: follower, group: group, writeDue: make(chan struct{}, 1),
+		runtime: runtime, follower: follower, group: group, keypers: keypers, writeDue: make(chan struct{}, 1),
 		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
 		revocations: revocationFiles{directory: runtime.Data},
 	}
@@ -71,8 +73,8 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
 		if !s.hasMergedKeyperCopy() {
-			status.Problems = append(status.Problems, "gateways cannot start until a threshold of the keypers has returned this node's "+
-				"records of them; start the keypers or, if they are lost for good, set registry.start_without_keypers")
+			status.Problems = append(status.Problems, "gateways cannot start until a threshold of the keypers has returned "+
+				`their records; start the keypers or, if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`)
 		}
 	})
 	promauto.With(runtime.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
@@ -96,7 +98,7 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	runtime.Go("generation writer", s.runWriter)
 	runtime.Go("generation pulls", func(ctx context.Context) error { return s.runPulls(ctx, connections) })
-	runtime.Go("generation copies", s.runKeyperCopies)
+	runtime.Go("generation read", s.runKeyperRead)
 	return s, nil
 }
 
@@ -163,12 +165,16 @@ func (s *Server) mergeTable(data []byte) (*peerpb.GenerationTable, error) {
 	if err := proto.Unmarshal(data, table); err != nil {
 		return nil, err
 	}
+	s.mergeRecords(table.GetRecords())
+	return table, nil
+}
+
+func (s *Server) mergeRecords(records map[string]*record) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for market, other := range table.GetRecords() {
+	for market, other := range records {
 		s.mergeRecord(market, other)
 	}
-	return table, nil
 }
 
 func (s *Server) encodeTable() (data []byte, changeCount uint64, err error) {

@@ -59,7 +59,7 @@ func TestLeadersVotersReplaceThoseThatAnAnnouncementHasInherited(t *testing.T) {
 
 func TestClaimKeepsTheVotersAndTermStartsUntilTheFirstReport(t *testing.T) {
 	previous := &record{GroupId: 1, Term: 2, Index: 30, Synced: map[string]*peerpb.LogPosition{"removed": {Term: 2, Index: 30}}}
-	for term := range uint64(recentTermStartCount + 1) {
+	for term := range uint64(reportedTermStartCount + 1) {
 		previous.TermStarts = append(previous.TermStarts, &peerpb.TermStart{GroupId: 1, Term: 3 + term, Index: 31 + term})
 	}
 	claim := Claim{Generation: replication.Generation{Number: 1, GroupID: 2}, previousVoters: []string{"removed"}}

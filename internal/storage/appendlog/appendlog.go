@@ -110,7 +110,7 @@ func (l *Log) HasUnreadableFile() bool {
 	return len(l.unreadableNames) > 0
 }
 
-// DiscardUnreadable lets the next snapshot replace the unreadable files too.
+// DiscardUnreadable lets the next Append replace the unreadable files.
 func (l *Log) DiscardUnreadable() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -122,7 +122,7 @@ func (l *Log) DiscardUnreadable() {
 func (l *Log) Append(payloads [][]byte, listAll func() [][]byte) error {
 	l.mutex.Lock()
 	file := l.current
-	isNew := file == nil || file.size >= rotationSize+2*file.snapshotSize
+	isNew := file == nil || len(l.loadedNames) > 0 || file.size >= rotationSize+2*file.snapshotSize
 	if isNew {
 		file = &logFile{name: path.Join(l.subdirectory, rand.Text()+fileSuffix), replacedNames: l.loadedNames}
 		if l.loadedNames = nil; l.current != nil {

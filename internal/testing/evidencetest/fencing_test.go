@@ -10,6 +10,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -40,7 +41,7 @@ func TestOffersOfAnOlderGenerationAreNotCountersigned(t *testing.T) {
 	}
 	wait.Until(t, anchorNextSet)
 
-	callRegistry(transport.KindGenerationClaim, &peerpb.GenerationRecord{Number: 1, GroupId: 1})
+	callRegistry(transport.KindGenerationClaim, &peerpb.GenerationRecord{MaxFormat: replication.CurrentFormat, Number: 1, GroupId: 1})
 	require.ErrorIs(t, anchorNextSet(), errUnanchored)
 	gateway.generationNumber = 1
 	require.ErrorIs(t, anchorNextSet(), errUnanchored, "the gateway has not announced the generation")

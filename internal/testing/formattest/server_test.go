@@ -107,7 +107,7 @@ func (f *fixture) startAlone(t *testing.T, start time.Time, name string) *server
 				if err := proto.Unmarshal(payload, request); err != nil {
 					return nil, err
 				}
-				return proto.Marshal(&peerpb.GenerationResponse{Record: request.GetRecord()})
+				return proto.Marshal(&peerpb.GenerationResponse{Record: request.GetRecord(), IsMinimumLifted: true})
 			})
 			runtime.Mesh.HandleCall(transport.KindClockRequest, func(context.Context, network.Identity, []byte) ([]byte, error) {
 				return trigger.EncodeSample(env.Now(), 0), nil

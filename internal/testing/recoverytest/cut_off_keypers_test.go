@@ -44,6 +44,7 @@ type registryHistory struct {
 }
 
 // checkReservationWithoutKeypers requires a mark for a lost bid whose round neither the keyper nor the registry's backup knows.
+// Only a lifted minimum allows such a bid.
 func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 	ctx := devnettest.NewContext(t)
 	cluster := devnettest.OpenInProcess(ctx, t, devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: time.Hour})
@@ -64,6 +65,7 @@ func checkReservationWithoutKeypers(t *testing.T, history registryHistory) {
 		return round
 	}
 	storeBid(100)
+	devnettest.SetKeyperMinimum(t, cluster.Cluster, "lift")
 
 	registry, backup := cluster.GetNodes(network.RoleRegistry)[0], filepath.Join(t.TempDir(), "registry")
 	olderBackup := filepath.Join(t.TempDir(), "registry")

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/client"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication/witness"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -176,7 +178,7 @@ func (r *replacedBid) closeRound(holders ...*devnettest.InProcessNode) {
 	r.requireRefusal(r.otherVoters[0])
 }
 
-// holdElections has more terms confirmed than the registry keeps for every survivor.
+// holdElections has more terms confirmed than one report to the registry names.
 func (r *replacedBid) holdElections(voters []*devnettest.InProcessNode) {
 	const electionCount = 13
 	for range electionCount {
@@ -243,4 +245,38 @@ func TestRecoveryAfterAnUnreportedTermStoresNoRefusedBid(t *testing.T) {
 	}
 	r.closeRound(r.deposed)
 	r.checkRecovery(r.deposed, r.otherVoters)
+}
+
+// The survivor had caught up before its restore, and the registry is wiped, so only the keypers know what replaced the bid.
+func TestRecoveryFromARestoredBackupAfterManyElectionsStoresNoRefusedBid(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 0, false)
+	r.closeRound(r.deposed)
+	backup := filepath.Join(t.TempDir(), "deposed")
+	require.NoError(t, copyDisk(backup, r.deposed.Config.DataDirectory))
+	r.deposed.Start()
+	gateways, registries := r.GetNodes(network.RoleGateway), r.GetNodes(network.RoleRegistry)
+	r.holdElections(gateways)
+	r.holdElections(gateways)
+	devnettest.StopNodes(slices.Concat(gateways, registries)...)
+	require.NoError(t, os.RemoveAll(r.deposed.Config.DataDirectory))
+	require.NoError(t, copyDisk(r.deposed.Config.DataDirectory, backup))
+	for _, registry := range registries {
+		require.NoError(t, os.RemoveAll(filepath.Join(registry.Config.DataDirectory, witness.Subdirectory)))
+		registry.Start()
+	}
+	r.checkRecovery(r.deposed, r.otherVoters)
+}
+
+// The other voters get their triggers from the keyper, and close the round in a term of which the registry hears nothing.
+func TestBidIsRefusedAsTooLateOnlyOnceTheCloseIsConfirmed(t *testing.T) {
+	t.Parallel()
+	r := logReplacedBid(t, 0, true)
+	leader := r.waitForLeader(r.otherVoters)
+	wait.UntilEvery(t, devnettest.ScrapeInterval, func() error {
+		return devnettest.CheckMetricAtLeast(r.ctx, leader.Node, "tuvalo_gateway_closed_round", float64(r.refused.Round))
+	})
+	verdict, err := submitAtGateway(r.ctx, leader, r.refused)
+	require.Error(t, err, "the verdict is %v", verdict)
+	r.closeRound(r.deposed)
 }

@@ -1,21 +1,24 @@
 package recoverytest
 
 import (
+	"net/http"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
-	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // copyDuration is more than a registry node takes to ask the keypers for its copy, and then to renew that.
@@ -70,30 +73,82 @@ func TestRestoreOfBothGroupsFromJustBeforeAnAcknowledgementIsDetected(t *testing
 	}
 }
 
-func TestPausedKeypersDelayOnlyTheFirstReceipts(t *testing.T) {
+// runWithTolerableOutages passes test as many keypers as may fail: two of four by default, and all once the minimum is lifted.
+func runWithTolerableOutages(t *testing.T, test func(r *run, failing []*devnet.Node)) {
 	t.Parallel()
-	r := newRun(t, startCluster(t, 1), "", 1)
-	r.submitBids()
-	require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
-	wait.Until(t, wait.NewCheck("a receipt that did not wait for the keyper", func() bool {
-		startedAt := time.Now()
-		return r.recordBid(r.ctx, 100) == nil && time.Since(startedAt) < time.Second
-	}))
+	t.Run("default", func(t *testing.T) {
+		t.Parallel()
+		r := newRun(t, devnettest.Start(t, devnet.Options{KeyperCount: 4, GatewayCount: 1, EpochDuration: time.Hour}), "", 1)
+		test(r, r.GetNodes(network.RoleKeyper)[:2])
+	})
+	t.Run("lifted", func(t *testing.T) {
+		t.Parallel()
+		r := newRun(t, startCluster(t, 1), "", 1)
+		devnettest.SetKeyperMinimum(t, r.Cluster, "lift")
+		test(r, r.GetNodes(network.RoleKeyper))
+	})
+}
+
+func TestPausedKeypersDelayOnlyTheFirstReceipts(t *testing.T) {
+	runWithTolerableOutages(t, func(r *run, failing []*devnet.Node) {
+		r.submitBids()
+		for _, keyper := range failing {
+			require.NoError(r, keyper.Pause())
+		}
+		wait.Until(r, wait.NewCheck("a receipt that did not wait for the keypers", func() bool {
+			startedAt := time.Now()
+			return r.recordBid(r.ctx, 100) == nil && time.Since(startedAt) < time.Second
+		}))
+	})
 }
 
 func TestGatewayStartsWithoutKeypersAfterARollingRestartOfTheRegistry(t *testing.T) {
+	runWithTolerableOutages(t, func(r *run, failing []*devnet.Node) {
+		r.submitBids()
+		registries := r.GetNodes(network.RoleRegistry)
+		wait.Until(r, func() error { return r.checkReady(registries) })
+		for _, keyper := range failing {
+			keyper.Kill()
+		}
+		for index := range registries {
+			r.restartNodes(registries[index:index+1], keepDisk)
+			wait.Until(r, func() error { return r.checkReady(registries) })
+		}
+		r.restartNodes(r.gateways, keepDisk)
+		r.submitBids()
+	})
+}
+
+func TestBidIsRefusedWithoutTheKeyperMinimumUnlessThatIsLifted(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 1), "", 1)
 	r.submitBids()
-	registries := r.GetNodes(network.RoleRegistry)
-	wait.Until(t, func() error { return r.checkReady(registries) })
-	r.GetNodes(network.RoleKeyper)[0].Kill()
-	for index := range registries {
-		r.restartNodes(registries[index:index+1], keepDisk)
-		wait.Until(t, func() error { return r.checkReady(registries) })
+	submitBid := func() error {
+		sealed, err := r.client.Seal(r.ctx, r.TraderKey, r.Genesis.GetDueRound(time.Now())+100, []byte(payload))
+		require.NoError(t, err)
+		_, err = tuvalov1connect.NewBidServiceClient(http.DefaultClient, r.gateways[0].URL).SubmitBids(
+			r.ctx, connect.NewRequest(&tuvalov1.SubmitBidsRequest{Bids: [][]byte{sealed.Bytes()}}))
+		return err
 	}
-	r.restartNodes(r.gateways, keepDisk)
-	r.submitBids()
+	const cause = "too few keypers are reachable: 0 of 1, expected at least 1"
+	requireFailure := func(expectedNothingStored string) {
+		var failure *connect.Error
+		require.ErrorAs(t, submitBid(), &failure)
+		require.Equal(t, connect.CodeUnavailable, failure.Code())
+		require.ErrorContains(t, failure, cause)
+		require.Equal(t, expectedNothingStored, failure.Meta().Get(convert.NothingStoredHeader))
+		require.Contains(t, devnettest.FetchWarnings(t, r.gateways[0]), cause)
+	}
+	require.NoError(t, submitBid())
+	require.NoError(t, r.GetNodes(network.RoleKeyper)[0].Pause())
+	requireFailure("") // The keyper times out only after the append.
+	requireFailure("true")
+	devnettest.SetKeyperMinimum(t, r.Cluster, "lift")
+	require.NoError(t, submitBid())
+	r.restartNodes(r.GetNodes(network.RoleRegistry, network.RoleGateway), keepDisk)
+	wait.Until(t, submitBid)
+	devnettest.SetKeyperMinimum(t, r.Cluster, "restore")
+	requireFailure("true")
 }
 
 func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
@@ -105,7 +160,7 @@ func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
 	r.restartNodes(append(registries, r.gateways...), keepDisk)
 	wait.Until(t, wait.NewCheck("the advice", func() bool {
 		problems, _ := devnettest.FetchAdminPage(r.ctx, registries[0], "/readyz")
-		return strings.Contains(problems, "set registry.start_without_keypers")
+		return strings.Contains(problems, "tuvalo admin keyper-minimum lift")
 	}))
 	r.restartNodes(registries, func(registry *devnet.Node) {
 		registry.Config.Registry.StartWithoutKeypers = true
@@ -142,30 +197,38 @@ func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
 	r.submitBids()
 }
 
-func TestRestoreOfBothGroupsIsDetectedAfterAnOutageOfTheKeypers(t *testing.T) {
+func TestRestoreOfBothGroupsIsDetectedAfterFaultsOfTheKeypers(t *testing.T) {
 	t.Parallel()
-	r := newRun(t, startCluster(t, 1), "", 1)
-	keyper, backup, restored := r.GetNodes(network.RoleKeyper)[0], r.TempDir(), r.GetNodes(network.RoleGateway, network.RoleRegistry)
-	r.submitBids()
-	keyper.Kill()
-	for _, node := range restored {
-		r.restartNodes([]*devnet.Node{node}, func(node *devnet.Node) {
-			require.NoError(t, copyDisk(filepath.Join(backup, node.Name), node.Config.DataDirectory))
+	// The lists have indexes of four keypers with threshold 3. All are killed just after the receipt.
+	for name, fault := range map[string]struct{ downAtTheBid, wiped, downAfterwards []int }{
+		"all crash":              {},
+		"only the minimum holds": {downAtTheBid: []int{0, 1}, downAfterwards: []int{2}},
+		"one holder is wiped":    {downAtTheBid: []int{0}, wiped: []int{1}, downAfterwards: []int{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := devnet.Options{KeyperCount: 4, RegistryCount: 1, GatewayCount: 1, Period: 5 * time.Second, EpochDuration: time.Hour}
+			r := newRun(t, devnettest.Start(t, options), "", 1)
+			keypers, restored := r.GetNodes(network.RoleKeyper), r.GetNodes(network.RoleGateway, network.RoleRegistry)
+			require.NoError(t, r.recordBid(r.ctx, 100))
+			for _, index := range fault.downAtTheBid {
+				keypers[index].Kill()
+			}
+			backup := r.copyRunningNodes(restored)
+			require.NoError(t, r.recordBid(r.ctx, 100))
+			for _, keyper := range keypers {
+				keyper.Kill()
+			}
+			r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+			for index, keyper := range keypers {
+				if slices.Contains(fault.wiped, index) {
+					r.wipeDisk(keyper)
+				}
+				if !slices.Contains(fault.downAfterwards, index) {
+					require.NoError(t, keyper.Start())
+				}
+			}
+			r.checkInvariants()
 		})
-		wait.Until(t, func() error { return r.checkReady(r.GetNodes(network.RoleRegistry)) })
 	}
-	var lost *proof.Receipt
-	wait.Until(t, func() (err error) {
-		lost, err = r.submitBid(r.ctx, r.TraderKey, 1000)
-		return err
-	})
-	r.restartNodes(restored, func(node *devnet.Node) { r.restoreDisk(node, backup) })
-	require.NoError(t, keyper.Start())
-	r.waitUntilCurrent(r.gateways)
-	lookup, err := r.client.LookupBid(r.ctx, r.TraderKey, lost.BidID)
-	require.NoError(t, err)
-	marked := r.fetchAnswers(r.gateways[0], r.client).IncompleteRounds
-	knownbug.ExpectFailure(t, "an acknowledged bid is lost without a mark", func(t require.TestingT) {
-		require.True(t, lookup.Receipt != nil || marked.Contains(lost.Round))
-	})
 }

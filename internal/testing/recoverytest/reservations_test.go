@@ -6,12 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-func TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore(t *testing.T) {
+func TestRestartOrRestoreOfTheRegistryMarksNoFurtherRounds(t *testing.T) {
 	t.Parallel()
 	for name, isRestored := range map[string]bool{"restarted": false, "restored": true} {
 		t.Run(name, func(t *testing.T) {
@@ -41,18 +41,11 @@ func TestRestartOfTheRegistryMarksFurtherRoundsOnlyAfterARestore(t *testing.T) {
 			r.recoverGroup(r.gateways, false)
 			marked := r.checkInvariants().IncompleteRounds
 			require.True(t, marked.Contains(lost.Round), "the marks are %v", marked)
-			if isRestored {
-				require.True(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
-				return
-			}
-			knownbug.ExpectFailure(t, "the recovery marks every scheduled round", func(t require.TestingT) {
-				require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
-			})
+			require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
 		})
 	}
 }
 
-// Without a surviving gateway, nothing tells this restart from a restore of the registry and the keypers together.
 func TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives(t *testing.T) {
 	t.Parallel()
 	r := newRun(t, startCluster(t, 1), "", 1)
@@ -68,9 +61,7 @@ func TestRestartOfTheRegistryMarksNoFurtherRoundsIfNoGatewaySurvives(t *testing.
 	r.recoverGroup(r.gateways, false)
 	marked := r.checkInvariants().IncompleteRounds
 	require.True(t, marked.Contains(lost.Round), "the marks are %v", marked)
-	knownbug.ExpectFailure(t, "the recovery marks every scheduled round", func(t require.TestingT) {
-		require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
-	})
+	require.False(t, marked.Contains(lost.Round-3000), "the marks are %v", marked)
 }
 
 func TestRollingRestartOfTheRegistryMarksNoFurtherRounds(t *testing.T) {
@@ -88,4 +79,27 @@ func TestRollingRestartOfTheRegistryMarksNoFurtherRounds(t *testing.T) {
 	r.recoverGroup(r.gateways, false)
 	marked := r.checkInvariants().IncompleteRounds
 	require.True(t, marked.Contains(lost.Round) && !marked.Contains(lost.Round-3000), "the marks are %v", marked)
+}
+
+// The registry's restart leaves only the keypers' reservations, and one holder of the lost bid's stays down.
+func TestRecoveryMarksARoundThatWasReservedDuringAnOutageOfKeypers(t *testing.T) {
+	runWithTolerableOutages(t, func(r *run, failing []*devnet.Node) {
+		r.waitForReport()
+		for _, keyper := range failing {
+			keyper.Kill()
+		}
+		lost, err := r.submitBid(r.ctx, r.TraderKey, 9000)
+		require.NoError(r, err)
+		r.gateways[0].Kill()
+		r.wipeDisk(r.gateways[0])
+		if keypers := r.GetNodes(network.RoleKeyper); len(keypers) > len(failing) {
+			keypers[len(failing)].Kill()
+		}
+		r.restartNodes(append(r.GetNodes(network.RoleGateway, network.RoleRegistry), failing...), keepDisk)
+		wait.Until(r, func() error { return r.checkReady(r.GetNodes(network.RoleRegistry)) })
+		devnettest.SetKeyperMinimum(r.T, r.Cluster, "restore")
+		r.recoverGroup(r.gateways, false)
+		marked := r.checkInvariants().IncompleteRounds
+		require.True(r, marked.Contains(lost.Round) && !marked.Contains(lost.Round+3000), "the marks are %v", marked)
+	})
 }

@@ -48,10 +48,14 @@ type GenerationRecord struct {
 	TermStarts []*TermStart `protobuf:"bytes,12,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// The rounds after `closed_round` for which any generation has refused a bid as ROUND_FULL, in ascending order.
 	FullRounds []uint64 `protobuf:"varint,13,rep,packed,name=full_rounds,json=fullRounds,proto3" json:"full_rounds,omitempty"`
-	// The last index that each non-voting or removed gateway is known to have synced. The keys are the first 8 bytes of identities.
-	NonVoterIndexes map[uint64]uint64 `protobuf:"bytes,15,rep,name=non_voter_indexes,json=nonVoterIndexes,proto3" json:"non_voter_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest data format that any generation has activated.
+	Format uint32 `protobuf:"varint,16,opt,name=format,proto3" json:"format,omitempty"`
+	// Only in a claim: the highest format that the gateway reads. 0 stands for 4.
+	MaxFormat uint32 `protobuf:"varint,17,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
+	// The keypers' Reservations may lack rounds up to this one, because their minimum was lifted or they were not upgraded.
+	UnwitnessedRound uint64 `protobuf:"varint,18,opt,name=unwitnessed_round,json=unwitnessedRound,proto3" json:"unwitnessed_round,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -175,11 +179,25 @@ func (x *GenerationRecord) GetFullRounds() []uint64 {
 	return nil
 }
 
-func (x *GenerationRecord) GetNonVoterIndexes() map[uint64]uint64 {
+func (x *GenerationRecord) GetFormat() uint32 {
 	if x != nil {
-		return x.NonVoterIndexes
+		return x.Format
 	}
-	return nil
+	return 0
+}
+
+func (x *GenerationRecord) GetMaxFormat() uint32 {
+	if x != nil {
+		return x.MaxFormat
+	}
+	return 0
+}
+
+func (x *GenerationRecord) GetUnwitnessedRound() uint64 {
+	if x != nil {
+		return x.UnwitnessedRound
+	}
+	return 0
 }
 
 // The first entry of a term that the generation with `number` and `group_id` has committed.
@@ -251,6 +269,106 @@ func (x *TermStart) GetIndex() uint64 {
 	return 0
 }
 
+// A market's register at the keypers, in the order of GenerationRecord's `term_starts`.
+type TermStarts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Starts        []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStarts) Reset() {
+	*x = TermStarts{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStarts) ProtoMessage() {}
+
+func (x *TermStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStarts.ProtoReflect.Descriptor instead.
+func (*TermStarts) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TermStarts) GetStarts() []*TermStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+// A market's register at the keypers.
+type Reservations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first and last round of each range for which a gateway may propose bids.
+	Rounds []uint64 `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	// `rounds` includes those of the bids from before every gateway reserved at the keypers.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservations) Reset() {
+	*x = Reservations{}
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservations) ProtoMessage() {}
+
+func (x *Reservations) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservations.ProtoReflect.Descriptor instead.
+func (*Reservations) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Reservations) GetRounds() []uint64 {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
+func (x *Reservations) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 type LogPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the entry is compacted.
@@ -262,7 +380,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +392,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +405,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -315,7 +433,7 @@ type GenerationStart struct {
 
 func (x *GenerationStart) Reset() {
 	*x = GenerationStart{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +445,7 @@ func (x *GenerationStart) String() string {
 func (*GenerationStart) ProtoMessage() {}
 
 func (x *GenerationStart) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +458,7 @@ func (x *GenerationStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStart.ProtoReflect.Descriptor instead.
 func (*GenerationStart) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GenerationStart) GetNumber() uint64 {
@@ -376,7 +494,7 @@ type GenerationRequest struct {
 
 func (x *GenerationRequest) Reset() {
 	*x = GenerationRequest{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +506,7 @@ func (x *GenerationRequest) String() string {
 func (*GenerationRequest) ProtoMessage() {}
 
 func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +519,7 @@ func (x *GenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationRequest.ProtoReflect.Descriptor instead.
 func (*GenerationRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GenerationRequest) GetRecord() *GenerationRecord {
@@ -462,13 +580,15 @@ type GenerationResponse struct {
 	RevocationsHash []byte `protobuf:"bytes,7,opt,name=revocations_hash,json=revocationsHash,proto3" json:"revocations_hash,omitempty"`
 	// The node has found that file damaged since the last request with `has_all_reservations`.
 	HasLostRevocations bool `protobuf:"varint,8,opt,name=has_lost_revocations,json=hasLostRevocations,proto3" json:"has_lost_revocations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node's operator has lifted the keyper minimum.
+	IsMinimumLifted bool `protobuf:"varint,9,opt,name=is_minimum_lifted,json=isMinimumLifted,proto3" json:"is_minimum_lifted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationResponse) Reset() {
 	*x = GenerationResponse{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +600,7 @@ func (x *GenerationResponse) String() string {
 func (*GenerationResponse) ProtoMessage() {}
 
 func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +613,7 @@ func (x *GenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationResponse.ProtoReflect.Descriptor instead.
 func (*GenerationResponse) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GenerationResponse) GetRecord() *GenerationRecord {
@@ -552,6 +672,13 @@ func (x *GenerationResponse) GetHasLostRevocations() bool {
 	return false
 }
 
+func (x *GenerationResponse) GetIsMinimumLifted() bool {
+	if x != nil {
+		return x.IsMinimumLifted
+	}
+	return false
+}
+
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A trader's identity or a credential's ID.
@@ -568,7 +695,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +707,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[6]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +720,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{6}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Revocation) GetSubject() []byte {
@@ -641,7 +768,7 @@ type Revocations struct {
 
 func (x *Revocations) Reset() {
 	*x = Revocations{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +780,7 @@ func (x *Revocations) String() string {
 func (*Revocations) ProtoMessage() {}
 
 func (x *Revocations) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[7]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +793,7 @@ func (x *Revocations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocations.ProtoReflect.Descriptor instead.
 func (*Revocations) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{7}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revocations) GetRevocations() []*Revocation {
@@ -676,7 +803,7 @@ func (x *Revocations) GetRevocations() []*Revocation {
 	return nil
 }
 
-// A registry node's file, which the other registry nodes pull and the keypers keep a copy of.
+// A registry node's file, which the other registry nodes pull. Nodes of wire level 4 leave a copy with the keypers.
 type GenerationTable struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The keys are market IDs in hexadecimal.
@@ -695,7 +822,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +834,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[8]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +847,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{8}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GenerationTable) GetRecords() map[string]*GenerationRecord {
@@ -758,7 +885,7 @@ func (x *GenerationTable) GetReservations() map[string]*GenerationResponse {
 	return nil
 }
 
-// A keyper's file.
+// The file of a keyper of wire level 4.
 type GenerationCopies struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each registry node's and gateway's last encoded GenerationTable. The keys are identities in hexadecimal.
@@ -769,7 +896,7 @@ type GenerationCopies struct {
 
 func (x *GenerationCopies) Reset() {
 	*x = GenerationCopies{}
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +908,7 @@ func (x *GenerationCopies) String() string {
 func (*GenerationCopies) ProtoMessage() {}
 
 func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[9]
+	mi := &file_tuvalo_peer_v1_generation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +921,7 @@ func (x *GenerationCopies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationCopies.ProtoReflect.Descriptor instead.
 func (*GenerationCopies) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{9}
+	return file_tuvalo_peer_v1_generation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GenerationCopies) GetTables() map[string][]byte {
@@ -808,7 +935,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x99\x06\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xdc\x05\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -826,19 +953,26 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\vterm_starts\x18\f \x03(\v2\x19.tuvalo.peer.v1.TermStartR\n" +
 	"termStarts\x12\x1f\n" +
 	"\vfull_rounds\x18\r \x03(\x04R\n" +
-	"fullRounds\x12a\n" +
-	"\x11non_voter_indexes\x18\x0f \x03(\v25.tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntryR\x0fnonVoterIndexes\x1aV\n" +
+	"fullRounds\x12\x16\n" +
+	"\x06format\x18\x10 \x01(\rR\x06format\x12\x1d\n" +
+	"\n" +
+	"max_format\x18\x11 \x01(\rR\tmaxFormat\x12+\n" +
+	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
-	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01\x1aB\n" +
-	"\x14NonVoterIndexesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x0e\x10\x0f\"h\n" +
+	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +
 	"\tTermStart\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"7\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"?\n" +
+	"\n" +
+	"TermStarts\x121\n" +
+	"\x06starts\x18\x01 \x03(\v2\x19.tuvalo.peer.v1.TermStartR\x06starts\"G\n" +
+	"\fReservations\x12\x16\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"J\n" +
@@ -853,7 +987,7 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x0freserved_rounds\x18\x05 \x03(\x04R\x0ereservedRounds\x120\n" +
 	"\x14has_all_reservations\x18\x06 \x01(\bR\x12hasAllReservations\x12\x1f\n" +
 	"\vawaits_sync\x18\a \x01(\bR\n" +
-	"awaitsSync\"\x91\x03\n" +
+	"awaitsSync\"\xbd\x03\n" +
 	"\x12GenerationResponse\x128\n" +
 	"\x06record\x18\x01 \x01(\v2 .tuvalo.peer.v1.GenerationRecordR\x06record\x12%\n" +
 	"\x0eroster_version\x18\x02 \x01(\x04R\rrosterVersion\x120\n" +
@@ -862,7 +996,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\vrevocations\x18\x05 \x03(\v2\x1a.tuvalo.peer.v1.RevocationR\vrevocations\x12$\n" +
 	"\x0eis_catching_up\x18\x06 \x01(\bR\fisCatchingUp\x12)\n" +
 	"\x10revocations_hash\x18\a \x01(\fR\x0frevocationsHash\x120\n" +
-	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\"\xb4\x01\n" +
+	"\x14has_lost_revocations\x18\b \x01(\bR\x12hasLostRevocations\x12*\n" +
+	"\x11is_minimum_lifted\x18\t \x01(\bR\x0fisMinimumLifted\"\xb4\x01\n" +
 	"\n" +
 	"Revocation\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x1e\n" +
@@ -904,40 +1039,41 @@ func file_tuvalo_peer_v1_generation_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_generation_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tuvalo_peer_v1_generation_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tuvalo_peer_v1_generation_proto_goTypes = []any{
 	(*GenerationRecord)(nil),   // 0: tuvalo.peer.v1.GenerationRecord
 	(*TermStart)(nil),          // 1: tuvalo.peer.v1.TermStart
-	(*LogPosition)(nil),        // 2: tuvalo.peer.v1.LogPosition
-	(*GenerationStart)(nil),    // 3: tuvalo.peer.v1.GenerationStart
-	(*GenerationRequest)(nil),  // 4: tuvalo.peer.v1.GenerationRequest
-	(*GenerationResponse)(nil), // 5: tuvalo.peer.v1.GenerationResponse
-	(*Revocation)(nil),         // 6: tuvalo.peer.v1.Revocation
-	(*Revocations)(nil),        // 7: tuvalo.peer.v1.Revocations
-	(*GenerationTable)(nil),    // 8: tuvalo.peer.v1.GenerationTable
-	(*GenerationCopies)(nil),   // 9: tuvalo.peer.v1.GenerationCopies
-	nil,                        // 10: tuvalo.peer.v1.GenerationRecord.SyncedEntry
-	nil,                        // 11: tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
-	nil,                        // 12: tuvalo.peer.v1.GenerationTable.RecordsEntry
-	nil,                        // 13: tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	nil,                        // 14: tuvalo.peer.v1.GenerationCopies.TablesEntry
+	(*TermStarts)(nil),         // 2: tuvalo.peer.v1.TermStarts
+	(*Reservations)(nil),       // 3: tuvalo.peer.v1.Reservations
+	(*LogPosition)(nil),        // 4: tuvalo.peer.v1.LogPosition
+	(*GenerationStart)(nil),    // 5: tuvalo.peer.v1.GenerationStart
+	(*GenerationRequest)(nil),  // 6: tuvalo.peer.v1.GenerationRequest
+	(*GenerationResponse)(nil), // 7: tuvalo.peer.v1.GenerationResponse
+	(*Revocation)(nil),         // 8: tuvalo.peer.v1.Revocation
+	(*Revocations)(nil),        // 9: tuvalo.peer.v1.Revocations
+	(*GenerationTable)(nil),    // 10: tuvalo.peer.v1.GenerationTable
+	(*GenerationCopies)(nil),   // 11: tuvalo.peer.v1.GenerationCopies
+	nil,                        // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	nil,                        // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry
+	nil,                        // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	nil,                        // 15: tuvalo.peer.v1.GenerationCopies.TablesEntry
 }
 var file_tuvalo_peer_v1_generation_proto_depIdxs = []int32{
-	3,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
-	10, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
+	5,  // 0: tuvalo.peer.v1.GenerationRecord.starts:type_name -> tuvalo.peer.v1.GenerationStart
+	12, // 1: tuvalo.peer.v1.GenerationRecord.synced:type_name -> tuvalo.peer.v1.GenerationRecord.SyncedEntry
 	1,  // 2: tuvalo.peer.v1.GenerationRecord.term_starts:type_name -> tuvalo.peer.v1.TermStart
-	11, // 3: tuvalo.peer.v1.GenerationRecord.non_voter_indexes:type_name -> tuvalo.peer.v1.GenerationRecord.NonVoterIndexesEntry
+	1,  // 3: tuvalo.peer.v1.TermStarts.starts:type_name -> tuvalo.peer.v1.TermStart
 	0,  // 4: tuvalo.peer.v1.GenerationRequest.record:type_name -> tuvalo.peer.v1.GenerationRecord
 	0,  // 5: tuvalo.peer.v1.GenerationResponse.record:type_name -> tuvalo.peer.v1.GenerationRecord
-	6,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
-	6,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
-	12, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
-	8,  // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
-	13, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
-	14, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
-	2,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
+	8,  // 6: tuvalo.peer.v1.GenerationResponse.revocations:type_name -> tuvalo.peer.v1.Revocation
+	8,  // 7: tuvalo.peer.v1.Revocations.revocations:type_name -> tuvalo.peer.v1.Revocation
+	13, // 8: tuvalo.peer.v1.GenerationTable.records:type_name -> tuvalo.peer.v1.GenerationTable.RecordsEntry
+	10, // 9: tuvalo.peer.v1.GenerationTable.gateway_copies:type_name -> tuvalo.peer.v1.GenerationTable
+	14, // 10: tuvalo.peer.v1.GenerationTable.reservations:type_name -> tuvalo.peer.v1.GenerationTable.ReservationsEntry
+	15, // 11: tuvalo.peer.v1.GenerationCopies.tables:type_name -> tuvalo.peer.v1.GenerationCopies.TablesEntry
+	4,  // 12: tuvalo.peer.v1.GenerationRecord.SyncedEntry.value:type_name -> tuvalo.peer.v1.LogPosition
 	0,  // 13: tuvalo.peer.v1.GenerationTable.RecordsEntry.value:type_name -> tuvalo.peer.v1.GenerationRecord
-	5,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
+	7,  // 14: tuvalo.peer.v1.GenerationTable.ReservationsEntry.value:type_name -> tuvalo.peer.v1.GenerationResponse
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -956,7 +1092,7 @@ func file_tuvalo_peer_v1_generation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_generation_proto_rawDesc), len(file_tuvalo_peer_v1_generation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,8 @@ const (
 	RosterServiceName = "tuvalo.v1.RosterService"
 	// RegistryAdminServiceName is the fully-qualified name of the RegistryAdminService service.
 	RegistryAdminServiceName = "tuvalo.v1.RegistryAdminService"
+	// KeyperMinimumServiceName is the fully-qualified name of the KeyperMinimumService service.
+	KeyperMinimumServiceName = "tuvalo.v1.KeyperMinimumService"
 	// ReplicaAdminServiceName is the fully-qualified name of the ReplicaAdminService service.
 	ReplicaAdminServiceName = "tuvalo.v1.ReplicaAdminService"
 )
@@ -51,6 +53,9 @@ const (
 	// RegistryAdminServiceRequestDkgProcedure is the fully-qualified name of the RegistryAdminService's
 	// RequestDkg RPC.
 	RegistryAdminServiceRequestDkgProcedure = "/tuvalo.v1.RegistryAdminService/RequestDkg"
+	// KeyperMinimumServiceSetKeyperMinimumProcedure is the fully-qualified name of the
+	// KeyperMinimumService's SetKeyperMinimum RPC.
+	KeyperMinimumServiceSetKeyperMinimumProcedure = "/tuvalo.v1.KeyperMinimumService/SetKeyperMinimum"
 	// ReplicaAdminServiceDeclareReplicaLostProcedure is the fully-qualified name of the
 	// ReplicaAdminService's DeclareReplicaLost RPC.
 	ReplicaAdminServiceDeclareReplicaLostProcedure = "/tuvalo.v1.ReplicaAdminService/DeclareReplicaLost"
@@ -262,6 +267,78 @@ type UnimplementedRegistryAdminServiceHandler struct{}
 
 func (UnimplementedRegistryAdminServiceHandler) RequestDkg(context.Context, *connect.Request[v1.RequestDkgRequest]) (*connect.Response[v1.RequestDkgResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.RegistryAdminService.RequestDkg is not implemented"))
+}
+
+// KeyperMinimumServiceClient is a client for the tuvalo.v1.KeyperMinimumService service.
+type KeyperMinimumServiceClient interface {
+	// While the minimum is lifted, answers need no confirmation by the keypers. The gateways follow a majority of the registry nodes.
+	SetKeyperMinimum(context.Context, *connect.Request[v1.SetKeyperMinimumRequest]) (*connect.Response[v1.SetKeyperMinimumResponse], error)
+}
+
+// NewKeyperMinimumServiceClient constructs a client for the tuvalo.v1.KeyperMinimumService service.
+// By default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped
+// responses, and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewKeyperMinimumServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) KeyperMinimumServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	keyperMinimumServiceMethods := v1.File_tuvalo_v1_registry_proto.Services().ByName("KeyperMinimumService").Methods()
+	return &keyperMinimumServiceClient{
+		setKeyperMinimum: connect.NewClient[v1.SetKeyperMinimumRequest, v1.SetKeyperMinimumResponse](
+			httpClient,
+			baseURL+KeyperMinimumServiceSetKeyperMinimumProcedure,
+			connect.WithSchema(keyperMinimumServiceMethods.ByName("SetKeyperMinimum")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// keyperMinimumServiceClient implements KeyperMinimumServiceClient.
+type keyperMinimumServiceClient struct {
+	setKeyperMinimum *connect.Client[v1.SetKeyperMinimumRequest, v1.SetKeyperMinimumResponse]
+}
+
+// SetKeyperMinimum calls tuvalo.v1.KeyperMinimumService.SetKeyperMinimum.
+func (c *keyperMinimumServiceClient) SetKeyperMinimum(ctx context.Context, req *connect.Request[v1.SetKeyperMinimumRequest]) (*connect.Response[v1.SetKeyperMinimumResponse], error) {
+	return c.setKeyperMinimum.CallUnary(ctx, req)
+}
+
+// KeyperMinimumServiceHandler is an implementation of the tuvalo.v1.KeyperMinimumService service.
+type KeyperMinimumServiceHandler interface {
+	// While the minimum is lifted, answers need no confirmation by the keypers. The gateways follow a majority of the registry nodes.
+	SetKeyperMinimum(context.Context, *connect.Request[v1.SetKeyperMinimumRequest]) (*connect.Response[v1.SetKeyperMinimumResponse], error)
+}
+
+// NewKeyperMinimumServiceHandler builds an HTTP handler from the service implementation. It returns
+// the path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewKeyperMinimumServiceHandler(svc KeyperMinimumServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	keyperMinimumServiceMethods := v1.File_tuvalo_v1_registry_proto.Services().ByName("KeyperMinimumService").Methods()
+	keyperMinimumServiceSetKeyperMinimumHandler := connect.NewUnaryHandler(
+		KeyperMinimumServiceSetKeyperMinimumProcedure,
+		svc.SetKeyperMinimum,
+		connect.WithSchema(keyperMinimumServiceMethods.ByName("SetKeyperMinimum")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tuvalo.v1.KeyperMinimumService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case KeyperMinimumServiceSetKeyperMinimumProcedure:
+			keyperMinimumServiceSetKeyperMinimumHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedKeyperMinimumServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedKeyperMinimumServiceHandler struct{}
+
+func (UnimplementedKeyperMinimumServiceHandler) SetKeyperMinimum(context.Context, *connect.Request[v1.SetKeyperMinimumRequest]) (*connect.Response[v1.SetKeyperMinimumResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tuvalo.v1.KeyperMinimumService.SetKeyperMinimum is not implemented"))
 }
 
 // ReplicaAdminServiceClient is a client for the tuvalo.v1.ReplicaAdminService service.

@@ -1,0 +1,71 @@
+package registry_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+)
+
+func TestWipedRegistryRelearnsTheUnsignedCopiesOfWireLevel4(t *testing.T) {
+	t.Parallel()
+	record := &peerpb.GenerationRecord{Number: witnessedNumber, GroupId: 1}
+	for name, leaveCopy := range map[string]func(t *testing.T, gateway, keyper *testNode) error{
+		"call": func(t *testing.T, gateway, keyper *testNode) error {
+			_, err := transport.NewCall[durationpb.Duration](gateway.runtime.Mesh, transport.KindGatewayRecordCopy, record)(t.Context(), keyper.Identity)
+			return err
+		},
+		"file": func(t *testing.T, gateway, keyper *testNode) error {
+			table, err := proto.Marshal(&peerpb.GenerationTable{Records: map[string]*peerpb.GenerationRecord{gateway.runtime.MarketID.String(): record}})
+			require.NoError(t, err)
+			copies, err := proto.Marshal(&peerpb.GenerationCopies{Tables: map[string][]byte{gateway.Identity.String(): table}})
+			require.NoError(t, err)
+			return keyper.runtime.Data.WriteFile("founding/generation-copies", copies)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFixture(t, 1, 1, hourRounds)
+			c.startAll()
+			c.waitForEpochAfter(0)
+			wait.Until(t, func() error { return leaveCopy(t, c.gateways[0], c.keypers[0]) })
+			stopNodes(c.nodes...)
+			require.NoError(t, c.registries[0].Environment.FS.RemoveAll("/data/generations"))
+			c.startAll()
+			c.requireWitnessed(0)
+		})
+	}
+}
+
+func TestRegistryOfWireLevel4LearnsASignedRecord(t *testing.T) {
+	t.Parallel()
+	c := startWitnesses(t)
+	c.confirmGeneration(c.keypers...)
+	fetch := transport.NewCall[peerpb.GenerationTable](c.registries[0].runtime.Mesh, transport.KindFetchGenerationCopy, &peerpb.GenerationTable{})
+	var highestNumber uint64
+	wait.Until(t, func() error {
+		answer, err := fetch(t.Context(), c.keypers[0].Identity)
+		for _, table := range answer.GetGatewayCopies() {
+			highestNumber = max(highestNumber, table.GetRecords()[c.gateways[0].runtime.MarketID.String()].GetNumber())
+		}
+		return err
+	})
+	require.EqualValues(t, witnessedNumber, highestNumber)
+}
+
+func TestClaimOfAGatewayThatCannotReadTheMarketsFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startWitnesses(t)
+	registry := c.registries[0]
+	c.callWitness(t.Context(), registry, transport.KindGeneration, &peerpb.GenerationRequest{Record: &peerpb.GenerationRecord{Format: 5}})
+	claim := &peerpb.GenerationRecord{Number: witnessedNumber + 1, GroupId: 2}
+	_, err := transport.NewCall[peerpb.GenerationResponse](c.gateways[0].runtime.Mesh, transport.KindGenerationClaim, claim)(t.Context(), registry.Identity)
+	require.ErrorContains(t, err, "the market has data format 5, but this gateway reads at most format 4")
+	response := c.callWitness(t.Context(), registry, transport.KindGenerationClaim, &peerpb.GenerationRecord{MaxFormat: 5})
+	require.EqualValues(t, witnessedNumber, response.GetRecord().GetNumber())
+}

@@ -1,0 +1,133 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/replication"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// recordName is the register at the keypers from which a starting registry node learns a market's record.
+const recordName = "record"
+
+func newRecordRegister(keypers *quorum.Client, mesh transport.Caller, market network.Hash) *quorum.Register[*record] {
+	return quorum.NewRegister(keypers, quorum.Config[*record]{
+		Group: quorum.Group(market), Name: recordName, Merge: mergeRecords, Check: checkRecord,
+		CallOlderKeyper: func(ctx context.Context, keyper network.Identity, value *record) error {
+			_, err := transport.NewCall[durationpb.Duration](mesh, transport.KindGatewayRecordCopy, value)(ctx, keyper)
+			return err
+		},
+	})
+}
+
+// keyperPositions writes a gateway's record to the keypers. The term starts have their own register, because they
+// only accumulate, and the record travels with every receipt.
+type keyperPositions struct {
+	keypers    *quorum.Client
+	record     *quorum.Register[*record]
+	termStarts *quorum.Register[*peerpb.TermStarts]
+
+	mutex sync.Mutex
+	// synced is the last confirmed result of selectSyncedFields, or nil.
+	synced *record
+	// wasLifted is set if synced needed no minimum, so that the keypers may lack it.
+	wasLifted bool
+}
+
+func newKeyperPositions(keypers *quorum.Client, mesh transport.Caller, market network.Hash) *keyperPositions {
+	mergeAll := func(a, b *peerpb.TermStarts) *peerpb.TermStarts {
+		return &peerpb.TermStarts{Starts: mergeTermStarts(replication.MaxTermStartCount, a.GetStarts(), b.GetStarts())}
+	}
+	return &keyperPositions{
+		keypers: keypers, record: newRecordRegister(keypers, mesh, market),
+		termStarts: quorum.NewRegister(keypers, quorum.Config[*peerpb.TermStarts]{Group: quorum.Group(market), Name: "term-starts", Merge: mergeAll}),
+	}
+}
+
+// selectSyncedFields returns the fields that change rarely enough for an fsync at each keyper.
+func selectSyncedFields(r *record) *record {
+	return &record{
+		Number: r.GetNumber(), GroupId: r.GetGroupId(), Starts: r.GetStarts(), Format: r.GetFormat(), TermStarts: r.GetTermStarts(),
+		RevocationRevision: r.GetRevocationRevision(), FullRounds: r.GetFullRounds(),
+	}
+}
+
+// confirmRecord makes one attempt to confirm known, and all term starts that the gateway has applied.
+func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, applied []replication.TermStart) error {
+	position, fields, isLifted := proto.CloneOf(known), selectSyncedFields(known), p.keypers.IsLifted()
+	position.Synced, position.TermStarts = nil, nil
+	p.mutex.Lock()
+	isSynced := proto.Equal(fields, p.synced) && (isLifted || !p.wasLifted)
+	p.mutex.Unlock()
+	if isSynced {
+		return p.record.WriteBlind(ctx, position, quorum.Written)
+	}
+	// These writes are not blind, so that later ones replace the entries of the gateway's earlier processes.
+	var writes errgroup.Group
+	writes.Go(func() error {
+		starts := mergeTermStarts(replication.MaxTermStartCount, known.GetTermStarts(), encodeTermStarts(applied))
+		_, err := p.termStarts.Write(ctx, &peerpb.TermStarts{Starts: starts}, quorum.Synced)
+		return err
+	})
+	_, err := p.record.Write(ctx, position, quorum.Synced)
+	if err := cmp.Or(err, writes.Wait()); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.synced, p.wasLifted = fields, isLifted || p.keypers.IsLifted()
+	return nil
+}
+
+func (c *Client) runKeyperCalls(ctx context.Context) error {
+	return c.keyperPacer.run(ctx, func() (time.Duration, error) {
+		err := c.positions.confirmRecord(ctx, c.getRecord(), c.group.ListTermStarts())
+		return c.positions.record.GetSpacing(), err
+	})
+}
+
+// runKeyperReports makes the leader of an idle market confirm its closes too.
+func (c *Client) runKeyperReports(ctx context.Context) error {
+	for wakeup.Sleep(ctx, reportInterval) {
+		if c.group.IsLeader() && c.getRecord().GetGroupId() != 0 {
+			c.keyperPacer.requestCall()
+		}
+	}
+	return nil
+}
+
+// waitForKeypers returns once call, or a repetition of it, has confirmed the record. Its error names the last failure.
+func (c *Client) waitForKeypers(ctx context.Context, call *keyperCall) error {
+	var cause error
+	for ; ; call = c.keyperPacer.requestCall() {
+		if err := call.wait(ctx); err == nil {
+			return nil
+		} else if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
+		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
+			return fmt.Errorf("confirm the bid log's position at the keypers: %w", cause)
+		}
+	}
+}
+
+// AnnounceToKeypers makes one attempt to confirm position at the keypers.
+func (c *Client) AnnounceToKeypers(ctx context.Context, position Position) error {
+	c.learnRecord(position.record)
+	return c.keyperPacer.requestCall().wait(ctx)
+}
+
+// CheckKeypers fails at once if too few keypers are reachable for Confirm.
+func (c *Client) CheckKeypers() error { return c.keypers.CheckMinimum() }

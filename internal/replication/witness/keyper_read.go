@@ -1,0 +1,71 @@
+package witness
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+)
+
+// A registry node's disk may be restored together with those of the gateways. So after its start it reads each market's record
+// from the keypers, however long that takes, before it counts toward the majority of a starting gateway.
+
+func (s *Server) hasMergedKeyperCopy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.table.GetHasMergedKeyperCopy()
+}
+
+func (s *Server) runKeyperRead(ctx context.Context) error {
+	unsigned := newUnsignedReader(s.runtime, s.follower)
+	for !s.isVouchedFor() && !s.mergeKeyperRecords(ctx, unsigned) && !s.keypers.IsLifted() {
+		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
+			return nil
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.table.HasMergedKeyperCopy = true
+	return nil
+}
+
+// mergeKeyperRecords reports whether this node now has every record that the keypers have confirmed.
+func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReader) bool {
+	chain := s.follower.GetChain()
+	committee, err := s.keypers.GetServingCommittee()
+	if err != nil {
+		return false
+	}
+	var reads errgroup.Group
+	reads.SetLimit(maxConfirmationCount)
+	reads.Go(func() error {
+		records, err := unsigned.fetchRecords(ctx, committee)
+		s.mergeRecords(records)
+		return err
+	})
+	for _, market := range chain.GetLatestRoster().ListMarkets() {
+		reads.Go(func() error {
+			id := market.ComputeID(chain.ID)
+			fetched, err := newRecordRegister(s.keypers, s.runtime.Mesh, id).Fetch(ctx)
+			if fetched != nil {
+				s.mergeRecords(map[string]*record{id.String(): fetched})
+			}
+			return err
+		})
+	}
+	// A restored node may have learned of further markets meanwhile.
+	return reads.Wait() == nil && s.follower.GetChain().GetLatestRoster().Version == chain.GetLatestRoster().Version
+}
+
+// isVouchedFor reports whether this node has the records of a peer in every majority, and those peers had
+// read the keypers. So the registry nodes can restart in turn during an outage of the keypers.
+func (s *Server) isVouchedFor() bool {
+	roster, otherCount := s.follower.GetChain().GetLatestRoster(), 0
+	for _, member := range roster.Registries {
+		if _, vouches := s.vouchingPeers.Load(member.Identity); !vouches {
+			otherCount++
+		}
+	}
+	return otherCount < roster.GetRegistryMajority()
+}

@@ -1,0 +1,130 @@
+package witness
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
+	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// keyperReservationInterval exceeds the time in which a keyper syncs a written value with a release.
+const keyperReservationInterval = 2 * time.Second
+
+// reservations is immutable, and nil if none is known.
+type reservations = peerpb.Reservations
+
+func mergeReservations(a, b *reservations) *reservations {
+	return &reservations{
+		Rounds: encodeRounds(uniteRounds(decodeRounds(a.GetRounds()), decodeRounds(b.GetRounds()))), IsComplete: a.GetIsComplete() || b.GetIsComplete(),
+	}
+}
+
+// keyperReserver has the keypers sync a gateway's reservations, which the registry nodes keep only in memory.
+type keyperReserver struct {
+	keypers  *quorum.Client
+	register *quorum.Register[*reservations]
+	// recordUnwitnessed receives the highest round of a reservation that counts as confirmed although the keypers may lack it.
+	recordUnwitnessed func(network.Round)
+	syncDue           chan struct{}
+	changed           wakeup.Broadcast
+
+	mutex                sync.Mutex
+	requested, confirmed roundset.Set
+	// hasAllRounds is set once requested has included the rounds of all stored bids, and hasConfirmedAll once confirmed has.
+	hasAllRounds, hasConfirmedAll bool
+	lastFailure                   error
+}
+
+func newKeyperReserver(keypers *quorum.Client, market network.Hash, recordUnwitnessed func(network.Round)) *keyperReserver {
+	return &keyperReserver{
+		keypers: keypers, recordUnwitnessed: recordUnwitnessed, syncDue: make(chan struct{}, 1),
+		register: quorum.NewRegister(keypers, quorum.Config[*reservations]{
+			Group: quorum.Group(market), Name: "reservations", Merge: mergeReservations,
+			CallOlderKeyper: func(_ context.Context, _ network.Identity, value *reservations) error {
+				recordUnwitnessed(decodeRounds(value.GetRounds()).GetHighest())
+				return nil
+			},
+		}),
+	}
+}
+
+// requestRounds does not wait. hasAllRounds states that rounds has those of all stored bids, and that every gateway reserves at the keypers.
+func (r *keyperReserver) requestRounds(rounds roundset.Set, hasAllRounds bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.requested = uniteRounds(r.requested, rounds); hasAllRounds && !r.hasAllRounds {
+		r.hasAllRounds = true
+		wakeup.Signal(r.syncDue)
+	}
+}
+
+// waitConfirmed takes rounds that have been requested.
+func (r *keyperReserver) waitConfirmed(ctx context.Context, rounds []network.Round) error {
+	for {
+		r.mutex.Lock()
+		confirmed, cause, changed := r.confirmed, r.lastFailure, r.changed.GetChannel()
+		r.mutex.Unlock()
+		if !slices.ContainsFunc(rounds, func(round network.Round) bool { return !confirmed.Contains(round) }) {
+			return nil
+		}
+		wakeup.Signal(r.syncDue)
+		if !wakeup.Wait(ctx, changed, reservationRetryInterval) {
+			return fmt.Errorf("reserve the bids' rounds at the keypers: %w", cmp.Or(cause, ctx.Err()))
+		}
+	}
+}
+
+// run asks for an fsync only if a bid waits. A steady flow reserves ahead, so its value is first
+// written, and is confirmed one interval later, when it has shared the fsync of a release.
+func (r *keyperReserver) run(ctx context.Context) error {
+	var written roundset.Set
+	for {
+		isUrgent := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.syncDue:
+			isUrgent = true
+		case <-time.After(keyperReservationInterval):
+		}
+		r.mutex.Lock()
+		requested, hasAllRounds := r.requested, r.hasAllRounds
+		isConfirmed := slices.Equal(requested, r.confirmed) && hasAllRounds == r.hasConfirmedAll
+		r.mutex.Unlock()
+		value := &reservations{Rounds: encodeRounds(requested), IsComplete: hasAllRounds}
+		switch {
+		case isConfirmed:
+		case isUrgent || slices.Equal(requested, written):
+			r.syncValue(ctx, value, requested)
+		case r.register.WriteBlind(ctx, value, quorum.Written) == nil:
+			written = requested
+		}
+	}
+}
+
+func (r *keyperReserver) syncValue(ctx context.Context, value *reservations, rounds roundset.Set) {
+	wasLifted := r.keypers.IsLifted()
+	var err error
+	if r.confirmed == nil { // Only this goroutine changes it.
+		_, err = r.register.Write(ctx, value, quorum.Synced) // Later writes then replace the entries of earlier processes.
+	} else {
+		err = r.register.WriteBlind(ctx, value, quorum.Synced)
+	}
+	if wasLifted || r.keypers.IsLifted() {
+		r.recordUnwitnessed(rounds.GetHighest())
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.lastFailure = err; err == nil {
+		r.confirmed, r.hasConfirmedAll = rounds, value.GetIsComplete()
+		r.changed.Notify()
+	}
+}
