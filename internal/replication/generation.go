@@ -55,6 +55,8 @@ type Checkpoint struct {
 	Synced map[string]raftlog.Position
 	// FenceTerm is the highest term that a majority of the voters has reached at the request of a restarted one, or 0.
 	FenceTerm uint64
+	// MembershipVersion is that of a membership that the generation has committed, or 0.
+	MembershipVersion uint64
 }
 
 // Compare orders checkpoints by generation and entry.
@@ -97,6 +99,7 @@ type sharedWitnessState struct {
 	fenceReached       chan struct{}
 	recordedFenceTerm  atomic.Uint64
 	committed, applied committedEntry
+	membership         membershipWitness
 }
 
 func (s *sharedWitnessState) get() witnessState {
@@ -130,7 +133,7 @@ func (g *Group) GetCheckpoint(ctx context.Context) (checkpoint Checkpoint, err e
 	err = g.callReplica(ctx, func(r *replica) error {
 		checkpoint.Generation = getGeneration(r.applied.GetMembership())
 		checkpoint.Committed = raftlog.Position{Term: r.applied.GetTerm(), Index: r.applied.GetIndex()}
-		checkpoint.FenceTerm = r.recovery.GetReachedFenceTerm()
+		checkpoint.FenceTerm, checkpoint.MembershipVersion = r.recovery.GetReachedFenceTerm(), r.applied.GetMembership().GetVersion()
 		if r.isLeaderReady() {
 			checkpoint.Synced = r.listSyncedEntries()
 		}
@@ -193,7 +196,7 @@ func (r *replica) viewWitness() *recovery.ExternalWitness {
 	return &recovery.ExternalWitness{
 		Term: max(r.witnessed.Committed.Term, r.witnessed.FenceTerm), RecordedFenceTerm: r.witnessed.recordedFenceTerm,
 		CoversEveryAnswer: getFormat(r.getNewestMembership()) >= confirmingFormat,
-		JoiningVoterCount: r.countJoiningVoters(),
+		JoiningVoterCount: r.countJoiningVoters(), KnowsRecordedMembership: r.knowsRecordedMembership(),
 	}
 }
 

@@ -159,6 +159,7 @@ func (r *replica) reconcileMembership() {
 	}
 	change, isLeaderObsolete := r.newMembershipPlanner(desired, rosterVersion).planChange()
 	switch {
+	case change != nil && !r.requestMembershipConfirmation():
 	case change != nil && r.node.ProposeConfChange(change) == nil:
 	case isLeaderObsolete && r.transferLeadership():
 	default:

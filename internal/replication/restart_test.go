@@ -87,15 +87,55 @@ func TestWitnessedGroupResumesWhileOneOfTwoAbsentVotersIsBeingReplaced(t *testin
 	})
 }
 
+// requireConfirmedMemberships restarts all voters, whose witness from then on records only the memberships that the test confirms.
+func (c *cluster) requireConfirmedMemberships() Checkpoint {
+	recordFences := c.beforeRun
+	c.beforeRun = func(index int, group *Group) {
+		group.RequireConfirmedMemberships()
+		recordFences(index, group)
+	}
+	c.kill(0, 1, 2, 3, 4)
+	c.startWitnessed(Checkpoint{}, 0, 1, 2, 3, 4)
+	c.checkConverged()
+	return c.confirmMembership(c.waitHealthy())
+}
+
+func (c *cluster) confirmMembership(leader int) Checkpoint {
+	checkpoint, err := c.getGroup(leader).GetCheckpoint(c.t.Context())
+	require.NoError(c.t, err)
+	c.getGroup(leader).SetConfirmedMembership(checkpoint)
+	return checkpoint
+}
+
 func TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
-	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
-		c.kill(0, 1, 2, 3, 4)
-		c.setMembers(listMembers(0, 1, 3, 4, 5))
-		c.startWitnessed(Checkpoint{}, 0, 1, 2)
-		hasLeader := pollCondition(10*time.Second, func() bool { return c.findLeader(0, 1, 2) >= 0 })
-		knownbug.ExpectFailure(c.t, "three of five voters with all their data elect no leader", func(t require.TestingT) {
-			require.True(t, hasLeader)
+	for name, members := range map[string][]int{"a running voter": {0, 1, 3, 4, 5}, "two absent voters": {0, 1, 2, 5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
+				checkpoint := c.requireConfirmedMemberships()
+				c.kill(0, 1, 2, 3, 4)
+				c.setMembers(listMembers(members...))
+				c.startWitnessed(checkpoint, 0, 1, 2)
+				c.propose(c.waitLeader(0, 1, 2), 5)
+
+				// The absent voters may have gone on from a recorded membership that these three have forgotten.
+				c.kill(0, 1, 2)
+				checkpoint.MembershipVersion++
+				c.startWitnessed(checkpoint, 0, 1, 2)
+				c.requireNoLeader()
+			})
 		})
+	}
+}
+
+func TestLeaderMakesOneChangeForEachConfirmedMembership(t *testing.T) {
+	runWitnessedCluster(t, CurrentFormat, func(c *cluster) {
+		checkpoint := c.requireConfirmedMemberships()
+		c.setMembers(listMembers(0, 1, 2, 3, 4, 5))
+		c.startWitnessed(checkpoint, 5)
+		c.WaitUntil("the learner's catch-up", func() bool { return c.getStatus(5).CaughtUp })
+		c.requireNever("the promotion", func() bool { return c.getStatus(5).Voting })
+		c.confirmMembership(c.waitLeader(0, 1, 2, 3, 4))
+		c.WaitUntil("the promotion", func() bool { return c.getStatus(5).Voting })
 	})
 }
 

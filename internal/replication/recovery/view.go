@@ -39,6 +39,8 @@ type ExternalWitness struct {
 	CoversEveryAnswer bool
 	// JoiningVoterCount is the number of the roster's voters that have no vote in the newest applied membership.
 	JoiningVoterCount int
+	// KnowsRecordedMembership is true if the witness shows that no membership is more than one change ahead of View.Memberships.
+	KnowsRecordedMembership bool
 }
 
 // Voter is one voter of a membership.
@@ -115,6 +117,9 @@ func (v *View) completesMajority(witnesses []Peer) bool {
 // between the known ones and the roster's. A replica with an old disk may have forgotten such a membership, which could elect
 // a second leader. In the worst one, all joining voters are added, and only the leaving ones among these nodes are removed.
 func (v *View) intersectsLaterMajorities(witnesses []Peer) bool {
+	if v.External.KnowsRecordedMembership && v.completesMajority(witnesses) {
+		return true
+	}
 	for _, voters := range v.Memberships {
 		insideCount, outsideCount := 0, v.External.JoiningVoterCount
 		for _, voter := range voters {

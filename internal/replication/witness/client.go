@@ -115,6 +115,8 @@ func NewClient(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	})
 	runtime.Go("full generation reports", c.runFullReports)
 	runtime.Go("commit confirmations", c.runConfirmations)
+	membershipChanges := group.RequireConfirmedMemberships()
+	runtime.Go("membership confirmations", func(ctx context.Context) error { return c.runMembershipConfirmations(ctx, membershipChanges) })
 	runtime.Go("keyper calls", c.runKeyperCalls)
 	runtime.Go("keyper reports", c.runKeyperReports)
 	runtime.Go("keyper reservations", c.keyperReserver.run)

@@ -32,15 +32,23 @@ type confirmation struct {
 // only once the group is of the current generation and no restore of its disks can lose that effect undetected.
 // It repeats decide after an election, so decide must be idempotent. An error leaves the outcome unknown.
 func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation bool, err error)) error {
+	return c.confirmDecision(ctx, true, decide)
+}
+
+func (c *Client) confirmDecision(ctx context.Context, needsKeypers bool, decide func() (needsConfirmation bool, err error)) error {
 	for {
 		before := c.group.GetCommitted()
 		if needsConfirmation, err := decide(); err != nil || !needsConfirmation {
 			return err
 		}
-		after, err := c.storeCommitted(ctx)
+		stored, err := c.storeCommitted(ctx)
+		if err == nil && needsKeypers {
+			err = c.waitForKeypers(ctx, stored.keyperCall)
+		}
 		if err != nil {
 			return err
 		}
+		after := stored.committed
 		if c.isSuperseded(after.Generation) {
 			return errObsolete
 		}
@@ -55,8 +63,8 @@ func (c *Client) Confirm(ctx context.Context, decide func() (needsConfirmation b
 	}
 }
 
-// storeCommitted returns an entry that was committed after the call, once a registry majority has synced it and the keypers have confirmed it.
-func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, error) {
+// storeCommitted returns once a registry majority has synced an entry that was committed after the call.
+func (c *Client) storeCommitted(ctx context.Context) (*confirmation, error) {
 	for {
 		c.mutex.Lock()
 		if c.unsent == nil {
@@ -68,12 +76,12 @@ func (c *Client) storeCommitted(ctx context.Context) (replication.Checkpoint, er
 		select {
 		case <-shared.done:
 			if shared.err == nil {
-				return shared.committed, c.waitForKeypers(ctx, shared.keyperCall)
+				return shared, nil
 			}
 		case <-ctx.Done():
 		}
 		if !wakeup.Sleep(ctx, catchUpRetryDelay) {
-			return replication.Checkpoint{}, fmt.Errorf(
+			return nil, fmt.Errorf(
 				"no registry majority stored the bid log's position; check the registry nodes' links and disks: %w", ctx.Err())
 		}
 	}
@@ -108,4 +116,27 @@ func (c *Client) sendConfirmation(ctx context.Context) {
 	request := &peerpb.GenerationRequest{Record: c.getRecord(), AwaitsSync: true}
 	sent.keyperCall = c.keyperPacer.requestCall()
 	_, sent.err = c.callMajority(ctx, transport.KindGeneration, request)
+}
+
+// runMembershipConfirmations lets the leader go on to its next change of the membership. The leader repeats its request after a failure.
+// Like a fence, a membership needs only the registry, so that a group regains its lost voters in an outage of the keypers too.
+func (c *Client) runMembershipConfirmations(ctx context.Context, requests <-chan struct{}) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-requests:
+		}
+		var applied replication.Checkpoint
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		err := c.confirmDecision(callContext, false, func() (_ bool, err error) {
+			if applied, err = c.group.GetCheckpoint(callContext); err == nil {
+				c.learnRecord(newRecord(applied))
+			}
+			return true, err
+		})
+		if cancel(); err == nil {
+			c.group.SetConfirmedMembership(applied)
+		}
+	}
 }

@@ -52,7 +52,7 @@ func newRecord(checkpoint replication.Checkpoint) *record {
 	r := &record{
 		Number: checkpoint.Generation.Number, GroupId: checkpoint.Generation.GroupID,
 		Term: checkpoint.Committed.Term, Index: checkpoint.Committed.Index, Synced: map[string]*peerpb.LogPosition{},
-		FenceTerm: checkpoint.FenceTerm,
+		FenceTerm: checkpoint.FenceTerm, MembershipVersion: checkpoint.MembershipVersion,
 	}
 	for voter, position := range checkpoint.Synced {
 		r.Synced[voter] = &peerpb.LogPosition{Term: position.Term, Index: position.Index}
@@ -67,7 +67,7 @@ func getGeneration(r *record) replication.Generation {
 func getCheckpoint(r *record) replication.Checkpoint {
 	checkpoint := replication.Checkpoint{
 		Generation: getGeneration(r), Committed: raftlog.Position{Term: r.GetTerm(), Index: r.GetIndex()},
-		Synced: map[string]raftlog.Position{}, FenceTerm: r.GetFenceTerm(),
+		Synced: map[string]raftlog.Position{}, FenceTerm: r.GetFenceTerm(), MembershipVersion: r.GetMembershipVersion(),
 	}
 	for voter, position := range r.GetSynced() {
 		checkpoint.Synced[voter] = raftlog.Position{Term: position.GetTerm(), Index: position.GetIndex()}
@@ -112,6 +112,7 @@ func mergeRecords(own, other *record) *record {
 	merged.FullRounds = mergeFullRounds(merged.GetClosedRound(), own.GetFullRounds(), other.GetFullRounds())
 	if getGeneration(older) == getGeneration(newer) {
 		merged.FenceTerm = max(own.GetFenceTerm(), other.GetFenceTerm())
+		merged.MembershipVersion = max(own.GetMembershipVersion(), other.GetMembershipVersion())
 		// Only a leader knows the voters, but any gateway reports entries, so the newer record may have inherited its voters from the earlier report.
 		later, earlier := newer, older
 		if len(newer.GetSynced()) == 0 || findHighestPosition(newer.GetSynced()).Compare(findHighestPosition(older.GetSynced())) < 0 {

@@ -54,8 +54,10 @@ type GenerationRecord struct {
 	MaxFormat uint32 `protobuf:"varint,17,opt,name=max_format,json=maxFormat,proto3" json:"max_format,omitempty"`
 	// The keypers' Reservations may lack rounds up to this one, because their minimum was lifted or they were not upgraded.
 	UnwitnessedRound uint64 `protobuf:"varint,18,opt,name=unwitnessed_round,json=unwitnessedRound,proto3" json:"unwitnessed_round,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest `version` of a ReplicationMembership that this generation has reported. It has at most one later one.
+	MembershipVersion uint64 `protobuf:"varint,19,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GenerationRecord) Reset() {
@@ -196,6 +198,13 @@ func (x *GenerationRecord) GetMaxFormat() uint32 {
 func (x *GenerationRecord) GetUnwitnessedRound() uint64 {
 	if x != nil {
 		return x.UnwitnessedRound
+	}
+	return 0
+}
+
+func (x *GenerationRecord) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
 	}
 	return 0
 }
@@ -935,7 +944,7 @@ var File_tuvalo_peer_v1_generation_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\n" +
-	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\xdc\x05\n" +
+	"\x1ftuvalo/peer/v1/generation.proto\x12\x0etuvalo.peer.v1\"\x8b\x06\n" +
 	"\x10GenerationRecord\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x12\n" +
@@ -957,7 +966,8 @@ const file_tuvalo_peer_v1_generation_proto_rawDesc = "" +
 	"\x06format\x18\x10 \x01(\rR\x06format\x12\x1d\n" +
 	"\n" +
 	"max_format\x18\x11 \x01(\rR\tmaxFormat\x12+\n" +
-	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x1aV\n" +
+	"\x11unwitnessed_round\x18\x12 \x01(\x04R\x10unwitnessedRound\x12-\n" +
+	"\x12membership_version\x18\x13 \x01(\x04R\x11membershipVersion\x1aV\n" +
 	"\vSyncedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\x05value\x18\x02 \x01(\v2\x1b.tuvalo.peer.v1.LogPositionR\x05value:\x028\x01J\x04\b\x0e\x10\x0fJ\x04\b\x0f\x10\x10\"h\n" +
