@@ -14,6 +14,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -145,6 +146,11 @@ func TestBidsDoNotExpireWhileTheGatewaysReachNoKeyper(t *testing.T) {
 	t.Parallel()
 	const epochRoundCount, epochCount = 10, 12
 	n := startNetworkWithEpochs(t, 100*time.Millisecond, epochRoundCount*100*time.Millisecond)
+	// The registry must not carry the keys past the cut, as one of wire level 4 does not.
+	n.GetNodes(network.RoleRegistry)[0].Server.Runtime.Mesh.HandleCall(transport.KindRelayReleases,
+		func(context.Context, network.Identity, []byte) ([]byte, error) {
+			return nil, transport.ErrUnsupportedKind
+		})
 	roles := map[string]network.Role{}
 	for _, member := range n.GetNodes() {
 		roles[member.PeerAddress] = member.Role
