@@ -15,6 +15,8 @@ import (
 type Meter interface {
 	// ReserveCores returns the number of cores, and prepares the Go runtime for a pool that uses them all.
 	ReserveCores() int
+	// ReadQuota returns the cores' worth of time that the process's cgroups allow, or +Inf.
+	ReadQuota() float64
 	// ReadProcessTime returns the user and system time of all threads.
 	ReadProcessTime() time.Duration
 	// ReadIdleSeconds returns the idle time of the CPUs that the process may use, or 0 if it is unknown.

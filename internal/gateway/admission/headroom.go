@@ -17,8 +17,12 @@ const (
 	headroomSampleInterval = 50 * time.Millisecond
 )
 
-// cpuTimes holds cumulative seconds.
-type cpuTimes struct{ idle, process float64 }
+type cpuTimes struct {
+	// idle and process are cumulative seconds.
+	idle, process float64
+	// quota is in cores.
+	quota float64
+}
 
 // newCPUReader returns a function that reads the process's CPU time and the idle time of the CPUs that it may use.
 // If the idle time is unknown, only the process's own use limits the headroom.
@@ -26,7 +30,7 @@ func newCPUReader(meter cpu.Meter, coreCount int) func() cpuTimes {
 	start := time.Now()
 	return func() cpuTimes {
 		idle := cmp.Or(meter.ReadIdleSeconds(), float64(coreCount)*time.Since(start).Seconds())
-		return cpuTimes{idle: idle, process: meter.ReadProcessTime().Seconds()}
+		return cpuTimes{idle: idle, process: meter.ReadProcessTime().Seconds(), quota: meter.ReadQuota()}
 	}
 }
 
@@ -48,7 +52,8 @@ func newHeadroom(coreCount int, readCPU func() cpuTimes, now time.Time) *headroo
 
 func (h *headroom) isExhausted(now time.Time) bool {
 	if elapsed := now.Sub(h.sampledAt); elapsed >= headroomSampleInterval {
-		next, coreCount := h.readCPU(), float64(h.coreCount)
+		next := h.readCPU()
+		coreCount := min(float64(h.coreCount), next.quota)
 		// Under a container's CPU quota, the host has idle time that the process cannot use.
 		idle := min(next.idle-h.sample.idle, coreCount*elapsed.Seconds()-(next.process-h.sample.process))
 		h.credit = min(max(h.credit+idle/coreCount-minIdleShare*elapsed.Seconds(), -maxCredit), maxCredit)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -75,6 +76,7 @@ type idleCPU struct{}
 
 func (idleCPU) ReserveCores() int              { return 2 }
 func (idleCPU) ReadProcessTime() time.Duration { return 0 }
+func (idleCPU) ReadQuota() float64             { return math.Inf(1) }
 func (idleCPU) ReadIdleSeconds() float64       { return 0 }
 
 func (m *machine) isVoter() bool   { return !m.NonVoting }
