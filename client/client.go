@@ -125,6 +125,9 @@ func Connect(ctx context.Context, genesis *network.Genesis, options Options) (*C
 			return nil, fmt.Errorf("roster changes: %w", err)
 		}
 	}
+	if options.Dial == nil {
+		options.Dial = newDefaultDial() // All pools of connections share its addresses.
+	}
 	c := &Client{genesis: genesis, options: options, submissions: make(chan *submission, maxQueuedBids)}
 	c.triggers.querying, c.triggers.sendMargin = semaphore.NewWeighted(1), options.getSendMargin()
 	c.schedule.fetching = semaphore.NewWeighted(1)

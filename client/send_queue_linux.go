@@ -2,13 +2,14 @@ package client
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
 // getSendQueueSize returns how many of the bytes written to conn its peer has not acknowledged.
 func getSendQueueSize(conn net.Conn) (size int, isKnown bool) {
-	socket, isSocket := conn.(*net.TCPConn)
+	socket, isSocket := conn.(syscall.Conn)
 	if !isSocket {
 		return 0, false
 	}

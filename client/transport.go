@@ -12,6 +12,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 )
 
@@ -36,10 +37,17 @@ type schemeTransport struct {
 	isolated  roundTransports
 }
 
-func newHTTPClient(options Options) *http.Client {
-	if options.Dial == nil {
-		options.Dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+func newDefaultDial() func(ctx context.Context, protocol, address string) (net.Conn, error) {
+	tcp := dialer.New(nil)
+	return func(ctx context.Context, protocol, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
+		return tcp.DialContext(ctx, protocol, address)
 	}
+}
+
+// newHTTPClient requires options.Dial.
+func newHTTPClient(options Options) *http.Client {
 	if options.Proxy == nil {
 		options.Proxy = http.ProxyFromEnvironment
 	}

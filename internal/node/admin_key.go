@@ -20,6 +20,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/digest"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keystore"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -67,22 +68,23 @@ func (r *Runtime) RequireNodeKey() connect.HandlerOption {
 }
 
 // NewAdminClient returns a client for the admin listener of a node on this machine. It signs the calls that RequireNodeKey guards.
-func NewAdminClient() *http.Client { return NewAdminClientWithDialer(new(net.Dialer).DialContext) }
+func NewAdminClient() *http.Client { return NewAdminClientWithDialer(dialer.New(nil).DialContext) }
 
-// NewAdminClientWithDialer is NewAdminClient for the machine whose loopback connections dial opens.
+// NewAdminClientWithDialer is NewAdminClient for the machine whose connections dial opens.
 func NewAdminClientWithDialer(dial func(ctx context.Context, protocol, address string) (net.Conn, error)) *http.Client {
 	// A listener that also serves remote metrics has the certificate of the node's public host, which is not valid for loopback.
 	loopback := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true, DialContext: dial}
-	return &http.Client{Transport: adminTransport{loopback}, CheckRedirect: func(*http.Request, []*http.Request) error {
+	remote := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, DialContext: dial, TLSHandshakeTimeout: connectTimeout}
+	return &http.Client{Transport: adminTransport{loopback, remote}, CheckRedirect: func(*http.Request, []*http.Request) error {
 		return errors.New("an admin listener must not redirect")
 	}}
 }
 
-type adminTransport struct{ loopback http.RoundTripper }
+type adminTransport struct{ loopback, remote http.RoundTripper }
 
 func (t adminTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !network.IsLoopbackHost(request.URL.Hostname()) {
-		return http.DefaultTransport.RoundTrip(request)
+		return t.remote.RoundTrip(request)
 	}
 	// Connect's GetBody rewinds one shared reader, which net/http may still be reading for the refused attempt.
 	var body []byte

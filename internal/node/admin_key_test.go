@@ -45,7 +45,7 @@ func TestRepeatedAdminRequestHasItsOwnBody(t *testing.T) {
 		body.Reset("body")
 		return io.NopCloser(body), nil
 	}
-	response, err := adminTransport{&lateReader{}}.RoundTrip(request)
+	response, err := adminTransport{loopback: &lateReader{}}.RoundTrip(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
 	received, err := io.ReadAll(response.Body)

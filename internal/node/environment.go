@@ -11,6 +11,7 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/cpu"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/dialer"
 )
 
 // Environment is everything outside the process that a node depends on. The
@@ -30,11 +31,12 @@ type Environment struct {
 
 // NewEnvironment returns the real file system, clock, network, cores and standard error.
 func NewEnvironment() Environment {
+	tcp := dialer.New(congestion.SelectForLatency)
 	return Environment{
 		FS:  vfs.Default,
 		Now: time.Now,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			return (&net.Dialer{Control: congestion.SelectForLatency}).DialContext(ctx, "tcp", address)
+			return tcp.DialContext(ctx, "tcp", address)
 		},
 		Listen:     listenTCP,
 		ListenHTTP: listenTCP,

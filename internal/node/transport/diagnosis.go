@@ -64,6 +64,8 @@ type peerSymptoms struct {
 	oneWay symptom
 	// duplicate is a connection from another process with this node's own identity.
 	duplicate symptom
+	// unresolved is a dial that got no IP address for the peer.
+	unresolved symptom
 	// outdated is a handshake below minWireLevel.
 	outdated symptom
 	// certificate is that of the peer's last connection to this node.
@@ -136,6 +138,9 @@ func (m *Mesh) ListWarnings() (warnings []string) {
 		}
 		if cause, found := p.symptoms.outdated.findRecent(1); found {
 			warnings = append(warnings, fmt.Sprintf("%s is not connected: %s; upgrade it", p.Name, cause))
+		}
+		if cause, found := p.symptoms.unresolved.findRecent(minOneWayCount); found {
+			warnings = append(warnings, fmt.Sprintf("the peer address of %s does not resolve: %s", p.Name, cause))
 		}
 		if _, found := p.symptoms.replacement.findRecent(minReplacementCount); found {
 			warnings = append(

@@ -110,3 +110,27 @@ func TestRestartingPeerCausesNoWarning(t *testing.T) {
 		require.Empty(t, observer.ListWarnings())
 	}
 }
+
+func TestUnresolvedPeerAddressIsReportedUntilItResolves(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var isResolved atomic.Bool
+	mesh, err := transport.New(transport.Config{
+		Key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), Role: network.RoleKeyper, Listener: listener, Log: slog.New(slog.DiscardHandler),
+		Dial: func(context.Context, string) (net.Conn, error) {
+			if isResolved.Load() {
+				return nil, errors.New("connection refused")
+			}
+			return nil, &net.OpError{Op: "dial", Err: &net.DNSError{Name: "keyper.test", Err: "no such host"}}
+		},
+	})
+	require.NoError(t, err)
+	mesh.SetPeers([]transport.Peer{{Identity: network.Identity{1}, Role: network.RoleKeyper, Name: "keyper-1", Address: "keyper.test:7400"}})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = mesh.Run(t.Context()) })
+	wait.Until(t, wait.NewCheck("a warning", func() bool { return len(mesh.ListWarnings()) > 0 }))
+	require.Equal(t, []string{"the peer address of keyper-1 does not resolve: lookup keyper.test: no such host"}, mesh.ListWarnings())
+	isResolved.Store(true)
+	wait.Until(t, wait.NewCheck("no warning", func() bool { return len(mesh.ListWarnings()) == 0 }))
+}

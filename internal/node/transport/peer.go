@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,6 +63,11 @@ func (p *peer) maintain() {
 		addresses := *p.addresses.Load()
 		address := addresses[addressIndex%len(addresses)]
 		conn, err := p.dial(p.ctx, address, Live)
+		if cause, isUnresolved := errors.AsType[*net.DNSError](err); isUnresolved {
+			p.symptoms.unresolved.record(cause.Error())
+		} else {
+			p.symptoms.unresolved.reset()
+		}
 		if err == nil {
 			p.symptoms.oneWay.reset()
 			start := time.Now()

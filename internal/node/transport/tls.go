@@ -10,6 +10,7 @@ import (
 
 const (
 	// dialTimeout allows one retransmitted SYN. Longer waits only add TCP's back-off.
+	// A DNS lookup may take longer, because package dialer keeps its result for the next dial.
 	dialTimeout      = 1500 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
 )

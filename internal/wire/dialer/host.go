@@ -1,0 +1,110 @@
+package dialer
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+)
+
+// host holds what is known about one name and port. It is safe for concurrent use.
+type host struct {
+	mutex sync.Mutex
+	// addresses are those of the last successful lookup, in the order in which a dial tries them.
+	addresses []netip.Addr
+	// pending is nil unless a lookup runs.
+	pending *lookup
+}
+
+// lookup is one resolution of a name, which all concurrent dials share.
+type lookup struct {
+	// done is closed once err is set, and the host has the addresses.
+	done chan struct{}
+	err  error
+}
+
+func (l *lookup) isDone() bool {
+	select {
+	case <-l.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// getError returns why a dial with ctx has got no address for name.
+func (l *lookup) getError(ctx context.Context, name string) error {
+	if l.isDone() && l.err != nil {
+		return l.err
+	}
+	return &net.DNSError{Name: name, Err: "no nameserver has answered yet", IsTimeout: true, UnwrapErr: ctx.Err()}
+}
+
+// startLookup returns the running lookup, or starts one. Its goroutine ends within lookupTimeout.
+func (h *host) startLookup(resolve resolveFunc, name string) *lookup {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.pending == nil {
+		h.pending = &lookup{done: make(chan struct{})}
+		go func() { h.finishLookup(resolveHedged(resolve, name)) }()
+	}
+	return h.pending
+}
+
+// finishLookup keeps the order of the addresses that remain. After an error it keeps them all, because
+// a name that has vanished from a broken zone cannot be told from one that was removed on purpose.
+func (h *host) finishLookup(resolved []netip.Addr, err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if err == nil {
+		h.addresses = slices.DeleteFunc(h.addresses, func(ip netip.Addr) bool { return !slices.Contains(resolved, ip) })
+		for _, ip := range resolved {
+			if !slices.Contains(h.addresses, ip) {
+				h.addresses = append(h.addresses, ip)
+			}
+		}
+	}
+	h.pending.err = err
+	close(h.pending.done)
+	h.pending = nil
+}
+
+// selectAddress returns the first address that is not in started. It alternates the
+// families, so that an unreachable one costs one attemptDelay however many addresses it has.
+func (h *host) selectAddress(started []netip.Addr) (selected netip.Addr, found bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, ip := range h.addresses {
+		switch {
+		case slices.Contains(started, ip):
+		case len(started) == 0 || ip.Is4() != started[len(started)-1].Is4():
+			return ip, true
+		case !found:
+			selected, found = ip, true
+		}
+	}
+	return selected, found
+}
+
+// recordRace moves winner, unless it is the zero value, to the front and the rest of started to the back.
+// The last of those had the least time, so it stays ahead of the others.
+func (h *host) recordRace(started []netip.Addr, winner netip.Addr) {
+	for _, ip := range slices.Backward(started) {
+		h.demoteAddress(ip)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index := slices.Index(h.addresses, winner); index >= 0 {
+		h.addresses = slices.Insert(slices.Delete(h.addresses, index, index+1), 0, winner)
+	}
+}
+
+// demoteAddress makes ip the last address to be tried.
+func (h *host) demoteAddress(ip netip.Addr) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index := slices.Index(h.addresses, ip); index >= 0 {
+		h.addresses = append(slices.Delete(h.addresses, index, index+1), ip)
+	}
+}
