@@ -12,6 +12,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/pairing"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/opener"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -40,7 +41,7 @@ func NewOpenerCommand() *cobra.Command {
 	requireFlags(run, "key", "listen")
 	run.RunE = func(command *cobra.Command, _ []string) (err error) {
 		prepareServerProcess(command)
-		config := opener.Config{Exchange: exchange, Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)).With("role", "opener")}
+		config := opener.Config{Exchange: exchange, Logger: loglimit.AddLimit(slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))).With("role", "opener")}
 		config.Dial = node.NewEnvironment().Dial
 		if config.Genesis, err = network.LoadGenesis(*networkPath); err != nil {
 			return err

@@ -6,13 +6,12 @@ import (
 	"log/slog"
 	"path"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/time/rate"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 )
@@ -21,17 +20,8 @@ import (
 const subjectsPerLine = 128
 
 // auditLog writes the administrative acts to the node's log, as warnings so that only log_level "error" hides them.
-type auditLog struct {
-	log *slog.Logger
-	// refusalLimiter keeps the holder of a revoked credential from flooding the log. Anyone can send
-	// a token that does not verify, so those have their own limit, and cannot hide the other refusals.
-	refusalLimiter, unverifiedLimiter *rate.Limiter
-}
-
-func newAuditLog(log *slog.Logger) auditLog {
-	newLimiter := func() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Second), 100) }
-	return auditLog{log, newLimiter(), newLimiter()}
-}
+// Anyone can send a token that does not verify, so those refusals have their own statement, and with it their own rate limit.
+type auditLog struct{ log *slog.Logger }
 
 // isAdministrative reports whether an authenticated procedure may change anything. A new one counts until it is classified.
 func isAdministrative(procedure string) bool {
@@ -46,7 +36,7 @@ func (a auditLog) describeCall(source *caller) *slog.Logger {
 
 // logRefusal logs err if it refuses source, and returns it.
 func (a auditLog) logRefusal(source *caller, err error) error {
-	if code := connect.CodeOf(err); (code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied) && a.refusalLimiter.Allow() {
+	if code := connect.CodeOf(err); code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied {
 		a.describeCall(source).Warn("credential refused", "error", err)
 	}
 	return err
@@ -54,14 +44,12 @@ func (a auditLog) logRefusal(source *caller, err error) error {
 
 // logUnverifiedRefusal logs a token that did not verify, so that the name and ID of source are only its claims.
 func (a auditLog) logUnverifiedRefusal(source *caller, err error) {
-	if a.unverifiedLimiter.Allow() {
-		a.describeCall(source).Warn("credential refused", "is_verified", false, "error", fmt.Sprintf("%.512s", err))
-	}
+	a.describeCall(source).Warn("credential refused", "is_verified", false, "error", fmt.Sprintf("%.512s", err))
 }
 
 // logAct precedes the act, which may take effect although this gateway crashes or reports an error.
 func (a auditLog) logAct(source *caller, message any) {
-	log, subjects := a.describeCall(source), listSubjects(message)
+	log, subjects := loglimit.RemoveLimit(a.describeCall(source)), listSubjects(message)
 	for chunk := range slices.Chunk(subjects, subjectsPerLine) {
 		log.Warn("administrative act", "subject_count", len(subjects), "subjects", chunk)
 	}

@@ -68,7 +68,7 @@ type gateway struct {
 
 // Setup makes nodeRuntime a gateway.
 func Setup(nodeRuntime *node.Runtime) (err error) {
-	g := &gateway{runtime: nodeRuntime, audit: newAuditLog(nodeRuntime.Log), retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
+	g := &gateway{runtime: nodeRuntime, audit: auditLog{nodeRuntime.Log}, retention: newRetentionSetting(nodeRuntime.Config.Gateway)}
 	g.responses = newResponseLimits()
 	reserveSpace(nodeRuntime)
 	if g.follower, err = registrysync.New(registrysync.NewConfig(nodeRuntime)); err != nil {

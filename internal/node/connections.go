@@ -10,11 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/congestion"
@@ -27,7 +25,6 @@ const (
 	// maxReservedDescriptors are kept for files, the admin listener and peers' handshakes.
 	maxReservedDescriptors = 6144
 	descriptorsPerPeer     = 4
-	evictionLogInterval    = 10 * time.Second
 )
 
 // connectionLimits divides the process's file descriptors. A node that cannot open a file has to stop, so the
@@ -63,13 +60,10 @@ func newLimit(listener, resource string, capacity int64, metrics prometheus.Regi
 	evictions := factory.NewCounter(prometheus.CounterOpts{
 		Name: "tuvalo_http_evictions_total", Help: "Connections or requests that were ended to make room for others.",
 	})
-	logging := &rate.Sometimes{Interval: evictionLogInterval}
 	pool := fairshare.NewPool(capacity, func(client fairshare.Client) {
 		evictions.Inc()
-		logging.Do(func() {
-			log.Warn("a listener is at its limit and evicts the client that holds the most",
-				"listener", listener, "resource", resource, "limit", capacity, "client", client)
-		})
+		log.Warn("a listener is at its limit and evicts the client that holds the most",
+			"listener", listener, "resource", resource, "limit", capacity, "client", client)
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tuvalo_http_limit_utilization", Help: "Fraction of a listener's limit that is in use."},
 		func() float64 { return float64(pool.GetUsed()) / float64(capacity) })

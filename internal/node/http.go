@@ -17,6 +17,7 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/fairshare"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -135,7 +136,7 @@ func serveHTTP(
 			MaxConcurrentStreams: 2048, MaxReadFrameSize: 64 << 10, SendPingTimeout: requestTimeout, WriteByteTimeout: requestTimeout,
 			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
 		},
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog: loglimit.NewHTTPErrorLog(log),
 	}
 	limitConnections(server, connections)
 	context.AfterFunc(ctx, func() { server.Close() })

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/logqueue"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -196,7 +197,7 @@ func (r *Runtime) open() error {
 	}
 	logOutput := logqueue.NewWriter(r.Env.LogOutput)
 	r.OnClose(logOutput.Close)
-	r.Log = slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: r.Config.LogLevel})).With("role", r.Role)
+	r.Log = loglimit.AddLimit(slog.New(slog.NewJSONHandler(logOutput, &slog.HandlerOptions{Level: r.Config.LogLevel}))).With("role", r.Role)
 	r.registerOperations()
 	promauto.With(r.Metrics).NewCounterFunc(prometheus.CounterOpts{
 		Name: "tuvalo_dropped_log_lines_total", Help: "Log lines that standard error did not accept in time.",

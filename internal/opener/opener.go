@@ -22,6 +22,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/compute/keypool"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/pinnedtls"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/proxyerror"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -74,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 			MaxConcurrentStreams: maxStreamCount, SendPingTimeout: silenceTimeout, WriteByteTimeout: silenceTimeout,
 			MaxReceiveBufferPerConnection: receiveWindow,
 		},
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog: loglimit.NewHTTPErrorLog(config.Logger),
 	}
 	if access.exemptConnection, err = node.LimitOpenerConnections(server, &config.Genesis.Roster, registry, config.Logger); err != nil {
 		return err

@@ -9,9 +9,11 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
+	"github.com/tuvalo-exchange/tuvalo/internal/node/loglimit"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/trigger"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -106,25 +108,36 @@ func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuval
 	}, nil
 }
 
+func (s *server) readProposal(hash network.Hash) (description *tuvalov1.RosterProposal, err error) {
+	err = readState(s.machine, func(state *schedule.State) error {
+		proposal, err := state.FindProposal(hash)
+		if err == nil {
+			description, err = describeProposal(state.GetChain(), proposal)
+		}
+		return err
+	})
+	return description, err
+}
+
 // executeApproval executes a command about the roster with hash and describes that roster afterwards.
 func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, hash network.Hash, command *peerpb.RegistryCommand) (description *tuvalov1.RosterProposal, err error) {
 	if reader.Err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
 	}
+	before, _ := s.readProposal(hash) // A new proposal does not exist yet.
 	if err = s.execute(ctx, hash, command); err == nil {
-		err = readState(s.machine, func(state *schedule.State) error {
-			proposal, err := state.FindProposal(hash)
-			if err == nil {
-				description, err = describeProposal(state.GetChain(), proposal)
-			}
-			return err
-		})
+		description, err = s.readProposal(hash)
 	}
 	if err != nil {
 		return nil, convertError(err)
 	}
 	signer := cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval()).GetSigner()
-	s.runtime.Log.Warn("administrative act", "call", "ApproveRoster", "credential_id", hex.EncodeToString(signer),
+	log := s.runtime.Log
+	// Approvals are public, so anyone can repeat one.
+	if !proto.Equal(before, description) {
+		log = loglimit.RemoveLimit(log)
+	}
+	log.Warn("administrative act", "call", "ApproveRoster", "credential_id", hex.EncodeToString(signer),
 		"subjects", []network.Hash{hash}, "is_committed", description.GetCommitted())
 	if description.GetCommitted() {
 		if err := s.waitForFormerRootKey(ctx, description.GetChange().GetRoster().GetVersion()); err != nil {
