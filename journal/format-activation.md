@@ -16,6 +16,17 @@ The level is part of the TLS protocol name, so it is known as soon as a peer is 
 offers only level 1, which new nodes still accept. Every kind that a70d850 lacks has level 2 without being listed, so a new kind cannot
 be forgotten. Carrying the level in the unused call ID of the first pong would have worked too, but the handshake already negotiates.
 
+### Dropping levels 2 and 3
+
+A network now upgrades node by node only from c8ecc101, of level 4. The branches for older peers were not only unused: an old registry node counted toward a
+majority without storing anything, and a bid set without a log position skipped the witness's check.
+
+Leaving the old protocol names out of the handshake was the first plan. Its error, `no application protocol`, is also that of another network, and comes before the peer is authenticated.
+So a node still offers every level, completes the handshake and then refuses the peer by name, in its status and its log.
+
+One removal was not harmless. The format tests had a stand-in registry node that answered like level 3, and their gateways then waited for a fence forever.
+Two request flags, `include_copies` and `omit_repeated_epochs`, are still sent, because level 4 reads them.
+
 ## Activation
 
 | Option | Verdict |

@@ -62,7 +62,7 @@ func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set) 
 		t.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
 	}
 	if wasUnavailable := t.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
-		t.log.Warn("attestations are delayed: too few registry nodes are reachable and upgraded to report their clocks")
+		t.log.Warn("attestations are delayed: too few registry nodes report their clocks")
 	}
 	return ok
 }
