@@ -3,6 +3,7 @@
 // A register holds a value that only grows: any two values merge. It therefore needs no log and no leader.
 // Each member of a group signs what it writes, and a keyper stores those entries without interpreting them. A reader merges them.
 // A writer names the entries that it has merged, and the keypers then drop those, so a register stays small.
+// Register is a member's side and Store a keyper's. Replica holds such a value at a registry node, whose answers are trusted.
 //
 // With n keypers and threshold t, which are 64 and 43 in the figures:
 //

@@ -145,7 +145,7 @@ func (r *Register[T]) mergeEntries(entries []*entry) {
 		if e.GetName() != r.config.Name || session == r.session || includesVersion(r.mergedVersions, e.GetVersion()) {
 			continue
 		}
-		value := r.value.ProtoReflect().Type().New().Interface().(T)
+		value := newMessage[T]()
 		if proto.Unmarshal(e.GetValue(), value) != nil || r.config.Check != nil && r.config.Check(value) != nil {
 			continue
 		}

@@ -78,7 +78,7 @@ func (s *Server) MergePrefix(gateway network.Identity, payload []byte) ([]byte, 
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err := position.check(s.table.GetRecords()[market.String()]); err != nil {
+	if err := position.check(s.getRecord(market.String())); err != nil {
 		return nil, err
 	}
 	s.mergeRecord(market.String(), position.record)

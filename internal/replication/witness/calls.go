@@ -85,10 +85,11 @@ func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.G
 	reserved := s.reservations[from.market]
 	reserved = marketReservations{uniteRounds(reserved.rounds, rounds), reserved.isComplete || request.GetHasAllReservations()}
 	s.reservations[from.market] = reserved
+	// The flag is read first, because it vouches for the record.
 	result := &response{
-		Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete, IsCatchingUp: !s.isCaughtUp(),
+		IsCatchingUp: !s.isCaughtUp(), Record: s.mergeRecord(from.market, request.GetRecord()), HasAllReservations: reserved.isComplete,
 	}
-	changeCount := s.changeCount
+	changeCount := s.table.GetChangeCount()
 	s.mutex.Unlock()
 	if !request.GetAwaitsSync() {
 		return result, nil
@@ -96,7 +97,7 @@ func (s *Server) serveReport(ctx context.Context, from caller, request *peerpb.G
 	// A full disk must not stop the markets. The delay lets the nodes that can write form the majority, if there are enough.
 	for {
 		syncContext, cancel := context.WithTimeout(ctx, fullDiskDelay)
-		err := s.waitForSync(syncContext, changeCount)
+		err := s.table.WaitSynced(syncContext, changeCount)
 		if cancel(); err == nil || ctx.Err() != nil || s.runtime.Data.IsBlocked() {
 			return result, ctx.Err()
 		}
@@ -113,12 +114,12 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 		return nil, err
 	}
 	s.mutex.Lock()
-	if err := checkClaimFormat(s.table.GetRecords()[from.market], claimed); err != nil {
+	if err := checkClaimFormat(s.getRecord(from.market), claimed); err != nil {
 		s.mutex.Unlock()
 		return nil, err
 	}
 	merged := s.mergeRecord(from.market, claimed)
-	changeCount, reserved := s.changeCount, s.reservations[from.market]
+	changeCount, reserved := s.table.GetChangeCount(), s.reservations[from.market]
 	s.mutex.Unlock()
 	revocations, encoded, err := s.revocations.addRevocations(from.market, nil)
 	if claimed.GetOmitsRevocations() {
@@ -129,14 +130,12 @@ func (s *Server) serveClaim(ctx context.Context, from caller, claimed *record) (
 	return &response{
 		Record: merged, Revocations: revocations, RevocationsHash: hash[:], HasLostRevocations: isDamaged,
 		ReservedRounds: encodeRounds(reserved.rounds), HasAllReservations: reserved.isComplete,
-	}, errors.Join(err, s.waitForSync(ctx, changeCount))
+	}, errors.Join(err, s.table.WaitSynced(ctx, changeCount))
 }
 
 func (s *Server) serveRevocations(_ context.Context, from caller, request *peerpb.Revocations) (*response, error) {
 	_, _, err := s.revocations.addRevocations(from.market, request.GetRevocations())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return &response{Record: s.table.GetRecords()[from.market]}, err
+	return &response{Record: s.getRecord(from.market)}, err
 }
 
 // callRegistry sends request to the registry nodes of roster, learns their records and yields the responses that count

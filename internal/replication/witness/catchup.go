@@ -33,30 +33,26 @@ func listIdentities(members []network.Member) []network.Identity {
 	return convert.Map(members, func(member network.Member) network.Identity { return member.Identity })
 }
 
-// isCaughtUp requires the mutex.
-func (s *Server) isCaughtUp() bool {
-	return s.table.GetHasMergedPeers() && s.table.GetHasMergedKeyperCopy()
-}
+func (s *Server) isCaughtUp() bool { return s.hasMergedPeers() && s.hasReadKeypers.Load() }
 
 func (s *Server) waitUntilCaughtUp(ctx context.Context) error {
-	for {
-		s.mutex.Lock()
-		isCaughtUp := s.isCaughtUp()
-		s.mutex.Unlock()
-		if isCaughtUp || !wakeup.Sleep(ctx, catchUpRetryDelay) {
-			return ctx.Err()
-		}
+	for !s.isCaughtUp() && ctx.Err() == nil {
+		wakeup.Sleep(ctx, catchUpRetryDelay)
 	}
+	return ctx.Err()
 }
 
 // servePull returns the table for an empty request, and the revocations of a market for its ID.
 func (s *Server) servePull(_ context.Context, _ network.Identity, market []byte) ([]byte, error) {
-	if s.isTableUnreadable() {
+	if s.table.GetReadError() != nil {
 		return nil, errors.New("the node cannot read " + fileName)
 	} else if len(market) == 0 {
-		data, _, err := s.encodeTable()
-		data, appendErr := proto.MarshalOptions{}.MarshalAppend(data, &peerpb.GenerationTable{Reservations: s.listCompleteReservations()})
-		return data, errors.Join(err, appendErr)
+		// The flag is read first, because it vouches for the records.
+		hasReadKeypers, table := s.hasReadKeypers.Load(), s.table.Get()
+		return proto.Marshal(&peerpb.GenerationTable{
+			Records: table.GetRecords(), HasMergedPeers: table.GetHasMergedPeers(),
+			HasMergedKeyperCopy: hasReadKeypers, Reservations: s.listCompleteReservations(),
+		})
 	}
 	_, encoded, err := s.revocations.addRevocations(hex.EncodeToString(market), nil)
 	return encoded, err
@@ -70,10 +66,11 @@ func (s *Server) pullFrom(ctx context.Context, peer network.Identity) (*peerpb.G
 	if err != nil {
 		return nil, err
 	}
-	table, err := s.mergeTable(data)
-	if err != nil {
+	table := &peerpb.GenerationTable{}
+	if err := proto.Unmarshal(data, table); err != nil {
 		return nil, err
 	}
+	s.mergeTable(&peerpb.GenerationTable{Records: table.GetRecords()}) // The peer has checked them, by its own clock.
 	for market := range table.GetRecords() {
 		if err := s.pullRevocations(ctx, peer, market); err != nil {
 			return nil, err
@@ -110,16 +107,15 @@ func (s *Server) runPulls(ctx context.Context, connections <-chan struct{}) erro
 	handoverAt := time.Now().Add(callTimeout)
 	for interval := time.Duration(0); wakeup.Wait(ctx, connections, interval); {
 		takesReservations := time.Now().After(handoverAt)
-		if s.isTableUnreadable() {
-			if err := s.loadTable(); err != nil {
-				return err
-			}
+		if err := s.table.Reread(); err != nil {
+			return err
 		}
+		wakeup.Signal(s.writeDue)
 		unreadable := s.revocations.rereadFiles()
 		if s.pullFromAll(ctx, takesReservations) {
 			s.revocations.replaceFiles(unreadable)
 		}
-		if interval = pullInterval; !s.hasMergedPeers() || !s.hasMergedKeyperCopy() || len(s.revocations.listUnreadable()) > 0 {
+		if interval = pullInterval; !s.hasMergedPeers() || !s.hasReadKeypers.Load() || len(s.revocations.listUnreadable()) > 0 {
 			interval = reportInterval
 		}
 		if !takesReservations {
@@ -167,17 +163,13 @@ func (s *Server) pullFromAll(ctx context.Context, takesReservations bool) (hasEv
 	return hasEveryMajority
 }
 
-func (s *Server) hasMergedPeers() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.table.GetHasMergedPeers()
-}
+func (s *Server) hasMergedPeers() bool { return s.table.Get().GetHasMergedPeers() }
 
 func (s *Server) recordMergedPeers(hasEveryMajority bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isUnreadable = s.isUnreadable && !hasEveryMajority; !s.isUnreadable && !s.table.GetHasMergedPeers() {
-		s.table.HasMergedPeers = true
-		s.recordChange()
+	if hasEveryMajority {
+		s.table.DiscardUnreadable()
+	}
+	if s.table.GetReadError() == nil {
+		s.mergeTable(&peerpb.GenerationTable{HasMergedPeers: true})
 	}
 }

@@ -6,16 +6,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
 // A registry node's disk may be restored together with those of the gateways. So after its start it reads each market's record
 // from the keypers, however long that takes, before it counts toward the majority of a starting gateway.
-
-func (s *Server) hasMergedKeyperCopy() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.table.GetHasMergedKeyperCopy()
-}
 
 func (s *Server) runKeyperRead(ctx context.Context) error {
 	unsigned := newUnsignedReader(s.runtime, s.follower)
@@ -24,9 +19,7 @@ func (s *Server) runKeyperRead(ctx context.Context) error {
 			return nil
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table.HasMergedKeyperCopy = true
+	s.hasReadKeypers.Store(true)
 	return nil
 }
 
@@ -41,7 +34,7 @@ func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReade
 	reads.SetLimit(maxConfirmationCount)
 	reads.Go(func() error {
 		records, err := unsigned.fetchRecords(ctx, committee)
-		s.mergeRecords(records)
+		s.mergeTable(&peerpb.GenerationTable{Records: records})
 		return err
 	})
 	for _, market := range chain.GetLatestRoster().ListMarkets() {
@@ -49,7 +42,7 @@ func (s *Server) mergeKeyperRecords(ctx context.Context, unsigned *unsignedReade
 			id := market.ComputeID(chain.ID)
 			fetched, err := newRecordRegister(s.keypers, s.runtime.Mesh, id).Fetch(ctx)
 			if fetched != nil {
-				s.mergeRecords(map[string]*record{id.String(): fetched})
+				s.mergeRecord(id.String(), fetched)
 			}
 			return err
 		})

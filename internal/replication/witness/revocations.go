@@ -9,12 +9,8 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -72,81 +68,6 @@ func mergeRevocations(lists ...[]*revocation) []*revocation {
 // Its generation has repeated the revocations of the earlier ones when it started.
 func isMissing(copied *revocation, survivorNumber, traderRevision uint64) bool {
 	return cmp.Or(cmp.Compare(copied.GetGeneration(), survivorNumber), cmp.Compare(copied.GetRevision(), traderRevision)) > 0
-}
-
-// revocationFiles holds a registry node's copies, in one file per market.
-type revocationFiles struct {
-	directory *datadir.Directory
-	mutex     sync.Mutex
-	// damagedMarkets has each market whose file was found damaged since its last full report as a key.
-	damagedMarkets sync.Map
-	// unreadable maps each market whose file failed its last read to the *peerpb.Revocations that were added since the first failure.
-	unreadable sync.Map
-}
-
-func (f *revocationFiles) listUnreadable() map[string]*peerpb.Revocations {
-	markets := map[string]*peerpb.Revocations{}
-	for market, added := range f.unreadable.Range {
-		markets[market.(string)] = added.(*peerpb.Revocations)
-	}
-	return markets
-}
-
-// rereadFiles returns listUnreadable after another attempt to read each file.
-func (f *revocationFiles) rereadFiles() map[string]*peerpb.Revocations {
-	for market := range f.listUnreadable() {
-		_, _, _ = f.addRevocations(market, nil) // A failed write is sticky and stops the node.
-	}
-	return f.listUnreadable()
-}
-
-// replaceFiles gives up those files of an earlier listUnreadable for which no read has succeeded since.
-func (f *revocationFiles) replaceFiles(unreadable map[string]*peerpb.Revocations) {
-	for market, added := range unreadable {
-		_, _, _ = f.mergeFile(market, nil, added) // A failed write is sticky and stops the node.
-	}
-}
-
-// addRevocations returns all copies of market. It replaces a damaged file, which the leader's next copy makes up for.
-// It fails for an unreadable one, and keeps added in memory.
-func (f *revocationFiles) addRevocations(market string, added []*revocation) (all []*revocation, encoded []byte, err error) {
-	return f.mergeFile(market, added, nil)
-}
-
-// mergeFile also replaces an unreadable file if its entry in unreadable is replacement.
-func (f *revocationFiles) mergeFile(
-	market string, added []*revocation, replacement *peerpb.Revocations,
-) (all []*revocation, encoded []byte, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	name, stored := Subdirectory+"/traders-"+market, &peerpb.Revocations{}
-	data, readErr := f.directory.ReadFile(name)
-	if readErr != nil && !datadir.IsLost(readErr) {
-		return nil, nil, readErr
-	}
-	kept := &peerpb.Revocations{}
-	if earlier, found := f.unreadable.Load(market); found {
-		kept = earlier.(*peerpb.Revocations)
-	}
-	if datadir.IsUnreadable(readErr) && kept != replacement {
-		kept.Revocations = mergeRevocations(kept.GetRevocations(), added)
-		f.unreadable.Store(market, kept)
-		return nil, nil, readErr
-	}
-	f.unreadable.Delete(market)
-	if err := proto.Unmarshal(data, stored); err != nil {
-		return nil, nil, fmt.Errorf("read %s: %w", name, err)
-	}
-	stored.Revocations = mergeRevocations(stored.GetRevocations(), kept.GetRevocations(), added)
-	merged, err := proto.Marshal(stored)
-	isDamaged := readErr != nil && !errors.Is(readErr, datadir.ErrNotFound)
-	if isDamaged {
-		f.damagedMarkets.Store(market, true)
-	}
-	if err == nil && (isDamaged || !bytes.Equal(merged, data)) {
-		err = f.directory.WriteFile(name, merged)
-	}
-	return stored.GetRevocations(), merged, err
 }
 
 // CopyRevocations stores the result of list at a registry majority. It fails if a recovery may have missed them.

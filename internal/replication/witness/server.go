@@ -1,14 +1,13 @@
 package witness
 
 import (
-	"cmp"
 	"context"
-	"fmt"
+	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
@@ -16,7 +15,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/quorum"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication"
-	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -35,17 +33,15 @@ type Server struct {
 	group       *replication.Group
 	keypers     *quorum.Client
 	writeDue    chan struct{}
-	synced      wakeup.Broadcast
+	table       *quorum.Replica[*peerpb.GenerationTable]
 	revocations revocationFiles
 	// vouchingPeers has the network.Identity of each node whose records were pulled after it had the keypers' copy as a key.
 	vouchingPeers sync.Map
+	// hasReadKeypers is set once table has what the keypers held at this node's start.
+	hasReadKeypers atomic.Bool
 
+	// mutex also orders a claim's merger into table with the reservations.
 	mutex sync.Mutex
-	table peerpb.GenerationTable
-	// isUnreadable is set while the file may hold what table lacks. The node then neither replaces it nor serves table to a peer.
-	isUnreadable bool
-	// changeCount counts the changes of table, and syncedCount those that are on the disk.
-	changeCount, syncedCount uint64
 	// announced holds the generation of each connected gateway.
 	announced map[network.Identity]replication.Generation
 	// reservations has the keys of table.
@@ -60,19 +56,19 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 		announced: map[network.Identity]replication.Generation{}, reservations: map[string]marketReservations{},
 		revocations: revocationFiles{directory: runtime.Data},
 	}
-	s.table.Records = map[string]*record{}
-	if err := s.loadTable(); err != nil {
+	var err error
+	if s.table, err = quorum.OpenReplica(runtime.Data, fileName, mergeTables); err != nil {
 		return nil, err
 	}
 	runtime.OnStatus(func(status *tuvalov1.NodeStatus) {
-		if s.isTableUnreadable() || len(s.revocations.listUnreadable()) > 0 {
+		if s.table.GetReadError() != nil || len(s.revocations.listUnreadable()) > 0 {
 			status.Problems = append(status.Problems, "a file in "+Subdirectory+"/ is unreadable, and too few registry nodes "+
 				"have supplied its contents; check the disk or, if the file is lost for good, delete it")
 		}
 		if !s.hasMergedPeers() && !status.GetNeedsRecovery() {
 			status.Problems = append(status.Problems, "the node has not fetched the gateways' generations from enough registry nodes")
 		}
-		if !s.hasMergedKeyperCopy() {
+		if !s.hasReadKeypers.Load() {
 			status.Problems = append(status.Problems, "gateways cannot start until a threshold of the keypers has returned "+
 				`their records; start the keypers or, if they are lost for good, run "tuvalo admin keyper-minimum lift" at each registry node`)
 		}
@@ -102,26 +98,6 @@ func NewServer(runtime *node.Runtime, follower *registrysync.Follower, group *re
 	return s, nil
 }
 
-// loadTable merges the file into the table, or sets isUnreadable.
-func (s *Server) loadTable() error {
-	data, err := s.runtime.Data.ReadFile(fileName)
-	stored, mergeErr := s.mergeTable(data)
-	if err := cmp.Or(err, mergeErr); err != nil && !datadir.IsLost(err) {
-		return fmt.Errorf("load %s: %w", fileName, err)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.table.HasMergedPeers, s.isUnreadable = stored.GetHasMergedPeers(), datadir.IsUnreadable(err)
-	wakeup.Signal(s.writeDue)
-	return nil
-}
-
-func (s *Server) isTableUnreadable() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.isUnreadable
-}
-
 func (s *Server) countCompleteMarkets() (count float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -137,68 +113,29 @@ func (s *Server) countCompleteMarkets() (count float64) {
 func (s *Server) IsFenced(peer network.Identity) bool {
 	market := s.runtime.Mesh.GetPeerMarket(peer).String()
 	s.mutex.Lock()
-	current, announced := s.table.GetRecords()[market], s.announced[peer]
+	current, announced := s.getRecord(market), s.announced[peer]
 	s.mutex.Unlock()
 	return announced.Compare(getGeneration(current)) < 0
 }
 
-// mergeRecord requires the mutex.
-func (s *Server) mergeRecord(market string, other *record) *record {
-	own := s.table.GetRecords()[market]
-	merged := mergeRecords(own, other)
-	if !proto.Equal(own, merged) {
-		s.table.Records[market] = merged
-		s.recordChange()
+func mergeTables(own, other *peerpb.GenerationTable) *peerpb.GenerationTable {
+	merged := &peerpb.GenerationTable{Records: map[string]*record{}, HasMergedPeers: own.GetHasMergedPeers() || other.GetHasMergedPeers()}
+	maps.Copy(merged.Records, own.GetRecords())
+	for market, added := range other.GetRecords() {
+		merged.Records[market] = mergeRecords(merged.Records[market], added)
 	}
 	return merged
 }
 
-// recordChange requires the mutex.
-func (s *Server) recordChange() {
-	s.changeCount++
-	wakeup.Signal(s.writeDue)
+func (s *Server) getRecord(market string) *record { return s.table.Get().GetRecords()[market] }
+
+func (s *Server) mergeTable(other *peerpb.GenerationTable) *peerpb.GenerationTable {
+	defer wakeup.Signal(s.writeDue)
+	return s.table.Merge(other)
 }
 
-// mergeTable returns the table that data encodes. A registry node has checked its records, by its own clock.
-func (s *Server) mergeTable(data []byte) (*peerpb.GenerationTable, error) {
-	table := &peerpb.GenerationTable{}
-	if err := proto.Unmarshal(data, table); err != nil {
-		return nil, err
-	}
-	s.mergeRecords(table.GetRecords())
-	return table, nil
-}
-
-func (s *Server) mergeRecords(records map[string]*record) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for market, other := range records {
-		s.mergeRecord(market, other)
-	}
-}
-
-func (s *Server) encodeTable() (data []byte, changeCount uint64, err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	data, err = proto.Marshal(&s.table)
-	return data, s.changeCount, err
-}
-
-func (s *Server) getSyncedCount() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.syncedCount
-}
-
-func (s *Server) waitForSync(ctx context.Context, changeCount uint64) error {
-	for synced := s.synced.GetChannel(); s.getSyncedCount() < changeCount; synced = s.synced.GetChannel() {
-		select {
-		case <-synced:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+func (s *Server) mergeRecord(market string, other *record) *record {
+	return s.mergeTable(&peerpb.GenerationTable{Records: map[string]*record{market: other}}).GetRecords()[market]
 }
 
 // runWriter writes once more after ctx has ended, so that a shutdown keeps the last report.
@@ -209,20 +146,9 @@ func (s *Server) runWriter(ctx context.Context) error {
 		case <-ctx.Done():
 			isRunning = false
 		}
-		if s.isTableUnreadable() {
-			continue
-		}
-		data, changeCount, err := s.encodeTable()
-		if err == nil && changeCount > s.getSyncedCount() {
-			err = s.runtime.Data.WriteFile(fileName, data)
-		}
-		if err != nil {
+		if err := s.table.Sync(); err != nil {
 			return err
 		}
-		s.mutex.Lock()
-		s.syncedCount = changeCount
-		s.mutex.Unlock()
-		s.synced.Notify()
 	}
 	return nil
 }
