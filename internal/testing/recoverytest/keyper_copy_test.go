@@ -19,6 +19,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
+	"github.com/tuvalo-exchange/tuvalo/proof"
 )
 
 // copyDuration is more than a registry node takes to ask the keypers for its copy, and then to renew that.
@@ -171,10 +172,9 @@ func TestOperatorCanStartTheGatewaysAfterTheKeypersAreLost(t *testing.T) {
 	require.Len(t, r.listStoredBids(r.client), len(r.listReceipts()))
 }
 
-func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
-	t.Parallel()
-	r := newRun(t, startCluster(t, 1), "", 1)
-	serving := r.GetNodes(network.RoleKeyper)[0]
+// scheduleTakeover returns the running successor of the only keyper.
+func (r *run) scheduleTakeover() *devnet.Node {
+	t, serving := r.T, r.GetNodes(network.RoleKeyper)[0]
 	incoming, err := r.AddNode(network.RoleKeyper, "incoming", false)
 	require.NoError(t, err)
 	require.NoError(t, incoming.Start())
@@ -192,9 +192,40 @@ func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
 		output, _ := runCommand("committee", "status", networkFlag)
 		return strings.Contains(output, "take over at ")
 	}))
-	incoming.Kill()
-	r.restartNodes(append(registries, r.gateways...), keepDisk)
+	return incoming
+}
+
+func TestGatewayStartsWhileTheIncomingCommitteeIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRun(t, startCluster(t, 1), "", 1)
+	r.scheduleTakeover().Kill()
+	r.restartNodes(r.GetNodes(network.RoleRegistry, network.RoleGateway), keepDisk)
 	r.submitBids()
+}
+
+// The market is stopped from before the takeover, so only the retired keyper has ever had a call from it.
+func TestRestoreOfBothGroupsIsDetectedByALaterCommittee(t *testing.T) {
+	t.Parallel()
+	options := devnet.Options{KeyperCount: 1, RegistryCount: 1, GatewayCount: 1, EpochDuration: 3 * time.Second, Markets: []string{"stopped"}}
+	r := newRun(t, devnettest.Start(t, options), "stopped", 1)
+	predecessor, backup := r.GetNodes(network.RoleKeyper)[0], r.copyRunningGateways()
+	var lost *proof.Receipt
+	wait.Until(t, func() (err error) {
+		lost, err = r.submitBid(r.ctx, r.TraderKey, 10)
+		return err
+	})
+	r.gateways[0].Kill()
+	r.scheduleTakeover()
+	wait.Until(t, wait.NewCheck("the retirement", func() bool {
+		problems, _ := devnettest.FetchAdminPage(r.ctx, predecessor, "/readyz")
+		return strings.Contains(problems, "the node is retired")
+	}))
+	predecessor.Kill()
+	r.restartNodes(r.GetNodes(network.RoleRegistry), r.deleteRecords)
+	r.restartNodes(r.gateways, func(node *devnet.Node) { r.restoreDisk(node, backup) })
+	r.waitUntilCurrent(r.gateways)
+	marked := r.fetchAnswers(r.gateways[0], r.client).IncompleteRounds
+	require.True(t, marked.Contains(lost.Round), "the marks are %v", marked)
 }
 
 func TestRestoreOfBothGroupsIsDetectedAfterFaultsOfTheKeypers(t *testing.T) {
