@@ -156,7 +156,9 @@ func TestUnreadableCopyAtOneOfAThresholdOfKeypersStopsNoGateway(t *testing.T) {
 	startNodes(slices.Concat(c.registries, c.keypers[:3], c.gateways)...)
 	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
 	c.requireWitnessed(0)
-	c.WaitUntil("the refill", func() bool { return len(keyper.registers.ListValues(quorum.Group(c.gateways[0].runtime.MarketID), "record")) > 0 })
+	c.WaitUntil("the refill", func() bool {
+		return len(keyper.registers.ListValues(quorum.Group(c.gateways[0].runtime.MarketID), "record")) > 0
+	})
 	c.WaitUntil("the file is replaced", func() bool {
 		c.confirmGeneration(keyper)
 		return fault.isDisabled.Load()
