@@ -72,7 +72,7 @@ func (p *keyperPositions) confirmRecord(ctx context.Context, known *record, appl
 	isSynced := proto.Equal(fields, p.synced) && (isLifted || !p.wasLifted)
 	p.mutex.Unlock()
 	if isSynced {
-		return p.record.WriteBlind(ctx, position, quorum.Synced)
+		return p.record.WriteBlind(ctx, position, quorum.Written)
 	}
 	// These writes are not blind, so that later ones replace the entries of the gateway's earlier processes.
 	var writes errgroup.Group
