@@ -122,8 +122,9 @@ func TestRetiredCommitteeSuppliesTheProofsThatTheGatewaysLack(t *testing.T) {
 func TestCommitteeStatusLooksBeyondTheLatestRelease(t *testing.T) {
 	t.Parallel()
 	d := newDeployment(t)
-	keypers := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})[network.RoleKeyper]
-	added := []*operatedNode{d.createNode(network.RoleKeyper, "acme", "")}
+	nodes := d.foundNetwork(map[network.Role]int{network.RoleRegistry: 1, network.RoleKeyper: 1, network.RoleGateway: 1})
+	keypers, added := nodes[network.RoleKeyper], []*operatedNode{d.createNode(network.RoleKeyper, "acme", "")}
+	d.runCommand("admin keyper-minimum lift --admin %s", nodes[network.RoleRegistry][0].AdminURL)
 	d.runCommand("round get +1 %s", networkFlags)
 	d.changeRoster(formatReplacement(keypers, added), listKeyDirectories(keypers...)...)
 	// Without releases the status cannot change before it is read.

@@ -98,7 +98,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	g.announcer = &announcer{gateway: g}
 	g.cutoff, g.anchors = newCutoffClock(g), anchoring.New(nodeRuntime, g.follower, g.log, g.trees, g.group, g.witness)
 	g.admitter = admission.New(admission.Config{
-		Chain: chain, Log: g.log, Schedule: g.follower, DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
+		Chain: chain, Log: g.log, Schedule: g.follower.GetConfirmedSchedule(), DefaultBidsPerSecond: cmp.Or(config.TraderBidsPerSecond, DefaultTraderBidsPerSecond),
 		GetSpace: g.startSpaceMonitor(cmp.Or(config.BidRetention.Duration, DefaultBidRetention)).getSpace,
 		CPU:      meter, CoreCount: meter.ReserveCores(),
 		IsRetiring: g.isRetiring, ReserveRounds: g.witness.ReserveRounds,
@@ -135,7 +135,7 @@ func Setup(nodeRuntime *node.Runtime) (err error) {
 	nodeRuntime.Public.Handle(peerpbconnect.NewGrantServiceHandler(grantService{g}, node.HandlerOptions))
 	if config.ServeDrand {
 		buildIndex := drandapi.Register(nodeRuntime.Public, drandapi.Config{
-			Self: nodeRuntime.Self, Schedule: g.follower, Releases: g.releaser, Now: nodeRuntime.Env.Now,
+			Self: nodeRuntime.Self, Schedule: g.follower.GetConfirmedSchedule(), Releases: g.releaser, Now: nodeRuntime.Env.Now,
 		})
 		nodeRuntime.Go("drand chain index", buildIndex)
 	} else {

@@ -15,7 +15,7 @@ import (
 
 func (g *gateway) registerLivePage() {
 	livepage.Register(g.runtime.Public, livepage.Config{
-		GetStatus: g.runtime.GetStatus, Schedule: g.follower, Releases: g.releaser, History: publicHistory{g},
+		GetStatus: g.runtime.GetStatus, Schedule: g.follower.GetConfirmedSchedule(), Releases: g.releaser, History: publicHistory{g},
 		IsConnected: g.runtime.Mesh.IsConnected, ExplainRefusals: g.explainRefusals,
 	})
 }

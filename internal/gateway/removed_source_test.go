@@ -42,6 +42,7 @@ func TestRemovedGatewayIsNotRetiredWhileItsGroupAwaitsARecovery(t *testing.T) {
 	requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t)
 	// No epoch of the next roster starts while the keypers are down.
 	keypers := n.GetNodes(network.RoleKeyper)
+	devnettest.SetKeyperMinimum(t, n.Cluster, "lift")
 	devnettest.StopNodes(keypers...)
 	n.restartWithoutData(n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed))
 	n.waitForProblem(n.gateways[1], fmt.Sprintf(`run "tuvalo admin recover" at %s (removed)`, removed.Name), true)
@@ -97,6 +98,7 @@ func TestRemovedGatewayIsNotRetiredWhileEveryMemberIsDown(t *testing.T) {
 	removed, keypers := n.gateways[0], n.GetNodes(network.RoleKeyper)
 	stored := n.storeBid([]byte("before"))
 	requireValue(n.exchange.OpenRound(n.ctx, stored.Round))(t)
+	devnettest.SetKeyperMinimum(t, n.Cluster, "lift")
 	devnettest.StopNodes(keypers...)
 	members := []*devnettest.InProcessNode{n.gateways[1], n.gateways[2], n.replaceAndWaitForRemoval(removed)}
 	devnettest.StopNodes(members...)

@@ -118,17 +118,22 @@ func (r *Runtime) SetRosters(rosters ...*network.Roster) {
 	r.Mesh.SetPeers(peers)
 }
 
+// ErrRestart is the error with which a task makes Run set the node up again from its files.
+var ErrRestart = errors.New("the node restarts")
+
 // Run runs one node until ctx ends or a task fails.
 func Run(ctx context.Context, role network.Role, config Config, env Environment, setup func(*Runtime) error) error {
 	var chain *network.Chain
 	for {
 		runtime := &Runtime{Config: config, Env: env, Role: role, Chain: chain, Public: http.NewServeMux(), Admin: http.NewServeMux()}
 		err := runOnce(ctx, runtime, setup)
-		assignment, isAssigned := errors.AsType[*MarketAssignment](err)
-		if !isAssigned {
+		if assignment, isAssigned := errors.AsType[*MarketAssignment](err); isAssigned {
+			chain = assignment.Chain
+		} else if errors.Is(err, ErrRestart) {
+			chain = nil
+		} else {
 			return err
 		}
-		chain = assignment.Chain
 	}
 }
 

@@ -64,7 +64,9 @@ type testNode struct {
 	// CheckArchived fails for unarchivedRound, and refusedCheckCount counts those calls.
 	unarchivedRound, refusedCheckCount atomic.Uint64
 
-	runtime *node.Runtime
+	// setupCount rises after each setup, which replaces the following fields.
+	setupCount atomic.Int64
+	runtime    *node.Runtime
 	// follower is nil in a registry node, and manager in all but keypers.
 	follower *registrysync.Follower
 	manager  *epochkeys.Manager
@@ -116,6 +118,7 @@ func (c *fixture) blockLinks(n *testNode, peers ...*testNode) {
 func (c *fixture) restoreLinks() { c.Links.Block(func(_, _ string) bool { return false }) }
 
 func (n *testNode) setUp(runtime *node.Runtime) (err error) {
+	defer n.setupCount.Add(1)
 	n.runtime = runtime
 	if n.Role == network.RoleRegistry {
 		return registry.Setup(runtime)

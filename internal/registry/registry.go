@@ -45,8 +45,10 @@ type server struct {
 	machine  *machine
 	group    *replication.Group
 	clock    *clock
-	// confirmed is closed once the node holds what was published before its start, or when it stops.
-	confirmed chan struct{}
+	// current is closed once the node holds what was confirmed before its start, or when it stops.
+	current    chan struct{}
+	confirmer  *confirmer
+	termChecks termChecks
 	// boardHead is the last head that was announced, or nil.
 	boardHead atomic.Pointer[peerpb.BoardHead]
 	// postBudgets maps a keyper's network.Identity to its *rate.Limiter.
@@ -70,7 +72,7 @@ func Setup(runtime *node.Runtime) error {
 		return err
 	}
 	s := &server{runtime: runtime, follower: source, boardPacer: newPacer(), coverageQueue: newCoverageQueue()}
-	s.confirmed = make(chan struct{})
+	s.current = make(chan struct{})
 	// A replica that reports itself caught up must already serve every roster and entry that it has applied.
 	if s.machine, err = newMachine(runtime.Chain, s.publishSchedule); err != nil {
 		return err
@@ -130,7 +132,13 @@ func Setup(runtime *node.Runtime) error {
 	runtime.Mesh.HandleConnect(s.sendBoardHead)
 	runtime.Public.Handle(tuvalov1connect.NewRosterServiceHandler(s, node.BulkHandlerOptions))
 	runtime.Admin.Handle(tuvalov1connect.NewRegistryAdminServiceHandler(s, node.HandlerOptions))
-	runtime.Go("schedule confirmation", s.runConfirmation)
+	s.confirmer = &confirmer{follower: source, keypers: s.keypers}
+	scheduleChanges := source.Subscribe()
+	runtime.Go("schedule confirmation", func(ctx context.Context) error { return s.confirmer.run(ctx, scheduleChanges) })
+	runtime.Go("schedule survey", s.runFirstSurvey)
+	runtime.Go("approval restorer", s.runApprovalRestorer)
+	runtime.Go("proposal handover", s.runProposalHandover)
+	runtime.Go("registry witness", s.newGroupWitness().run)
 	runtime.Go("schedule publisher", s.runPublisher)
 	runtime.Go("assignment signer", s.runSigner)
 	runtime.Go("schedule planner", func(ctx context.Context) error { return s.runPlanner(ctx, horizon) })
@@ -183,7 +191,7 @@ func (s *server) submit(ctx context.Context, command *peerpb.RegistryCommand, ve
 }
 
 func (s *server) fillStatus(status *tuvalov1.NodeStatus) {
-	if err := s.follower.CheckConfirmed(); err != nil {
+	if err := s.follower.CheckCurrent(); err != nil {
 		status.Problems = append(status.Problems, err.Error())
 	}
 	if readState(s.machine, (*schedule.State).IsRestoring) {

@@ -3,7 +3,6 @@ package registry
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -12,15 +11,13 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/replication/replicaadmin"
-	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
-	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
 // Every node keeps a verified copy of what the registry has published. The log can lack some of that: after a
 // recovery, or because every disk is an old copy. So a node plans nothing, signs no assignment and accepts no
-// approval until it has seen those copies since its start, and while its state lacks anything that they hold.
+// approval until it is current, which means that it has seen those copies since its start, nor while its state lacks anything that they hold.
 
 func (s *server) surveyCopies(ctx context.Context) (silentNames []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, registrysync.SurveyTimeout)
@@ -28,63 +25,11 @@ func (s *server) surveyCopies(ctx context.Context) (silentNames []string, err er
 	return s.follower.FetchFromAll(ctx)
 }
 
-func (s *server) runConfirmation(ctx context.Context) error {
-	s.follower.ConfirmSchedule(ctx, func(epoch network.Epoch) bool {
-		// A recovery has had every node's answer, or the operator's permission to go on without.
-		return readState(s.machine, func(state *schedule.State) bool { return state.MayHaveShares(epoch) || state.IsRestoring() })
-	})
-	close(s.confirmed)
+func (s *server) runFirstSurvey(ctx context.Context) error {
+	s.follower.WaitUntilCurrent(ctx)
+	close(s.current)
 	s.machine.wakeTasks()
 	return nil
-}
-
-// waitForAllExtensions returns once every node has supplied its copy, or the log has every extension that was due at the call.
-func (s *server) waitForAllExtensions(ctx context.Context) {
-	startedAt, ok := s.clock.getAgreedTime()
-	for !ok && wakeup.Sleep(ctx, planInterval) {
-		startedAt, ok = s.clock.getAgreedTime()
-	}
-	// A log that has lost its first assignment has no extension due.
-	for s.needsRestore() || readState(s.machine, func(state *schedule.State) bool { return state.IsExtensionDue(startedAt) }) {
-		if silentNames, err := s.surveyCopies(ctx); err == nil && len(silentNames) == 0 || !wakeup.Sleep(ctx, retryDelay) {
-			return
-		}
-	}
-}
-
-// reachesThreshold reports whether a threshold of the newest committee is connected.
-func (s *server) reachesThreshold() bool {
-	committee, connectedCount := s.follower.GetNewestCommittee(), 0
-	for _, member := range committee.Keypers {
-		if s.isKeyperConnected(member.Identity) {
-			connectedCount++
-		}
-	}
-	return connectedCount >= committee.Threshold
-}
-
-// waitForConfirmation lets a call outlast the survey of a node that has just started.
-func (s *server) waitForConfirmation(ctx context.Context) error {
-	wakeup.Wait(ctx, s.confirmed, registrysync.SurveyTimeout)
-	return s.follower.CheckConfirmed()
-}
-
-// changesOnlyAddresses reports whether next differs from current only in where its members listen. Such a change
-// needs no confirmation, which may be impossible without it.
-func changesOnlyAddresses(current, next *network.Roster) bool {
-	computeHash := func(roster network.Roster) network.Hash {
-		clearAddresses := func(member network.Member) network.Member {
-			member.PeerAddress, member.URL = "", ""
-			return member
-		}
-		roster.Version, roster.Previous = 0, network.Hash{}
-		for _, members := range []*[]network.Member{&roster.Keypers, &roster.Registries} {
-			*members = convert.Map(*members, clearAddresses)
-			slices.SortFunc(*members, func(a, b network.Member) int { return strings.Compare(a.Name, b.Name) })
-		}
-		return roster.ComputeHash()
-	}
-	return computeHash(*current) == computeHash(*next)
 }
 
 func (s *server) needsRestore() bool {

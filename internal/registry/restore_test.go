@@ -20,9 +20,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
-	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
@@ -51,12 +49,17 @@ func (n *testNode) hasProblem(text string) bool {
 	return strings.Contains(strings.Join(n.runtime.GetStatus().GetProblems(), "\n"), text)
 }
 
+func (c *fixture) waitUntilReady(nodes ...*testNode) {
+	c.t.Helper()
+	for _, n := range nodes {
+		c.WaitUntil(n.Name+" is ready", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
+	}
+}
+
 // waitForLeaderRounds waits until the registry has had a leader for roundCount rounds.
 func (c *fixture) waitForLeaderRounds(roundCount uint64) {
 	c.t.Helper()
-	c.WaitUntil("a leader", func() bool {
-		return slices.ContainsFunc(c.registries, func(n *testNode) bool { return n.runtime.GetStatus().GetRaftState() == "leader" })
-	})
+	c.WaitUntil("a leader", func() bool { return hasLeader(c.registries...) })
 	round := uint64(c.Genesis.GetDueRound(time.Now())) + roundCount
 	c.WaitUntil("further triggers", func() bool { return c.registries[0].runtime.GetStatus().GetTriggeredRound() >= round })
 }
@@ -118,23 +121,18 @@ func TestRegistryExtendsTheScheduleAfterARollingRestartWithoutKeypers(t *testing
 	c := newFixture(t, 3, 4, 10)
 	c.startAll()
 	c.waitForSecondEpoch()
-	waitUntilReady := func(n *testNode) {
-		c.WaitUntil(n.Name+" is ready", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
-	}
-	for _, n := range c.registries {
-		waitUntilReady(n)
-	}
+	c.waitUntilReady(c.registries...)
 	stopNodes(c.keypers...)
 	for _, n := range c.registries {
 		stopNodes(n)
 		startNodes(n)
-		waitUntilReady(n)
+		c.waitUntilReady(n)
 	}
 	lastRound := c.gateways[0].getLastEntry().Assignment.LastRound + 10
 	c.WaitUntil("the schedule is extended", func() bool { return c.gateways[0].getLastEntry().Assignment.LastRound > lastRound })
 }
 
-// forkRosters commits a roster that only the gateway keeps. All other nodes return from backups and commit another.
+// forkRosters confirms a roster that only the gateway keeps. All other nodes return from backups and commit another.
 func (c *fixture) forkRosters() {
 	gateway, others := c.gateways[0], slices.Concat(c.registries, c.keypers)
 	c.startAll()
@@ -144,10 +142,7 @@ func (c *fixture) forkRosters() {
 	restoreBackups := c.backUpNodes(others...)
 	startNodes(others...)
 	c.changeRoster(c.registries[0], c.keypers, c.registries)
-	c.WaitUntil("the gateway has saved the roster", func() bool {
-		data, _ := gateway.runtime.Data.ReadFile("schedule/state")
-		return strings.Contains(string(data), c.keypers[0].PeerAddress)
-	})
+	c.WaitUntil("the gateway has saved the roster", func() bool { return gateway.readStateFile().GetConfirmed().GetRosterVersion() == 1 })
 	stopNodes(gateway)
 	restoreBackups()
 	startNodes(others...)
@@ -174,98 +169,6 @@ func TestGatewayWhoseCopyContradictsTheRegistryReportsItAndGetsNoProbeAnswer(t *
 	c.checkTriggersAndProbes(gateway)
 }
 
-// signAfterRestore returns an extension that only the stopped gateway holds, and the restored registry's assignment of its
-// first round. The keypers are down from before duringOutage until the restore.
-func (c *fixture) signAfterRestore(duringOutage func()) (published, signed network.Assignment) {
-	registry, gateway := c.registries[0], c.gateways[0]
-	c.startAll()
-	c.waitForSecondEpoch()
-	waitForExtensions := func(n *testNode) {
-		entryCount := n.follower.GetEntryCount() + 10
-		c.WaitUntil("extensions of the schedule", func() bool { return n.getStoredEntryCount() >= entryCount })
-	}
-	// Two passive keypers end the DKGs before the backup, so that the outage interrupts none.
-	stopNodes(c.keypers[2:]...)
-	c.keypers[2].isPassive, c.keypers[3].isPassive = true, true
-	startNodes(c.keypers[2:]...)
-	waitForExtensions(gateway)
-	restoreBackup := c.backUpNodes(registry)
-	startNodes(registry)
-	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
-	stopNodes(c.keypers...)
-	duringOutage()
-	waitForExtensions(gateway)
-	published = gateway.getLastEntry().Assignment.Assignment
-	stopNodes(c.nodes...)
-	restoreBackup()
-	c.keypers[2].isPassive, c.keypers[3].isPassive = false, false
-	startNodes(append(c.keypers, registry)...)
-	var actual *network.ScheduleEntry
-	c.WaitUntil("an assignment of the same round", func() bool {
-		actual, _ = c.keypers[0].follower.GetEntry(published.FirstRound)
-		return actual != nil
-	})
-	return published, actual.Assignment.Assignment
-}
-
-// restartGateway starts the gateway once the others have the longer schedule. It reports whether the gateway follows that schedule.
-func (c *fixture) restartGateway() (isFollowing bool) {
-	gateway, keyper := c.gateways[0], c.keypers[0]
-	entryCount := gateway.follower.GetEntryCount()
-	c.WaitUntil("a longer schedule", func() bool { return keyper.getStoredEntryCount() > entryCount })
-	epoch := keyper.getLastEntry().Assignment.Epoch
-	startNodes(gateway)
-	c.WaitUntil("a new epoch or a conflict", func() bool {
-		isFollowing = gateway.getStoredEntryCount() > entryCount && gateway.getLastEntry().Assignment.Epoch > epoch
-		return isFollowing || gateway.hasProblem("contradicts")
-	})
-	return isFollowing
-}
-
-func TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, 10)
-	published, signed := c.signAfterRestore(func() { c.changeRoster(c.registries[0], c.keypers, c.registries) })
-	knownbug.ExpectFailure(t, "the assignment is signed again under the older roster version", func(t require.TestingT) {
-		require.Equal(t, published, signed)
-	})
-	// No other field may differ.
-	require.Equal(t, []uint64{1, 0}, []uint64{published.RosterVersion, signed.RosterVersion})
-	signed.RosterVersion = published.RosterVersion
-	require.Equal(t, published, signed)
-
-	require.True(t, c.restartGateway())
-	c.WaitUntil("an epoch of the lost roster", func() bool { return c.gateways[0].getLastEntry().Epoch.Roster.Version == 1 })
-	c.checkTriggersAndProbes(c.gateways[0])
-}
-
-func TestGatewayWithTheOnlyCopyOfARegistryChangeFollowsTheRestoredRegistry(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, 10)
-	published, signed := c.signAfterRestore(func() {
-		added := c.addNodes(network.RoleRegistry, 1)
-		startNodes(added...)
-		c.changeRoster(c.registries[0], c.keypers, slices.Concat(c.registries, added))
-	})
-	require.Equal(t, published.EpochHash, signed.EpochHash)
-	isFollowing := c.restartGateway()
-	knownbug.ExpectFailure(t, "other registry nodes sign the same rounds", func(t require.TestingT) { require.True(t, isFollowing) })
-}
-
-func TestRestoredRegistryKeepsAnAssignmentThatOnlyAStoppedGatewayHolds(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, 10)
-	gateway := c.gateways[0]
-	published, signed := c.signAfterRestore(func() {})
-	require.Equal(t, published, signed)
-
-	// The stopped gateway holds up no key change, and follows the schedule once it returns.
-	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > published.Epoch })
-	startNodes(gateway)
-	c.waitForEpochAfter(published.Epoch)
-	c.checkTriggersAndProbes(gateway)
-}
-
 func (c *fixture) requestEpochAfter(before *network.ScheduleEntry) *network.ScheduleEntry {
 	c.requestDKG()
 	return c.waitForEpochAfter(before.Assignment.Epoch)
@@ -281,40 +184,6 @@ func (c *fixture) requestDKG() {
 	})
 }
 
-// restoreWithoutAssignment leaves published only at the stopped gateway, and returns after the restored registry's survey.
-func (c *fixture) restoreWithoutAssignment(published *network.ScheduleEntry, restoreBackup func()) {
-	registry, gateway := c.registries[0], c.gateways[0]
-	c.waitForShares(published, c.keypers...)
-	c.WaitUntil("the gateway's copy", func() bool { return gateway.getStoredEntryCount() > published.Assignment.Index })
-	stopNodes(c.nodes...)
-	restoreBackup()
-	for _, n := range c.keypers {
-		require.NoError(c.t, n.Environment.FS.RemoveAll("/data/schedule"))
-	}
-
-	startNodes(append(c.keypers, registry)...)
-	c.WaitUntil("the end of the survey", func() bool {
-		return registry.hasProblem("no answer from "+gateway.Name) && !registry.hasProblem("keypers supplied") || !registry.hasProblem("confirmed")
-	})
-}
-
-// The keypers fail after they have endorsed an epoch, and before they have stored its assignment.
-func TestRestoredRegistryWaitsForTheGatewaysIfKeypersHoldAnEpochThatItLacks(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
-	registry, gateway := c.registries[0], c.gateways[0]
-	c.startAll()
-	before := c.waitForSecondEpoch()
-	restoreBackup := c.backUpNodes(registry)
-	startNodes(registry)
-	published := c.requestEpochAfter(before)
-	c.restoreWithoutAssignment(published, restoreBackup)
-	require.True(t, registry.hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch)))
-	startNodes(gateway)
-	c.WaitUntil("the registry is ready", func() bool { return len(registry.runtime.GetStatus().GetProblems()) == 0 })
-	c.waitForShares(published, c.keypers...)
-}
-
 func (c *fixture) restartKeypers(isPassive bool) {
 	stopNodes(c.keypers...)
 	for _, n := range c.keypers {
@@ -323,12 +192,11 @@ func (c *fixture) restartKeypers(isPassive bool) {
 	startNodes(c.keypers...)
 }
 
-// backUpDuringDKG backs up the registry in phase of the DKG of published. holdDKG must keep a DKG from leaving that phase.
-func (c *fixture) backUpDuringDKG(phase string, holdDKG func(isHeld bool)) (published *network.ScheduleEntry, restoreBackup func()) {
-	registry := c.registries[0]
-	c.startAll()
-	published = c.waitForSecondEpoch()
-	c.waitForShares(published, c.keypers...)
+// backUpDuringDKG backs up the registry in phase of the DKG of published, which follows before. holdDKG must keep a DKG from leaving that phase.
+func (c *fixture) backUpDuringDKG(
+	before *network.ScheduleEntry, phase string, holdDKG func(isHeld bool),
+) (published *network.ScheduleEntry, restoreBackup func()) {
+	registry, published := c.registries[0], before
 	// If that DKG is aborted, the backup is taken again.
 	for runningEpoch := network.Epoch(0); runningEpoch != published.Assignment.Epoch; {
 		holdDKG(true)
@@ -346,23 +214,12 @@ func (c *fixture) backUpDuringDKG(phase string, holdDKG func(isHeld bool)) (publ
 	return published, restoreBackup
 }
 
-func TestRegistryThatIsRestoredToTheDealingsOfAPublishedEpochWaitsForTheGateways(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
-	published, restoreBackup := c.backUpDuringDKG("dealing", c.restartKeypers)
-	c.restoreWithoutAssignment(published, restoreBackup)
-	require.True(t, c.registries[0].hasProblem(fmt.Sprintf("hold shares of epoch %d", published.Assignment.Epoch)))
-	startNodes(c.gateways[0])
-	c.WaitUntil("the registry is ready", func() bool { return len(c.registries[0].runtime.GetStatus().GetProblems()) == 0 })
-	c.waitForShares(published, c.keypers...)
-}
-
-// interceptShareWrites returns a function that blocks or unblocks the keypers' writes of secret shares.
-func (c *fixture) interceptShareWrites() (holdWrites func(isHeld bool)) {
+// interceptKeyperWrites returns a function that blocks or unblocks the keypers' writes in subdirectory.
+func (c *fixture) interceptKeyperWrites(subdirectory string) (holdWrites func(isHeld bool)) {
 	var isHeld atomic.Bool
 	for _, n := range c.keypers {
 		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "secret-shares/") {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, subdirectory) {
 				for isHeld.Load() && wakeup.Sleep(c.t.Context(), time.Millisecond) {
 				}
 			}
@@ -375,53 +232,17 @@ func (c *fixture) interceptShareWrites() (holdWrites func(isHeld bool)) {
 func TestRegistryThatRestartsDuringTheEndorsementsWaitsForNoGateway(t *testing.T) {
 	t.Parallel()
 	c := newFixture(t, 1, 4, hourRounds)
-	registry, holdWrites := c.registries[0], c.interceptShareWrites()
+	registry, holdWrites := c.registries[0], c.interceptKeyperWrites("secret-shares/")
 	c.startAll()
 	before := c.waitForSecondEpoch()
 	c.waitForShares(before, c.keypers...)
 	holdWrites(true)
 	c.requestDKG()
 	c.WaitUntil("the endorsements", func() bool { return registry.runtime.GetStatus().GetDkg().GetPhase() == "endorsing" })
-	epoch := registry.runtime.GetStatus().GetDkg().GetEpoch()
 	stopNodes(registry, c.gateways[0])
 	holdWrites(false)
-	for _, n := range c.keypers {
-		n.follower.SetSavedEpoch(network.Epoch(epoch)) // The registry may have stopped before this keyper fetched the board.
-	}
 	startNodes(registry)
 	c.WaitUntil("a new epoch", func() bool { return c.keypers[0].getLastEntry().Assignment.Epoch > before.Assignment.Epoch })
-}
-
-// The restored log looks like that of a power loss. Its DKG is aborted, because the keypers do not endorse it again in time.
-func TestRegistryThatIsRestoredToTheEndorsementsOfAPublishedEpochKeepsItsAssignment(t *testing.T) {
-	t.Parallel()
-	c := newFixture(t, 1, 4, hourRounds)
-	published, restoreBackup := c.backUpDuringDKG("endorsing", c.interceptShareWrites())
-	c.restoreWithoutAssignment(published, func() {
-		restoreBackup()
-		for _, n := range c.keypers {
-			n.isPassive = true
-			n.Setup = func(runtime *node.Runtime) error {
-				if err := n.setUp(runtime); err != nil {
-					return err
-				}
-				n.follower.SetSavedEpoch(published.Assignment.Epoch) // A passive keyper loads no shares.
-				return nil
-			}
-		}
-	})
-	c.WaitUntil("the DKG is aborted", func() bool {
-		return network.Epoch(c.registries[0].runtime.GetStatus().GetDkg().GetEpoch()) > published.Assignment.Epoch
-	})
-	c.restartKeypers(false)
-	var actual *network.ScheduleEntry
-	c.WaitUntil("an assignment of the same round", func() bool {
-		actual, _ = c.keypers[0].follower.GetEntry(published.Assignment.FirstRound)
-		return actual != nil
-	})
-	knownbug.ExpectFailure(t, "the registry assigns the same rounds to another epoch", func(t require.TestingT) {
-		require.Equal(t, published.Assignment.Epoch, actual.Assignment.Epoch)
-	})
 }
 
 // Two nodes are cut off, two are restored and the last holder of a roster is down. The first two have never restarted.
@@ -433,12 +254,9 @@ func TestTwoRestoredRegistryNodesLoseNoRosterThatTheKeypersHold(t *testing.T) {
 	c.waitForSecondEpoch()
 	restoreBackups := c.backUpNodes(restored...)
 	startNodes(restored...)
-	for _, n := range c.registries {
-		c.WaitUntil(n.Name+" is ready", func() bool { return len(n.runtime.GetStatus().GetProblems()) == 0 })
-	}
-	c.Links.Block(func(from, _ string) bool { return from == lagging[0].PeerAddress || from == lagging[1].PeerAddress })
-	other := c.buildRoster(c.keypers, c.registries)
-	other.Threshold++
+	c.waitUntilReady(c.registries...)
+	c.cutOff(lagging...)
+	other := c.buildThresholdChange()
 	c.changeRoster(holder, c.keypers, c.registries)
 	expected := c.gateways[0].follower.GetChain().GetLatestRoster().ComputeHash()
 	for _, n := range c.keypers {
@@ -601,10 +419,12 @@ func TestKeypersEraseTheirCopiesOfABoard(t *testing.T) {
 	c.WaitUntil("the erasure of every copy", func() bool { return !slices.ContainsFunc(c.keypers, hasCopy) })
 }
 
-func (n *testNode) getStoredEntryCount() uint64 {
+func (n *testNode) getStoredEntryCount() uint64 { return n.readStateFile().GetStoredCount() }
+
+func (n *testNode) readStateFile() *peerpb.ScheduleFile {
 	var file peerpb.ScheduleFile
 	if data, err := n.runtime.Data.ReadFile("schedule/state"); err == nil {
 		require.NoError(n.fixture.t, proto.Unmarshal(data, &file))
 	}
-	return file.GetStoredCount()
+	return &file
 }

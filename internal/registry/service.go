@@ -7,9 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
@@ -26,6 +26,9 @@ import (
 // maxMemberCount is checked before a roster from an anonymous caller is copied and hashed.
 const maxMemberCount = network.MaxKeypers + network.MaxRegistries + network.MaxGateways + network.MaxMarketGateways
 
+// addressCopyTimeout lets reachable keypers store a change of addresses, which succeeds without them.
+const addressCopyTimeout = 500 * time.Millisecond
+
 // convertError gives every error that is not a refusal a retryable code.
 func convertError(err error) error {
 	switch {
@@ -41,26 +44,27 @@ func convertError(err error) error {
 
 // execute checks a command about a roster against the current state, commits it and waits until this node has applied it.
 func (s *server) execute(ctx context.Context, hash network.Hash, command *peerpb.RegistryCommand) error {
-	unconfirmedErr := s.waitForConfirmation(ctx)
-	// The head is read before the barrier, so what this node merely has not applied yet does not count.
-	head := s.follower.GetHead()
 	if err := s.waitReadIndex(ctx); err != nil {
 		return err
 	}
+	uncheckedErr := s.termChecks.waitForTerm(ctx, s.group.GetStatus().Term)
+	if err := s.checkRestored(ctx); err != nil {
+		return err
+	}
 	next := new(convert.Reader).ReadRoster(command.GetProposeRoster().GetRoster())
-	var current *network.Roster
-	err := readState(s.machine, func(state *schedule.State) error {
-		current = state.GetChain().GetLatestRoster()
+	isKnown := command.GetProposeRoster() != nil
+	current := readState(s.machine, func(state *schedule.State) *network.Roster {
 		if proposal, err := state.FindProposal(hash); err == nil {
-			next = proposal.Change.Roster
+			next, isKnown = proposal.Change.Roster, true
 		}
-		if state.IsBehind(head) {
-			return schedule.ErrRestoring
-		}
-		return nil
+		return state.GetChain().GetLatestRoster()
 	})
-	if err == nil && unconfirmedErr != nil && next.Version != current.Version && !changesOnlyAddresses(current, &next) {
-		err = unconfirmedErr
+	var err error
+	if !isKnown {
+		err = uncheckedErr // The keypers may hold that proposal.
+	} else if next.Version > current.Version && !schedule.ChangesOnlyAddresses(current, &next) {
+		// An approval that cannot be confirmed is refused before it takes effect.
+		err = cmp.Or(uncheckedErr, s.keypers.CheckMinimum())
 	}
 	if err == nil && next.Version == current.Version+1 && !trigger.HaveSameRegistries(current, &next) {
 		err = s.waitForLastChange(ctx, current)
@@ -108,15 +112,14 @@ func describeProposal(chain *network.Chain, proposal *schedule.Proposal) (*tuval
 	}, nil
 }
 
-func (s *server) readProposal(hash network.Hash) (description *tuvalov1.RosterProposal, err error) {
-	err = readState(s.machine, func(state *schedule.State) error {
-		proposal, err := state.FindProposal(hash)
-		if err == nil {
-			description, err = describeProposal(state.GetChain(), proposal)
-		}
+// readProposal returns the pending or committed roster with hash, and the chain of the same state.
+func (s *server) readProposal(hash network.Hash) (proposal *schedule.Proposal, chain *network.Chain, err error) {
+	err = readState(s.machine, func(state *schedule.State) (err error) {
+		chain = state.GetChain()
+		proposal, err = state.FindProposal(hash)
 		return err
 	})
-	return description, err
+	return proposal, chain, err
 }
 
 // executeApproval executes a command about the roster with hash and describes that roster afterwards.
@@ -124,9 +127,14 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	if reader.Err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, reader.Err)
 	}
-	before, _ := s.readProposal(hash) // A new proposal does not exist yet.
+	before, _, _ := s.readProposal(hash) // A new proposal does not exist yet.
+	var proposal *schedule.Proposal
+	var chain *network.Chain
 	if err = s.execute(ctx, hash, command); err == nil {
-		description, err = s.readProposal(hash)
+		proposal, chain, err = s.readProposal(hash)
+	}
+	if err == nil {
+		description, err = describeProposal(chain, proposal)
 	}
 	if err != nil {
 		return nil, convertError(err)
@@ -134,17 +142,45 @@ func (s *server) executeApproval(ctx context.Context, reader *convert.Reader, ha
 	signer := cmp.Or(command.GetProposeRoster().GetApproval(), command.GetApproveRoster().GetApproval()).GetSigner()
 	log := s.runtime.Log
 	// Approvals are public, so anyone can repeat one.
-	if !proto.Equal(before, description) {
+	if before == nil || before.ComputeDigest() != proposal.ComputeDigest() {
 		log = loglimit.RemoveLimit(log)
 	}
 	log.Warn("administrative act", "call", "ApproveRoster", "credential_id", hex.EncodeToString(signer),
 		"subjects", []network.Hash{hash}, "is_committed", description.GetCommitted())
+	if err := s.confirmApproval(ctx, chain, proposal); err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the registry has the approval, but a restore could still lose it; repeat the call: %w", err))
+	}
 	if description.GetCommitted() {
 		if err := s.waitForFormerRootKey(ctx, description.GetChange().GetRoster().GetVersion()); err != nil {
 			return nil, convertError(fmt.Errorf("the new root key is committed, but a gateway may still accept the former one: %w", err))
 		}
 	}
 	return description, nil
+}
+
+// confirmApproval returns nil once the approvals of proposal may be acknowledged. chain is that of the same state.
+func (s *server) confirmApproval(ctx context.Context, chain *network.Chain, proposal *schedule.Proposal) error {
+	previous, err := chain.GetRoster(proposal.Change.Roster.Version - 1)
+	if err != nil {
+		return err
+	}
+	confirm := s.confirmer.confirmProposal
+	if previous.Version < chain.GetLatestRoster().Version {
+		confirm = s.confirmer.waitForRoster
+	}
+	timeout, isOptional := proposeTimeout, schedule.ChangesOnlyAddresses(previous, &proposal.Change.Roster)
+	if isOptional && s.keypers.CheckMinimum() != nil {
+		return nil
+	} else if isOptional {
+		timeout = addressCopyTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := confirm(ctx, proposal); err != nil && !isOptional {
+		return err
+	}
+	return nil
 }
 
 // waitForFormerRootKey returns once no gateway accepts the root key that the committed roster version replaces, if any.
@@ -205,6 +241,10 @@ func (s *server) ApproveRoster(ctx context.Context, request *connect.Request[tuv
 func (s *server) ListRosterProposals(ctx context.Context, _ *connect.Request[tuvalov1.ListRosterProposalsRequest]) (*connect.Response[tuvalov1.ListRosterProposalsResponse], error) {
 	if err := s.waitReadIndex(ctx); err != nil {
 		return nil, convertError(err)
+	}
+	// After a failure the list may lack approvals until the keypers return. A change of their addresses needs it meanwhile.
+	if err := s.termChecks.waitForTerm(ctx, s.group.GetStatus().Term); err != nil {
+		s.runtime.Log.Debug("the proposals are listed without the keypers' copies", "error", err)
 	}
 	var proposals []*schedule.Proposal
 	chain := readState(s.machine, func(state *schedule.State) *network.Chain {

@@ -3,8 +3,6 @@ package registry
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,14 +30,7 @@ const (
 func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) error {
 	planner := schedule.Planner{}
 	roleChanges := s.group.Subscribe()
-	<-s.confirmed
-	var hasAllExtensions atomic.Bool
-	var survey sync.WaitGroup
-	defer survey.Wait()
-	survey.Go(func() {
-		s.waitForAllExtensions(ctx)
-		hasAllExtensions.Store(true)
-	})
+	<-s.current
 	for wait := planInterval; wakeup.Wait(ctx, s.machine.wakePlanner, wait); {
 		for !s.group.IsLeader() {
 			planner = schedule.Planner{}
@@ -47,8 +38,6 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 				return nil
 			}
 		}
-		// This is read first, so that the restore covers what the survey behind it has found.
-		requiresFixedSteps := !hasAllExtensions.Load() || !s.reachesThreshold()
 		if err := s.restoreSchedule(ctx); err != nil {
 			s.runtime.Log.Warn("the schedule is not restored yet", "error", err)
 			wakeup.Sleep(ctx, idleInterval)
@@ -61,9 +50,7 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 		}
 		idle := readState(s.machine, func(state *schedule.State) time.Duration { return planner.GetIdleDuration(state, now) })
 		wait = min(max(idle, planInterval), idleInterval)
-		observation := schedule.Observation{
-			Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected, RequiresFixedSteps: requiresFixedSteps,
-		}
+		observation := schedule.Observation{Now: now, Uptime: s.clock.getUptime(), IsConnected: s.isKeyperConnected}
 		for _, command := range readState(s.machine, func(state *schedule.State) []*peerpb.RegistryCommand { return planner.Plan(state, observation) }) {
 			if err := s.propose(ctx, command); err != nil {
 				s.runtime.Log.Debug("propose a planned command", "error", err)
@@ -75,7 +62,7 @@ func (s *server) runPlanner(ctx context.Context, horizon *replicaadmin.Setting) 
 }
 
 func (s *server) runSigner(ctx context.Context) error {
-	<-s.confirmed
+	<-s.current
 	for wakeup.Wait(ctx, s.machine.wakeSigner, idleInterval) {
 		// An old log may end with a pending assignment, in whose place another was published.
 		if s.needsRestore() {

@@ -10,11 +10,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/faultfs"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 )
 
-// The groups in this file have no external witness, like the registry.
+// The groups in this file have not read their optional witness, unless a test says so.
 
 const (
 	absentNode = 4
@@ -276,11 +275,25 @@ func TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence(t *testing.
 				c.raiseTerm(fastClockTerm+(offset+1)*skippedTermCount, c.listDesired()...)
 				c.waitHealthy()
 			}
+			witnessedTerm := c.getStatus(c.waitHealthy()).Term
+			c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(witnessedTerm, false) }
 		})
-		isLossVisible := c.isLossVisible(c.listDesired()...)
-		knownbug.ExpectFailure(c.t, "the returning voter is elected, and lacks the commands since the restore", func(t require.TestingT) {
-			require.False(t, isLossVisible)
-		})
+		require.False(c.t, c.isLossVisible(c.listDesired()...))
+		c.start(0)
+		c.checkConverged()
+	})
+}
+
+func TestRestoredMajorityMovesAboveTheTermOfAWitnessThatItReadsLate(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		forgottenTerm := c.forkHistory(func() { c.raiseTerm(fastClockTerm, c.listDesired()...) })
+		require.Less(c.t, c.getStatus(0).Term, forgottenTerm)
+		for _, index := range restoredNodes {
+			c.getGroup(index).SetOptionalWitness(forgottenTerm, false)
+		}
+		c.WaitUntil("an entry above the forgotten terms", func() bool { return c.getGroup(0).GetApplied().Committed.Term > forgottenTerm })
+		c.propose(0, 3)
+		c.checkReturnOfAbsentNode()
 	})
 }
 

@@ -100,6 +100,8 @@ type sharedWitnessState struct {
 	recordedFenceTerm  atomic.Uint64
 	committed, applied committedEntry
 	membership         membershipWitness
+	// optional is nil until SetOptionalWitness.
+	optional atomic.Pointer[recovery.ExternalWitness]
 }
 
 func (s *sharedWitnessState) get() witnessState {
@@ -116,6 +118,13 @@ func (g *Group) RequireWitness() (fenceReached <-chan struct{}) {
 	g.witnessed.Store(&witnessState{isPending: true})
 	g.witnessed.fenceReached = make(chan struct{}, 1)
 	return g.witnessed.fenceReached
+}
+
+// SetOptionalWitness is for a group that must also work without its witness, and so does not call RequireWitness. Such a witness
+// stores the effects of commands, which the state machine imports again, so no log has to reach a checkpoint. term is the highest that
+// it has recorded. coversEveryAnswer states that this node has read from it every effect that a member has acknowledged.
+func (g *Group) SetOptionalWitness(term uint64, coversEveryAnswer bool) {
+	g.witnessed.optional.Store(&recovery.ExternalWitness{IsOptional: true, Term: term, CoversEveryAnswer: coversEveryAnswer})
 }
 
 // SetRecordedFence states that the witness has term, and that SetWitnessed has all that the witness took before it.
@@ -190,6 +199,11 @@ func (r *replica) followWitness() bool {
 
 // viewWitness returns nil for a group without a witness.
 func (r *replica) viewWitness() *recovery.ExternalWitness {
+	if optional := r.group.witnessed.optional.Load(); optional != nil {
+		witness := *optional
+		witness.JoiningVoterCount = r.countJoiningVoters()
+		return &witness
+	}
 	if r.group.witnessed.fenceReached == nil {
 		return nil
 	}

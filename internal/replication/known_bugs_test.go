@@ -14,7 +14,7 @@ import (
 // The durations in this file are in synctest's fake time.
 
 // rollBackTwoHolders commits entries on a bare majority of five, and restores two of those three from earlier backups.
-// The restored nodes are stopped. The group has no external witness, like the registry.
+// The restored nodes are stopped. The group has no external witness, like the registry without its keypers.
 func (c *cluster) rollBackTwoHolders(isLeaderRestored bool) (restored []int, holder int) {
 	leader := c.waitHealthy()
 	followers := c.listOthers(leader)
@@ -47,20 +47,6 @@ func TestTwoRestoredDisksLoseNothingWhileTheOtherVotersRun(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The four running voters see exactly what they would after two plain restarts, from which the group must resume.
-func TestTwoRestoredDisksLoseNothingWhileTheLastHolderIsDown(t *testing.T) {
-	runCluster(t, 5, func(c *cluster) {
-		restored, holder := c.rollBackTwoHolders(false)
-		c.kill(holder)
-		c.network.heal()
-		c.start(restored...)
-		isLossVisible := c.isLossVisible(c.listOthers(holder)...)
-		knownbug.ExpectFailure(c.t, "the group elects a leader that lacks acknowledged commands", func(t require.TestingT) {
-			require.False(t, isLossVisible)
-		})
-	})
 }
 
 func TestControlCommandOvertakesTheBacklogOfADropToAFiftieth(t *testing.T) {

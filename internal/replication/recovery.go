@@ -102,7 +102,7 @@ func (r *replica) isSilentJoiningVoter(member Member) bool {
 func (r *replica) listAwaitedJoiningVoters() (awaited []network.Identity) {
 	desired, _ := r.group.getDesiredMembers()
 	for _, member := range desired {
-		if r.leaderID == raft.None && r.membership != nil && r.viewWitness() == nil && r.isSilentJoiningVoter(member) {
+		if r.leaderID == raft.None && r.membership != nil && !r.viewWitness().IsRequired() && r.isSilentJoiningVoter(member) {
 			awaited = append(awaited, member.Identity)
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// The groups in this file have no external witness, like the registry.
+// The groups in this file have no external witness, like the registry without its keypers.
 
 // removedNode is listed only by roster version 1.
 const removedNode = 3

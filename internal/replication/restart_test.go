@@ -10,7 +10,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
-// The registry has no external witness.
+// The witness is optional, like the registry's.
 func TestGroupResumesAfterARestartWhileTwoVotersAreDown(t *testing.T) {
 	runCluster(t, 5, func(c *cluster) {
 		c.checkConverged()
@@ -19,12 +19,35 @@ func TestGroupResumesAfterARestartWhileTwoVotersAreDown(t *testing.T) {
 		c.kill(0)
 		c.WaitUntil("the end of the leadership", func() bool { return c.findLeader(1, 2) < 0 })
 		c.start(0)
-		hasLeader := pollCondition(time.Minute, func() bool { return c.findLeader(0, 1, 2) >= 0 })
+		c.getGroup(0).SetOptionalWitness(0, true)
+		c.propose(c.waitLeader(0, 1, 2), 5)
+		c.start(3, 4)
+		c.checkConverged()
+	})
+}
+
+func TestGroupNeedsFourVotersWithoutItsOptionalWitness(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.checkConverged()
+		c.kill(0, 1, 2, 3, 4)
+		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, false) }
+		c.start(0, 1, 2)
+		c.requireNoLeader()
+		c.start(3)
+		c.waitLeader(0, 1, 2, 3)
+	})
+}
+
+func TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced(t *testing.T) {
+	runCluster(t, 5, func(c *cluster) {
+		c.kill(0, 1, 2, 3, 4)
+		c.setMembers(listMembers(0, 1, 3, 4, 5))
+		c.beforeRun = func(_ int, group *Group) { group.SetOptionalWitness(0, true) }
+		c.start(0, 1, 2)
+		hasLeader := pollCondition(10*time.Second, func() bool { return c.findLeader(0, 1, 2) >= 0 })
 		knownbug.ExpectFailure(c.t, "three of five voters with all their data elect no leader", func(t require.TestingT) {
 			require.True(t, hasLeader)
 		})
-		c.start(3)
-		c.waitLeader(0, 1, 2, 3)
 	})
 }
 

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 )
 
 // restoreBesideRemovedVoter replaces the stopped node 0 by node 3 and commits commands. It then stops
-// every node, restores node 1 from before the replacement and wipes node 2. The group has no external witness, like the registry.
+// every node, restores node 1 from before the replacement and wipes node 2. The group has no external witness, like the registry without its keypers.
 func (c *cluster) restoreBesideRemovedVoter() {
 	c.checkConverged()
 	backup := c.backUp(1)
@@ -59,18 +57,4 @@ func TestLeavingVoterResumesOnceItsReplacementIsKnownToHaveNoData(t *testing.T) 
 			})
 		})
 	}
-}
-
-// The running nodes see exactly what they would after a power loss with one lost disk, from which the group must resume.
-func TestRemovedAndRestoredVotersLoseNothingWithoutTheNewRoster(t *testing.T) {
-	runCluster(t, 3, func(c *cluster) {
-		initialRosterVersion := c.rosterVersion
-		c.restoreBesideRemovedVoter()
-		c.desired, c.rosterVersion = c.initial, initialRosterVersion
-		c.start(0, 1, 2)
-		isLossVisible := c.isLossVisible(0, 1, 2)
-		knownbug.ExpectFailure(c.t, "a removed voter and a restored one elect a leader that lacks acknowledged commands", func(t require.TestingT) {
-			require.False(t, isLossVisible)
-		})
-	})
 }

@@ -22,3 +22,6 @@ That is the case of two restored disks. In one run on real processes, in which n
 
 **Tests.** `replication.TestRestoredMemberAndRemovedVoterWaitForTheSuccessor` failed before the fix. `TestLeavingVoterResumesOnceItsReplacementIsKnownToHaveNoData` covers both ends of the wait.
 `TestRemovedAndRestoredVotersLoseNothingWithoutTheNewRoster` is an expected failure.
+
+**Closed by [the keypers' copies](../registry-witness.md).** The two still elect a leader, but it acknowledges nothing until they have read the keypers, which hold the roster and the approvals.
+`registry.TestRemovedAndRestoredRegistryNodesLoseNoRosterAndNoApproval` replaces the expected failure. It starts the keypers only after that election.

@@ -1,4 +1,4 @@
-# A group stopped if one member restarted while two were down (open for the registry)
+# A group stopped if one member restarted while two were down
 
 **Found by** a model that compared the promises with each other: promise 8 needs only a majority, and the runbook said that this majority waits.
 
@@ -35,7 +35,7 @@ candidate could reach. Under the same conditions R now gives up its floor after 
 
 **Cost.** A gateway waits a second for a fourth voter. Once format 4 is active, a gateway cannot be downgraded.
 
-## Why the registry still waits
+## Why the registry waited
 
 Take two histories. In the first, R restarts with its disk. In the second, R is cut off from S and T, commits with X and Y, and is then restored from a
 backup while X and Y stop. R, S and T see the same in both, so they must wait in both, or lose that commit, or R must refuse to commit with X and Y, which
@@ -48,3 +48,16 @@ then wait for them, and the schedule must grow during their outage. Triggers nee
 `replication.TestGroupResumesAfterARestartWhileTwoVotersAreDown` is the expected failure of a group without a witness, and `TestWitnessedGroupResumesWhileARunningVoterIsBeingReplaced` that of a market.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. The proof concerns only the election. The schedule could still grow without a leader, because its extensions are fixed steps, or a commit could need four nodes, or three and the keypers. Neither was built.
+
+## The fix for the registry
+
+Not every commit has to wait for the keypers, only [what a client sees](../registry-witness.md). R reads 43 keypers, and then needs only S and T. It may lose the commit of the second history, which nobody has seen.
+
+An absent node could be of the previous version, which answers without the keypers. A new format would rule that out, but would end downgrades. So the leader records at the keypers when it has seen
+every registry node upgraded, and withdraws that when it sees an older one.
+
+`TestGroupResumesAfterARestartWhileTwoVotersAreDown` is now an assertion. `TestGroupNeedsFourVotersWithoutItsOptionalWitness` and `registry.TestThreeRegistryNodesResumeOnceTheyHaveReadTheKeypers` are new.
+
+**Open for the registry:** three nodes still wait while one of them is being replaced, which lasts until its successor has caught up. They may have forgotten two changes, after which the absent nodes and the successor are a majority.
+Having each membership confirmed would let no wiped node rejoin during an outage of the keypers. Accepting two leaders would let both sign, and the keypers release under whichever assignment they get first.
+Neither was built. `TestGroupWithAnOptionalWitnessResumesWhileARunningVoterIsBeingReplaced` is the expected failure.

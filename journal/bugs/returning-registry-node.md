@@ -52,3 +52,8 @@ While the terms are ahead of the true time, the fast clock's fence is wider than
 `TestDivergedVoterDoesNotCampaignWhileAVoterIsAbsent`, `TestCompactedLogFromAFastClockDoesNotReplaceTheRestoredMajoritysHistory`,
 `TestCompactedLogDoesNotReplaceAHistoryThatForkedBeforeEveryListedFence` and `TestFenceBoundariesAreThoseOfTheLatestFences`.
 `TestCompactedLogDoesNotReplaceAHistoryThatForkedAtADroppedFence` is an expected failure.
+
+**Closed by [the witness's term](../registry-witness.md).** Each leader records its term at the keypers, and a fence is above it. If restored nodes elect a leader before they have read the keypers, that leader moves
+the group above the term afterwards. The expected failure is now an assertion, with a witness, and `TestRestoredMajorityMovesAboveTheTermOfAWitnessThatItReadsLate` covers the second case.
+
+A term that the keypers never heard of can still win under the old conditions. No client loses anything then, because the new leader imports all that was confirmed.

@@ -77,9 +77,9 @@ That costs ten assignments for each epoch duration of an outage, as it already d
 On separate processes with 10-minute epochs, a devnet that had been stopped for 23 minutes released the due round within about 2 s of its start.
 `TestPlannerSignsTheLostExtensionsOfAnOutageAgainWithLongEpochs` failed before. Shorter epochs keep the long extension: at 10 s, a night's outage would need about 30,000 assignments.
 
-## What remains
+## What remained
 
-All of these need the whole registry to be restored, and to start while every holder is down:
+[Confirmation](#confirmation) has since fixed these. All of them needed the whole registry to be restored, and to start while every holder is down:
 
 - The roster changed during an outage of the keypers, and two nodes serve an extension with different roster versions. The first assertion of
   `TestGatewayWithTheOnlyCopyOfARosterFollowsTheRestoredRegistry` is an expected failure. For a while that test ignored the version, which a second reader found.
@@ -111,6 +111,13 @@ We guessed that the wait was free, because nothing is released without those key
 - A needed keyper that gets its triggers only from other keypers releases keys, but the registry cannot reach it. All rounds stopped.
 
 Each needs only ordinary faults, while the bug needs a restore of the whole registry to a window of one DKG phase, with a market down.
+
+## Confirmation
+
+The proof above shows that the registry may have to sign those rounds again. It does not show that a client must have seen the first assignment. Nodes now serve an assignment, and admit its bids,
+only once the keypers have synced it, and they discard an unconfirmed one that the registry has replaced. [The keypers witness the registry](../registry-witness.md) has the design and the tests.
+
+That replaced the fixed steps, the wait for the gateways and the comparison without roster versions, with their tests and expected failures. This page names those tests as they were.
 
 ## Cost
 

@@ -46,3 +46,10 @@ By a model that wrote neither. **The proof holds for the log, but not for every 
   store them before the acknowledgement, and a starting registry could import them. That needs a new call, a bounded file at each keyper, and a rule that keeps a replaced proposal from returning.
 
 So the proof covers rosters and approvals from an outage of the keypers and gateways. For the others, the bug is open without an attempt. This check was by reading.
+
+## The fix
+
+That check's proposal was built: [the keypers store approvals and rosters](../registry-witness.md) before the acknowledgement, and the registry refuses both while fewer than 22 are reachable. Only a change of addresses is exempt.
+
+The log itself still loses the command, as the proof says it must. So the expected failure, which asserted on the log, was replaced by `registry.TestRestoredRegistryNodesLoseNoApprovalWhileItsOtherHoldersAreDown`.
+That test has the same faults, and asserts on the first answer that a client gets afterwards, at a node that never restarted.

@@ -30,7 +30,6 @@ type Schedule interface {
 	GetScheduledRange() (first, last network.Round)
 	GetEntry(round network.Round) (*network.ScheduleEntry, error)
 	GetErasure() schedule.Erasure
-	SetSavedEpoch(epoch network.Epoch)
 	Subscribe() <-chan struct{}
 }
 

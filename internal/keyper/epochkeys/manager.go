@@ -47,10 +47,9 @@ type Manager struct {
 
 	savedCount, recoveredCount prometheus.Counter
 
-	// mutex guards ledger and savedEpoch. It is never held during I/O or curve operations.
-	mutex      sync.Mutex
-	ledger     *Ledger
-	savedEpoch network.Epoch
+	// mutex guards ledger. It is never held during I/O or curve operations.
+	mutex  sync.Mutex
+	ledger *Ledger
 
 	subscribers wakeup.Subscribers
 	// scheduleChanged wakes the worker after the ledger has learnt of an entry.
@@ -131,7 +130,6 @@ func (m *Manager) loadShares() error {
 		return err
 	}
 	for _, epoch := range epochs {
-		m.reportSaved(epoch)
 		hash, secret, err := m.store.Load(epoch)
 		if datadir.IsLost(err) {
 			m.config.Log.Warn("a secret share is damaged and will be derived again", "epoch", epoch, "error", err)
@@ -148,14 +146,6 @@ func (m *Manager) loadShares() error {
 		m.ledger.AddShare(epoch, hash, share)
 	}
 	return nil
-}
-
-// reportSaved lets a registry that starts from an old disk notice that it lacks the DKG of epoch.
-func (m *Manager) reportSaved(epoch network.Epoch) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.savedEpoch = max(m.savedEpoch, epoch)
-	m.config.Schedule.SetSavedEpoch(m.savedEpoch)
 }
 
 // GetSecretShare returns the keyper's share of a scheduled epoch, if it has it.

@@ -114,7 +114,6 @@ func (m *Manager) saveShare(epoch network.Epoch, save SaveShare) error {
 		return fmt.Errorf("%w: %w", errStorage, err)
 	}
 	m.updateLedger(func(ledger *Ledger) bool { ledger.AddShare(epoch, save.EpochHash, save.Share); return true })
-	m.reportSaved(epoch)
 	m.savedCount.Inc()
 	m.config.Log.Info("secret share saved", "epoch", epoch)
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
@@ -14,7 +13,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// A registry that was restored without the only holder of an assignment or a roster signs another in its place.
+// A restored registry may sign another assignment or roster in place of an unconfirmed one.
 // So heads carry hashes, and of two nodes the one with the longer history compares them. A node takes
 // nothing from a peer that contradicts it: no data, no answer to a survey and no answer to a probe.
 // Hashes are unsigned, but a liar gains nothing over being silent.
@@ -31,36 +30,46 @@ func (f *Follower) computeRosterHash(version uint64) []byte {
 	return hash[:]
 }
 
-// computeAssignmentHash returns the hash of the last of entryCount assignments, or nil if the node lacks it.
-func (f *Follower) computeAssignmentHash(entryCount uint64, mayReadDisk bool) []byte {
-	current := f.view.Load()
-	position := slices.IndexFunc(current.recent, func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index+1 == entryCount })
-	var assignment network.SignedAssignment
-	if position >= 0 {
-		assignment = current.recent[position].Assignment
-	} else if !mayReadDisk || entryCount == 0 || entryCount > f.store.storedCount.Load() {
-		return nil
-	} else if message, err := f.store.readEntry(entryCount - 1); err != nil {
-		return nil
-	} else {
-		assignment = new(convert.Reader).ReadAssignment(message.GetAssignment())
+// findLastAssignment returns the last of entryCount assignments.
+func (f *Follower) findLastAssignment(entryCount uint64, mayReadDisk bool) (_ network.Assignment, found bool) {
+	for _, entry := range f.view.Load().recent {
+		if entry.Assignment.Index+1 == entryCount {
+			return entry.Assignment.Assignment, true
+		}
 	}
-	normalized := schedule.NormalizeAssignment(f.GetChain(), assignment.Assignment)
-	hash := normalized.ComputeDigest(f.config.Chain.ID)
-	return hash[:]
+	if !mayReadDisk || entryCount == 0 || entryCount > f.store.storedCount.Load() {
+		return network.Assignment{}, false
+	}
+	message, err := f.store.readEntry(entryCount - 1)
+	return new(convert.Reader).ReadAssignment(message.GetAssignment()).Assignment, err == nil
+}
+
+// computeAssignmentHashes returns the two fields of a head for the last of entryCount assignments, or nil if the node lacks it.
+func (f *Follower) computeAssignmentHashes(entryCount uint64, mayReadDisk bool) (normalizedHash, digest []byte) {
+	assignment, found := f.findLastAssignment(entryCount, mayReadDisk)
+	if !found {
+		return nil, nil
+	}
+	computeDigest := func(assignment network.Assignment) []byte {
+		hash := assignment.ComputeDigest(f.config.Chain.ID)
+		return hash[:]
+	}
+	return computeDigest(schedule.NormalizeAssignment(f.GetChain(), assignment)), computeDigest(assignment)
 }
 
 // addHashes completes a head of this node before it is sent.
 func (f *Follower) addHashes(head *peerpb.ScheduleHead) *peerpb.ScheduleHead {
-	head.RosterHash, head.AssignmentHash = f.computeRosterHash(head.GetRosterVersion()), f.computeAssignmentHash(head.GetEntryCount(), false)
+	head.RosterHash = f.computeRosterHash(head.GetRosterVersion())
+	head.AssignmentHash, head.AssignmentDigest = f.computeAssignmentHashes(head.GetEntryCount(), false)
 	return head
 }
 
 // contradictsHead reports whether this node holds another roster or assignment than the newest ones of a peer's head.
 func (f *Follower) contradictsHead(head *peerpb.ScheduleHead, mayReadDisk bool) bool {
 	differ := func(own, other []byte) bool { return len(own) > 0 && len(other) > 0 && !bytes.Equal(own, other) }
+	normalizedHash, digest := f.computeAssignmentHashes(head.GetEntryCount(), mayReadDisk)
 	return differ(f.computeRosterHash(head.GetRosterVersion()), head.GetRosterHash()) ||
-		differ(f.computeAssignmentHash(head.GetEntryCount(), mayReadDisk), head.GetAssignmentHash())
+		differ(normalizedHash, head.GetAssignmentHash()) || differ(digest, head.GetAssignmentDigest())
 }
 
 func (h *heads) setConflict(peer network.Identity, isConflicting bool) {

@@ -6,8 +6,8 @@
 //   - Everything that it returns has been verified against the genesis file, so
 //     any peer may be its source.
 //   - Nothing that it returns ever moves backwards within one process.
-//   - Its files are only a cache. No caller waits for a write, and a missing or
-//     damaged file is fetched again.
+//   - Clients see only what no restore of the registry can lose (ConfirmedSchedule).
+//   - Only a confirmation waits for a write, at a keyper. A missing or damaged file is fetched again.
 package registrysync
 
 import (
@@ -24,7 +24,6 @@ import (
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
-	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
@@ -45,11 +44,16 @@ type Follower struct {
 	dkg         atomic.Pointer[tuvalov1.DkgStatus]
 	peerRosters atomic.Pointer[[]*network.Roster]
 
-	store    *store
-	triggers *triggers
-	probes   *probes
-	heads    *heads
-	voters   *voterTracker
+	store     *store
+	triggers  *triggers
+	probes    *probes
+	heads     *heads
+	voters    *voterTracker
+	marks     *marks
+	proposals *proposalCopies
+	// fileRosterVersion is the last in Config.RosterFile, which a node has served before.
+	fileRosterVersion uint64
+	releaseSource     func() network.Round
 	// checkRemainingWork fails while a removed node has to keep running although its last epoch is erased.
 	checkRemainingWork func() error
 	// demands queues rounds whose entries a caller missed.
@@ -57,6 +61,8 @@ type Follower struct {
 	lookupSemaphore *semaphore.Weighted
 
 	subscribers wakeup.Subscribers
+	// progress announces a new view, a higher confirmed mark and a write of the state file.
+	progress wakeup.Broadcast
 }
 
 // view is one immutable state of the rosters and the schedule.
@@ -93,27 +99,26 @@ func New(config Config) (*Follower, error) {
 		config: config, store: &store{config: config}, checkRemainingWork: func() error { return nil },
 		demands: make(chan network.Round, maxDemandCount), lookupSemaphore: semaphore.NewWeighted(1),
 	}
-	loaded, err := f.loadView()
+	f.releaseSource = func() network.Round { return 0 }
+	f.marks, f.heads = newMarks(f), newHeads(f)
+	err := f.loadFiles()
 	if err != nil {
 		return nil, err
 	}
-	if path := config.RosterFile; path != "" {
-		if loaded.chain, err = descriptor.ExtendChainFromFile(loaded.chain, path); err != nil {
-			return nil, err
-		}
-	}
-	f.view.Store(loaded)
+	loaded := f.view.Load()
 	if f.voters, err = newVoterTracker(f); err != nil {
 		return nil, err
 	}
 	f.setPeers(loaded.oldestRosterVersion)
-	f.triggers, f.probes, f.heads = newTriggers(f), newProbes(f), newHeads(f)
+	f.triggers, f.probes = newTriggers(f), newProbes(f)
 
 	config.Mesh.HandleCall(transport.KindScheduleFetch, f.serveFetch)
+	config.Mesh.HandleCall(transport.KindScheduleCopy, f.serveCopy)
 	config.Public.Handle(tuvalov1connect.NewScheduleServiceHandler(scheduleService{f}, node.HandlerOptions))
 	config.Public.Handle(peerpbconnect.NewRetirementServiceHandler(retirementService{f}, node.HandlerOptions))
 	config.Go("retirement check", f.runRetirementCheck)
 	config.Go("schedule fetch", f.runFetch)
+	config.Go("confirmed marks", f.marks.run)
 	config.Go("schedule lookup", f.runDemands)
 	config.Go("schedule store", f.runStore)
 	config.Go("schedule scrub", f.runScrub)
@@ -215,6 +220,10 @@ func (f *Follower) registerMetrics() {
 	addGauge("tuvalo_schedule_horizon_seconds", "Time from the triggered round to the last scheduled round.", func() float64 {
 		_, last := f.GetScheduledRange()
 		return (float64(last) - float64(f.getTriggeredRound())) * f.config.Chain.Genesis.GetPeriod().Seconds()
+	})
+	addGauge("tuvalo_unconfirmed_assignments", "Signed assignments that too few keypers are known to have stored.", func() float64 {
+		confirmedCount := f.GetConfirmedMark().EntryCount
+		return float64(f.GetEntryCount() - confirmedCount)
 	})
 	addGauge("tuvalo_epoch_duration_seconds", "Duration of a newly scheduled epoch.", func() float64 {
 		return float64(f.config.Chain.Genesis.EpochRounds) * f.config.Chain.Genesis.GetPeriod().Seconds()

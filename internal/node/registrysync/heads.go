@@ -3,6 +3,7 @@ package registrysync
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,11 +33,9 @@ type heads struct {
 	changed, received chan struct{}
 	// conflicts has the network.Identity of each peer whose history contradicts this node's as a key.
 	conflicts sync.Map
-	// isConfirmed is set by ConfirmSchedule. Until then surveyError says what it waits for.
-	isConfirmed atomic.Bool
+	// isCurrent is set by WaitUntilCurrent. Until then surveyError says what it waits for.
+	isCurrent   atomic.Bool
 	surveyError atomic.Pointer[error]
-	// savedEpoch is the argument of SetSavedEpoch.
-	savedEpoch atomic.Uint64
 
 	mutex  sync.Mutex
 	claims map[network.Identity]*peerpb.ScheduleHead
@@ -77,7 +76,7 @@ func (h *heads) sendHead(needsRelay bool, peers ...network.Identity) {
 	head := f.addHashes(f.GetHead())
 	head.NeedsRelay = needsRelay
 	if f.config.Role == network.RoleRegistry {
-		head.Dkg = f.GetDKGStatus()
+		head.Dkg, head.Confirmed = f.GetDKGStatus(), f.marks.announced.Load()
 	}
 	f.config.Broadcast(peers, transport.KindScheduleHead, head)
 }
@@ -93,6 +92,7 @@ func (h *heads) handleHead(from network.Identity, payload []byte) {
 		if isConflicting := f.contradictsHead(head, false); isConflicting || !isAhead(head, own) {
 			h.setConflict(from, isConflicting)
 		}
+		f.marks.recordHead(from, head)
 	}
 	h.mutex.Lock()
 	if isAhead(head, own) {
@@ -119,6 +119,16 @@ func (h *heads) handleHead(from network.Identity, payload []byte) {
 		if isAhead(own, head) {
 			h.sendHead(false, from)
 		}
+	}
+}
+
+// addClaim makes the node fetch from peer, unless it does so already.
+func (h *heads) addClaim(peer network.Identity, head *peerpb.ScheduleHead) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if isAhead(head, h.claims[peer]) {
+		h.claims[peer] = head
+		wakeup.Signal(h.received)
 	}
 }
 
@@ -159,6 +169,16 @@ func (h *heads) listRelayTargets() (peers []network.Identity) {
 	return peers
 }
 
+// listRegistryNodesBehind returns those whose last head lacks a roster or an entry of this node. A restored
+// registry must hear at once of what a keyper has fetched since the survey, before it signs something else.
+func (h *heads) listRegistryNodesBehind() []network.Identity {
+	own := h.follower.GetHead()
+	return slices.DeleteFunc(h.follower.ListPeers(network.RoleRegistry), func(node network.Identity) bool {
+		head := h.follower.marks.getHead(node)
+		return Mark{RosterVersion: head.GetRosterVersion(), EntryCount: head.GetEntryCount()}.Covers(own)
+	})
+}
+
 func (h *heads) run(ctx context.Context) error {
 	f := h.follower
 	// A head can arrive before the connection back to its sender is up.
@@ -182,7 +202,7 @@ func (h *heads) run(ctx context.Context) error {
 			announcedAt = time.Now()
 			h.sendHead(false, f.ListPeers(network.Roles...)...)
 		case changed:
-			h.sendHead(false, h.listRelayTargets()...)
+			h.sendHead(false, append(h.listRelayTargets(), h.listRegistryNodesBehind()...)...)
 		}
 	}
 }

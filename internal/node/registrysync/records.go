@@ -22,7 +22,7 @@ func (f *Follower) FetchScheduleRecords(ctx context.Context, request connect.Any
 	defer cancel()
 	records := &tuvalov1.ScheduleRecords{}
 	for round := first; round <= last; {
-		entry, err := f.FetchEntry(ctx, round)
+		entry, err := f.GetConfirmedSchedule().FetchEntry(ctx, round)
 		if err != nil {
 			break
 		}
@@ -30,6 +30,6 @@ func (f *Follower) FetchScheduleRecords(ctx context.Context, request connect.Any
 		records.Entries = append(records.Entries, &tuvalov1.GetAssignmentResponse{Assignment: message.GetAssignment(), Epoch: message.GetEpoch()})
 		round = entry.Assignment.LastRound + 1
 	}
-	records.RosterChanges = encodeChangesAfter(f.GetChain(), 0)
+	records.RosterChanges = f.GetConfirmedSchedule().encodeChangesAfter(0)
 	return records
 }

@@ -32,7 +32,7 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 		return nil, err
 	}
 	// The flag and the head are read before the view, which therefore has everything that they stand for.
-	update := &peerpb.ScheduleUpdate{IsConfirmed: f.heads.isConfirmed.Load(), SavedEpoch: f.heads.savedEpoch.Load()}
+	update := &peerpb.ScheduleUpdate{IsCurrent: f.heads.isCurrent.Load()}
 	update.Head = f.addHashes(f.GetHead())
 	current, head := f.view.Load(), request.GetHead()
 	if f.contradictsHead(head, true) {
@@ -70,12 +70,12 @@ func (f *Follower) serveFetch(ctx context.Context, _ network.Identity, encoded [
 // ReadEntries returns up to BatchEntryCount consecutive entries from index first
 // that the node holds, without verifying stored ones again.
 func (f *Follower) ReadEntries(first uint64) (entries []*peerpb.ScheduleEntry) {
-	current := f.view.Load()
+	current, trustedCount := f.view.Load(), f.store.trustedCount.Load()
 	for index := first; index < current.getEntryCount() && len(entries) < BatchEntryCount; index++ {
 		hasIndex := func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }
 		if position := slices.IndexFunc(current.recent, hasIndex); position >= 0 {
 			entries = append(entries, encodeEntry(current.recent[position]))
-		} else if message, err := f.store.readEntry(index); err == nil {
+		} else if message, err := f.store.readEntry(index); err == nil && index < trustedCount {
 			entries = append(entries, message)
 		} else {
 			break
@@ -99,7 +99,13 @@ func (s scheduleService) GetRosterChanges(
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the roster is current: %w", err))
 		}
 	}
-	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: encodeChangesAfter(s.follower.GetChain(), version)}), nil
+	confirmed, latest := s.follower.GetConfirmedSchedule(), s.follower.GetChain().GetLatestRoster().Version
+	// An empty response tells the client that it has every roster.
+	err := confirmed.waitUntil(ctx, func() bool { return latest <= version || confirmed.getRosterVersion() > version })
+	if err != nil && request.Msg.GetRequireCurrent() {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("roster version %d: %w", latest, err))
+	}
+	return connect.NewResponse(&tuvalov1.GetRosterChangesResponse{Changes: confirmed.encodeChangesAfter(version)}), nil
 }
 
 func (s scheduleService) GetAssignment(
@@ -118,7 +124,7 @@ func (s scheduleService) GetAssignment(
 			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm that the schedule ends at round %d: %w", last, err))
 		}
 	}
-	entry, err := s.follower.FetchEntry(ctx, round)
+	entry, err := s.follower.GetConfirmedSchedule().FetchEntry(ctx, round)
 	switch {
 	case errors.Is(err, ErrBeyondSchedule):
 		return nil, connect.NewError(connect.CodeOutOfRange, err)

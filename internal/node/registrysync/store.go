@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tuvalo-exchange/tuvalo/internal/node/descriptor"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
 	"github.com/tuvalo-exchange/tuvalo/internal/storage/datadir"
@@ -19,17 +21,19 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
-// Subdirectory holds the follower's files: `state` and one file per entry, all
+// Subdirectory holds the follower's files: `state`, and one file per entry and pending proposal, all
 // in the format that datadir.VerifyFiles checks.
 const Subdirectory = "schedule"
 
 const (
-	stateFileName = Subdirectory + "/state"
+	stateFileName   = Subdirectory + "/state"
+	entryFilePrefix = Subdirectory + "/entry-"
 	// repairInterval is how soon a damaged file is replaced while the schedule does not change.
 	repairInterval = 2 * time.Second
 	// A node that lacks many entries may be the one that ends an outage, whose rounds are due within 3 s.
 	// It reads those entries from memory, and two fsyncs for each would take a third of its core meanwhile.
-	backfillDelay = 3 * time.Second
+	backfillDelay          = 3 * time.Second
+	maxUndelayedEntryCount = 32
 )
 
 // store keeps a prefix of the schedule on disk, and some old entries in memory.
@@ -41,6 +45,11 @@ type store struct {
 	isRunning atomic.Bool
 	// storedCount is the length of the prefix. Reading a damaged file lowers it.
 	storedCount atomic.Uint64
+	// trustedCount bounds the indexes whose files may be used, and never falls. A later file was left
+	// by a crash or a rollback, and a restored registry may have signed another entry with its index.
+	trustedCount atomic.Uint64
+	// synced is the end of what the state file lists, and so of what a restart loads. It has no LastRound.
+	synced atomic.Pointer[Mark]
 	// unstoredRound is 0, or a round from which on no entry is in the prefix.
 	unstoredRound atomic.Uint64
 	// nextIndex follows the entry that findEntry read last.
@@ -49,7 +58,7 @@ type store struct {
 }
 
 func formatEntryFileName(index uint64) string {
-	return fmt.Sprintf("%s/entry-%010d", Subdirectory, index)
+	return fmt.Sprintf("%s%010d", entryFilePrefix, index)
 }
 
 func (s *store) readFile(name string, message proto.Message) error {
@@ -128,22 +137,46 @@ func (s *store) findEntry(getChain func() *network.Chain, round network.Round) (
 	return nil, s.newNotStoredError()
 }
 
-// loadView reads the state file, entry 0 and the last stored entry.
-func (f *Follower) loadView() (*view, error) {
-	loaded := &view{chain: f.config.Chain, replaced: make(chan struct{})}
-	err := f.readView(loaded)
+// loadFiles publishes the first view, with the confirmed mark and the proposals.
+func (f *Follower) loadFiles() error {
+	loaded, file := &view{chain: f.config.Chain, replaced: make(chan struct{})}, &peerpb.ScheduleFile{}
+	err := f.readView(loaded, file)
 	if err != nil && !datadir.IsLost(err) {
-		return nil, err
+		return err
 	}
 	if errors.Is(err, datadir.ErrCorrupt) {
 		f.store.logDamage(Subdirectory, err)
 	}
-	return loaded, nil
+	stored := Mark{
+		RosterVersion: min(uint64(len(file.GetRosterChanges())), loaded.chain.GetLatestRoster().Version), EntryCount: loaded.getEntryCount(),
+	}
+	f.store.synced.Store(&stored)
+	if path := f.config.RosterFile; path != "" {
+		listed, err := descriptor.ExtendChainFromFile(network.NewChain(loaded.chain.Genesis), path)
+		if err == nil {
+			f.fileRosterVersion = listed.GetLatestRoster().Version
+			loaded.chain, err = descriptor.ExtendChainFromFile(loaded.chain, path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	f.view.Store(loaded)
+
+	if confirmed := file.GetConfirmed(); confirmed == nil {
+		f.store.trustedCount.Store(math.MaxUint64)
+		f.marks.raise(stored.RosterVersion, stored.EntryCount)
+	} else {
+		f.store.trustedCount.Store(max(file.GetStoredCount(), confirmed.GetEntryCount()))
+		f.marks.raise(min(confirmed.GetRosterVersion(), stored.RosterVersion), min(confirmed.GetEntryCount(), stored.EntryCount))
+	}
+	f.proposals, err = loadProposalCopies(f.store, f.GetChain)
+	return err
 }
 
-func (f *Follower) readView(loaded *view) (err error) {
-	var file peerpb.ScheduleFile
-	if err := f.store.readFile(stateFileName, &file); err != nil {
+// readView reads the state file into file, and then entry 0 and the last stored entry.
+func (f *Follower) readView(loaded *view, file *peerpb.ScheduleFile) (err error) {
+	if err := f.store.readFile(stateFileName, file); err != nil {
 		return err
 	}
 	if loaded.chain, err = extendChain(loaded.chain, file.GetRosterChanges()); err != nil {
@@ -176,37 +209,57 @@ func (f *Follower) readView(loaded *view) (err error) {
 func (f *Follower) runStore(ctx context.Context) error {
 	f.store.isRunning.Store(true)
 	written := f.encodeState()
-	if f.config.Chain.GetLatestRoster().Version > 0 {
-		written = nil // The rosters that assigned a gateway to its market may not be in the file yet.
+	if f.GetChain().GetLatestRoster().Version > f.store.synced.Load().RosterVersion {
+		written = nil // The roster file, or the rosters that assigned a gateway to its market, go beyond the state file.
 	}
-	for progressed := false; ctx.Err() == nil; {
-		if !progressed && f.GetEntryCount() > f.store.storedCount.Load()+recentEntryCount {
+	for progressed, startedAt := false, time.Now(); ctx.Err() == nil; {
+		if !progressed && f.GetEntryCount() > f.store.storedCount.Load()+maxUndelayedEntryCount {
 			wakeup.Sleep(ctx, backfillDelay)
 		}
-		current := f.view.Load()
-		var err error
-		if progressed, err = f.storeBatch(ctx, current); err != nil {
+		changed := f.progress.GetChannel()
+		err := f.rollBackIfSuperseded(time.Since(startedAt))
+		if err == nil {
+			progressed, err = f.storeBatch(ctx, f.view.Load())
+		}
+		if err == nil {
+			written, err = f.writeState(written)
+		}
+		// A stop also ends a write that waits for space, and the next start repeats it.
+		if err != nil && ctx.Err() == nil {
 			return err
 		}
-		if state := f.encodeState(); !proto.Equal(state, written) {
-			if err := f.store.writeFile(stateFileName, state); err != nil {
-				return err
-			}
-			written = state
-		}
 		if !progressed {
-			wakeup.Wait(ctx, current.replaced, repairInterval)
+			wakeup.Wait(ctx, changed, repairInterval)
 		}
 	}
 	return nil
 }
 
+// writeState replaces the state file if it differs from written, which may be nil. It returns the file's contents.
+func (f *Follower) writeState(written *peerpb.ScheduleFile) (*peerpb.ScheduleFile, error) {
+	state := f.encodeState()
+	if f.config.Role == network.RoleKeyper && written != nil {
+		// A keyper's disk is busy with the key change, and the registry repeats its mark after a restart.
+		written.Confirmed = state.GetConfirmed()
+	}
+	if proto.Equal(state, written) {
+		return written, nil
+	}
+	if err := f.store.writeFile(stateFileName, state); err != nil {
+		return nil, err
+	}
+	f.store.synced.Store(&Mark{RosterVersion: uint64(len(state.GetRosterChanges())), EntryCount: state.GetStoredCount()})
+	f.progress.Notify()
+	return state, nil
+}
+
 func (f *Follower) encodeState() *peerpb.ScheduleFile {
-	// The count is read first, so that the chain verifies every counted entry.
-	storedCount, current := f.store.storedCount.Load(), f.view.Load()
+	// The view is read last, so that its chain verifies every counted entry.
+	storedCount, confirmed, current := f.store.storedCount.Load(), f.GetConfirmedMark(), f.view.Load()
 	return &peerpb.ScheduleFile{
 		RosterChanges: convert.Map(current.chain.GetChangesAfter(0), convert.EncodeRosterChange), StoredCount: storedCount,
 		Erasure: current.erasure.Encode(), OldestRosterVersion: current.oldestRosterVersion,
+		Confirmed: &peerpb.ScheduleMark{RosterVersion: confirmed.RosterVersion, EntryCount: confirmed.EntryCount},
 	}
 }
 
@@ -219,7 +272,7 @@ func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bo
 			break
 		}
 		message, err := f.store.readEntry(index)
-		if datadir.IsLost(err) {
+		if datadir.IsLost(err) || index >= f.store.trustedCount.Load() {
 			hasIndex := func(entry *network.ScheduleEntry) bool { return entry.Assignment.Index == index }
 			if !slices.ContainsFunc(available, hasIndex) {
 				available = append(f.fetchEntries(ctx, index), current.recent...)
@@ -234,6 +287,7 @@ func (f *Follower) storeBatch(ctx context.Context, current *view) (progressed bo
 		if err != nil {
 			return false, err
 		}
+		f.store.trustedCount.Store(max(f.store.trustedCount.Load(), index+1))
 		f.store.unstoredRound.Store(message.GetAssignment().GetLastRound() + 1)
 		progressed = f.store.storedCount.CompareAndSwap(index, index+1) || progressed
 	}

@@ -1,6 +1,7 @@
 package registrysync
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -22,13 +22,13 @@ const (
 	connectDelay = time.Second
 )
 
-// ErrUnconfirmed marks a registry node that cannot tell yet whether its disk is an old copy.
-var ErrUnconfirmed = errors.New("the node has not confirmed since its start that its schedule is current")
+// ErrNotCurrent marks a registry node that cannot tell yet whether its disk is an old copy.
+var ErrNotCurrent = errors.New("the node has not confirmed since its start that its schedule is current")
 
 // survey maps each peer whose copy is imported, and does not contradict this node's, to its last response.
 type survey map[network.Identity]*peerpb.ScheduleUpdate
 
-// FetchFromAll imports the rosters, the newest entries and the erasure of every peer. It returns the names of the
+// FetchFromAll imports the rosters, the proposals, the newest entries and the erasure of every peer. It returns the names of the
 // nodes that did not answer before ctx ended, or that contradict this one. It fails unless a threshold of the
 // newest epoch's committee answered, which shares a correct keyper with any threshold that released a round.
 func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err error) {
@@ -37,10 +37,34 @@ func (f *Follower) FetchFromAll(ctx context.Context) (silentNames []string, err 
 	return f.checkAnswers(answers)
 }
 
-// extendSurvey asks the peers that have not answered, and the registry nodes that were not confirmed.
+// FetchFromCurrentMajority imports the copies of a majority of current registry nodes, of which this node may be one.
+// That majority shares a node with the majority of each confirmation.
+func (f *Follower) FetchFromCurrentMajority(ctx context.Context) error {
+	roster, cause := f.GetChain().GetLatestRoster(), f.CheckCurrent()
+	missingCount := roster.GetRegistryMajority()
+	if cause == nil && f.isRegistry(f.config.Self) {
+		missingCount--
+	}
+	if missingCount == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, SurveyTimeout)
+	defer cancel()
+	for result := range transport.CallAll(ctx, f.ListPeers(network.RoleRegistry), f.fetchUntilCurrent) {
+		if _, isMember := roster.FindMember(network.RoleRegistry, result.Peer); isMember && result.Err == nil && result.Value.GetIsCurrent() {
+			if missingCount--; missingCount == 0 {
+				return nil
+			}
+		}
+	}
+	return cmp.Or(cause, fmt.Errorf("%d registry nodes have confirmed since their start that their schedule is current, expected at least %d",
+		roster.GetRegistryMajority()-missingCount, roster.GetRegistryMajority()))
+}
+
+// extendSurvey asks the peers that have not answered, and the registry nodes that were not current.
 func (f *Follower) extendSurvey(ctx context.Context, answers survey) {
 	peers := slices.DeleteFunc(f.ListPeers(network.Roles...), func(peer network.Identity) bool {
-		return answers[peer] != nil && (!f.isRegistry(peer) || answers[peer].GetIsConfirmed())
+		return answers[peer] != nil && (!f.isRegistry(peer) || answers[peer].GetIsCurrent())
 	})
 	for result := range transport.CallAll(ctx, peers, f.fetchUntilCurrent) {
 		if result.Err == nil {
@@ -84,64 +108,30 @@ func (f *Follower) checkAnswers(answers survey) (silentNames []string, err error
 	return silentNames, err
 }
 
-// isVouchedFor reports whether the confirmed registry nodes among answers share one with every majority.
+// hasCurrentPeerQuorum reports whether the current registry nodes among answers share one with every majority.
 // One is not enough: it may have been cut off while the others published more and then lost it.
-func (f *Follower) isVouchedFor(answers survey) bool {
+func (f *Follower) hasCurrentPeerQuorum(answers survey) bool {
 	roster, otherCount := f.GetChain().GetLatestRoster(), 0
 	for _, member := range roster.Registries {
-		if !answers[member.Identity].GetIsConfirmed() {
+		if !answers[member.Identity].GetIsCurrent() {
 			otherCount++
 		}
 	}
 	return otherCount < roster.GetRegistryMajority()
 }
 
-// SetSavedEpoch sets the highest epoch of which this keyper has saved a secret share.
-func (f *Follower) SetSavedEpoch(epoch network.Epoch) { f.heads.savedEpoch.Store(uint64(epoch)) }
-
-// checkLostEpoch fails while a silent gateway may hold the first assignment of an epoch, which cannot be signed again.
-// That needs an epoch that more keypers have saved than may lie, and that neither the schedule nor the log has.
-// The log has every such epoch unless it is an old copy, so no mere restart waits for a gateway.
-func (f *Follower) checkLostEpoch(answers survey, isInLog func(network.Epoch) bool) error {
-	current := f.view.Load()
-	roster, silentNames := current.chain.GetLatestRoster(), []string{}
-	for _, member := range f.listPeerMembers(roster, network.RoleGateway) {
-		if answers[member.Identity] == nil {
-			silentNames = append(silentNames, member.Name)
-		}
-	}
-	var scheduled network.Epoch
-	if len(current.recent) > 0 {
-		scheduled = current.recent[len(current.recent)-1].Assignment.Epoch
-	}
-	for _, committee := range []*network.Roster{f.GetNewestCommittee(), roster} {
-		epochs := convert.Map(committee.Keypers, func(member network.Member) uint64 { return answers[member.Identity].GetSavedEpoch() })
-		slices.Sort(epochs)
-		if epoch := network.Epoch(epochs[committee.Threshold-1]); len(silentNames) > 0 && epoch > scheduled && !isInLog(epoch) {
-			return fmt.Errorf("keypers hold shares of epoch %d, which the registry has lost; no answer from %s, which may hold "+
-				"its assignment; see docs/design/registry.md#conflicting-copies", epoch, strings.Join(silentNames, ", "))
-		}
-	}
-	return nil
-}
-
-// ConfirmSchedule returns once this registry node holds what the registry has published before the node's start,
-// or when ctx ends. It needs a threshold of the keypers, or enough registry nodes that are confirmed themselves.
+// WaitUntilCurrent returns once this registry node holds what the registry has confirmed before the node's start,
+// or when ctx ends. It needs a threshold of the keypers, or enough registry nodes that are current themselves.
 // So a registry that keeps running extends the schedule in an outage of the keypers, and one that has restarted waits.
-// isInLog reports whether the registry's log accounts for the DKG of an epoch.
-func (f *Follower) ConfirmSchedule(ctx context.Context, isInLog func(network.Epoch) bool) {
+func (f *Follower) WaitUntilCurrent(ctx context.Context) {
 	for answers, startedAt := (survey{}), time.Now(); ; {
 		isAfterDelay := time.Since(startedAt) >= connectDelay
 		passContext, cancel := context.WithTimeout(ctx, SurveyTimeout)
 		f.extendSurvey(passContext, answers)
 		cancel()
-		// Extensions from an outage of the keypers may exist only at silent gateways, but the planner signs them again.
 		silentNames, err := f.checkAnswers(answers)
-		if err == nil {
-			err = f.checkLostEpoch(answers, isInLog)
-		}
-		if f.isVouchedFor(answers) || err == nil && (len(silentNames) == 0 || isAfterDelay) {
-			f.heads.isConfirmed.Store(true)
+		if f.hasCurrentPeerQuorum(answers) || err == nil && (len(silentNames) == 0 || isAfterDelay) {
+			f.heads.isCurrent.Store(true)
 			return
 		}
 		f.heads.surveyError.Store(&err)
@@ -151,18 +141,18 @@ func (f *Follower) ConfirmSchedule(ctx context.Context, isInLog func(network.Epo
 	}
 }
 
-// CheckConfirmed returns ErrUnconfirmed until ConfirmSchedule has succeeded.
-func (f *Follower) CheckConfirmed() error {
-	if f.heads.isConfirmed.Load() {
+// CheckCurrent returns ErrNotCurrent until WaitUntilCurrent has succeeded.
+func (f *Follower) CheckCurrent() error {
+	if f.heads.isCurrent.Load() {
 		return nil
 	}
 	if cause := f.heads.surveyError.Load(); cause != nil && *cause != nil {
-		return fmt.Errorf("%w: %w", ErrUnconfirmed, *cause)
+		return fmt.Errorf("%w: %w", ErrNotCurrent, *cause)
 	}
-	return ErrUnconfirmed
+	return ErrNotCurrent
 }
 
-// fetchUntilCurrent returns the last response of peer once this node has its newest roster and entry.
+// fetchUntilCurrent returns the last response of peer once this node has its newest roster and entry, and its proposals.
 func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity) (*peerpb.ScheduleUpdate, error) {
 	for {
 		head := f.addHashes(f.GetHead())
@@ -185,6 +175,9 @@ func (f *Follower) fetchUntilCurrent(ctx context.Context, peer network.Identity)
 		if claimed := update.GetHead(); claimed.GetRosterVersion() > head.GetRosterVersion() || claimed.GetEntryCount() > head.GetEntryCount() {
 			return nil, errors.Join(errors.New("the peer has not supplied its newest roster or entry"), importErr)
 		}
-		return update, nil
+		if f.config.Role != network.RoleRegistry || slices.Contains(f.ListPeers(network.RoleGateway), peer) {
+			return update, nil
+		}
+		return update, f.proposals.fetchFrom(ctx, peer)
 	}
 }

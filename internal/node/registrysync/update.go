@@ -20,7 +20,8 @@ const (
 	BatchEntryCount = 16
 	// batchChangeCount bounds the roster changes of one response.
 	batchChangeCount = 16
-	recentEntryCount = 32
+	// recentEntryCount keeps the entry of the due round in memory with the longest horizon.
+	recentEntryCount = schedule.MaxEpochsAhead + BatchEntryCount
 )
 
 func encodeEntry(entry *network.ScheduleEntry) *peerpb.ScheduleEntry {
@@ -74,7 +75,7 @@ func (f *Follower) addEntry(next *view, message *peerpb.ScheduleEntry) (*network
 		next.first = entry
 	}
 	for _, known := range append([]*network.ScheduleEntry{next.first}, next.recent...) {
-		if err := schedule.CheckEntryOrder(next.chain, known, entry); err != nil {
+		if err := schedule.CheckEntryOrder(known, entry); err != nil {
 			return nil, err
 		}
 	}
@@ -148,6 +149,8 @@ func (f *Follower) publish(next view) {
 	if next.chain != previous.chain || next.getEntryCount() != previous.getEntryCount() ||
 		next.erasure.Epoch != previous.erasure.Epoch {
 		wakeup.Signal(f.heads.changed)
+		wakeup.Signal(f.marks.wake)
 	}
+	f.progress.Notify()
 	f.subscribers.Notify()
 }

@@ -99,6 +99,7 @@ func New(config Config) (*Releaser, error) {
 		},
 	)
 
+	source.SetReleaseSource(r.GetReleasedThrough)
 	config.Mesh.Handle(transport.KindRelease, r.receiveMessage)
 	config.Mesh.HandleConnect(r.updateConnection)
 	config.Mesh.HandleDisconnect(r.updateConnection)

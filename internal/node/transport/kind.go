@@ -171,6 +171,12 @@ const KindVoterReport Kind = 107
 // KindFetchRetiredGateways asks a registry node which removed gateways are retired.
 const KindFetchRetiredGateways Kind = 108
 
+// A registry node has a peer store the schedule and a proposal, or fetches its proposals.
+const (
+	KindScheduleCopy Kind = 120 + iota
+	KindProposalFetch
+)
+
 // KindFindBids looks bid IDs up at another gateway.
 const KindFindBids Kind = 106
 
@@ -208,6 +214,8 @@ var kindSpecs = [256]kindSpec{
 	KindClockSample:   {"clock sample", Live, registries, 0, 4},
 	KindScheduleHead:  {"schedule head", Live, anyRole, 256, 4},
 	KindScheduleFetch: {"schedule fetch", Bulk, anyRole, 256, 4},
+	KindScheduleCopy:  {"schedule copy", Bulk, registries, 4 << 20, 5},
+	KindProposalFetch: {"proposal fetch", Bulk, registries, 4 << 20, 5},
 	KindBoardHead:     {"board head", Live, registries, 64 << 10, 4},
 	KindBoardFetch:    {"board fetch", Bulk, keypers, 64, 4},
 	KindBoardPost:     {"board post", Bulk, keypers, 1 << 20, 4},

@@ -24,9 +24,6 @@ const (
 	// extensionLeadTime lets an extension be committed, signed and fetched by busy nodes before it is needed.
 	// It is limited to a quarter of the epoch duration, so that a DKG has time to make the extension unnecessary.
 	extensionLeadTime = 500 * time.Millisecond
-	// minFixedStepEpochDuration is the shortest epoch duration without long extensions, which a restored
-	// registry cannot sign again. Catching up then takes at most one assignment per minute of an outage.
-	minFixedStepEpochDuration = 10 * time.Minute
 	// A dealing or endorsing phase that could close waits for silent members half as long as it has
 	// taken so far, within these bounds. The lower bound grows with each failure.
 	minStragglerTimeout = 100 * time.Millisecond
@@ -48,9 +45,6 @@ type Observation struct {
 	// Uptime is the leader's monotonic time, by which phases time out.
 	Uptime      time.Duration
 	IsConnected func(keyper network.Identity) bool
-	// RequiresFixedSteps forbids the one long extension that ends an outage. It is set while a silent
-	// node may hold extensions that the log has lost, or while too few keypers would store a new one.
-	RequiresFixedSteps bool
 }
 
 // Planner decides what the leader proposes. It holds only what it has seen of
@@ -135,9 +129,8 @@ func (s *State) IsExtensionDue(now time.Time) bool {
 
 // planAssignment schedules an activated epoch, or else extends the newest one when that is due.
 //
-// In an outage of the keypers, only gateways may hold the extensions, and a registry that then loses its log cannot
-// wait for every market. So an extension depends only on its predecessor, and those that were due before this leader
-// began precede any new epoch. The registry thus signs the lost extensions again, whether or not it knows of them.
+// The extensions that were due before this leader began precede any new epoch. A restored log may have lost them, and
+// their rounds thus keep their epoch, also if they were served without the keypers: during an upgrade, or with the minimum lifted.
 func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.RegistryAssign {
 	genesis, now := s.chain.Genesis, observation.Now
 	epoch, scheduled := s.GetScheduleEnd()
@@ -154,8 +147,7 @@ func (p *Planner) planAssignment(s *State, observation Observation) *peerpb.Regi
 		epoch, last = board.GetSession().GetEpoch(), max(first-1, due)+length
 	case s.IsExtensionDue(now):
 		step := max(length/10, 1)
-		usesFixedSteps := observation.RequiresFixedSteps || getEpochDuration(genesis) >= minFixedStepEpochDuration
-		if last = scheduled + step; scheduled < due+length/2 && !usesFixedSteps {
+		if last = scheduled + step; scheduled < due+length/2 {
 			// It ends where the steps would, so a registry that loses it gives none of its rounds to a new epoch.
 			missingCount := genesis.GetDueRound(now.Add(getExtensionLeadTime(genesis))) + length - scheduled
 			last = scheduled + (missingCount+step-1)/step*step

@@ -11,7 +11,6 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/dkg"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/entrycache"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
-	"github.com/tuvalo-exchange/tuvalo/internal/testing/knownbug"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/networktest"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -28,11 +27,9 @@ type driver struct {
 	connectedCount, answeringCount int
 	// hasOldRegistry starts boards of dkg.VersionRepair, as the first version did.
 	hasOldRegistry bool
-	// requiresFixedSteps is that of each Observation.
-	requiresFixedSteps bool
-	board              *dkg.Board
-	participants       []*dkg.Participant
-	startTimes         []time.Duration
+	board          *dkg.Board
+	participants   []*dkg.Participant
+	startTimes     []time.Duration
 }
 
 func newDriver(t *testing.T, epochRounds, epochsAhead uint64) *driver {
@@ -78,7 +75,7 @@ func (d *driver) run(duration time.Duration, check func()) {
 			check()
 		}
 		observation := schedule.Observation{
-			Now: d.getNow(), Uptime: d.uptime, RequiresFixedSteps: d.requiresFixedSteps,
+			Now: d.getNow(), Uptime: d.uptime,
 			IsConnected: func(keyper network.Identity) bool { return findIndex(keyper) < d.connectedCount },
 		}
 		for _, request := range d.planner.Plan(d.state, observation) {
@@ -173,64 +170,24 @@ func TestNoDKGStartsBelowTheThresholdAndNoRoundIsSkipped(t *testing.T) {
 	}
 }
 
-// A DKG takes fewer steps than the lost extensions, so its epoch is ready before they are all signed again.
-func TestPlannerSignsLostExtensionsAgainBeforeANewEpoch(t *testing.T) {
-	lost, restored := newDriver(t, 20, 1), newDriver(t, 20, 1)
-	for _, d := range []*driver{lost, restored} {
-		d.run(4*time.Second, nil)
-		d.requiresFixedSteps = true
-	}
-	lost.connectedCount, lost.answeringCount = 0, 0
-	lost.run(5*time.Minute, nil)
-	restored.planner, restored.uptime = schedule.Planner{EpochsAhead: 1}, lost.uptime
-	restored.run(10*time.Second, nil)
-
-	expected, actual := lost.listEntries(), restored.listEntries()
-	require.Greater(t, actual[len(actual)-1].Assignment.Epoch, expected[len(expected)-1].Assignment.Epoch)
-	for index, entry := range expected {
-		require.Equal(t, entry.Assignment.Assignment, actual[index].Assignment.Assignment)
-	}
-}
-
-func TestPlannerGivesTheRoundsOfALostLongExtensionTheSameEpoch(t *testing.T) {
-	lost, restored := newDriver(t, 100, 1), newDriver(t, 100, 1)
-	for _, d := range []*driver{lost, restored} {
-		d.run(4*time.Second, nil)
-		d.planner, d.uptime = schedule.Planner{EpochsAhead: 1}, d.uptime+10*time.Minute
-	}
-	lost.run(stepDuration, nil)
-	restored.requiresFixedSteps = true
-	restored.run(5*time.Second, nil)
-
-	published, signed := lost.listEntries(), restored.listEntries()
-	expected := published[len(published)-1].Assignment.Assignment
-	actual := entrycache.FindEntry(signed, expected.LastRound).Assignment.Assignment
-	require.Greater(t, signed[len(signed)-1].Assignment.Epoch, expected.Epoch)
-	require.Equal(t, expected.Epoch, actual.Epoch)
-	knownbug.ExpectFailure(t, "the steps have other indexes than the long extension", func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
-}
-
-func TestPlannerSignsTheLostExtensionsOfAnOutageAgainWithLongEpochs(t *testing.T) {
-	for _, epochRounds := range []uint64{600, 3600} {
-		t.Run(fmt.Sprint(epochRounds), func(t *testing.T) {
-			lost, restored := newDriver(t, epochRounds, 1), newDriver(t, epochRounds, 1)
+func TestPlannerGivesTheRoundsOfLostExtensionsTheSameEpoch(t *testing.T) {
+	for name, test := range map[string]struct{ registryOutage, keyperOutage time.Duration }{
+		"steps": {0, 5 * time.Minute}, "a long extension": {10 * time.Minute, stepDuration},
+	} {
+		t.Run(name, func(t *testing.T) {
+			lost, restored := newDriver(t, 100, 1), newDriver(t, 100, 1)
 			for _, d := range []*driver{lost, restored} {
 				d.run(4*time.Second, nil)
-				d.planner, d.uptime = schedule.Planner{EpochsAhead: 1}, d.uptime+3*time.Hour
 			}
-			// The keypers have failed, but the leader still counts them as connected.
-			lost.answeringCount = 0
-			lost.run(4*time.Second, nil)
-			require.GreaterOrEqual(t, lost.getHorizon(), int(epochRounds))
-			restored.requiresFixedSteps, restored.uptime = true, lost.uptime
-			restored.run(5*time.Second, nil)
+			lost.connectedCount, lost.answeringCount, lost.uptime = 0, 0, lost.uptime+test.registryOutage
+			lost.run(test.keyperOutage, nil)
+			restored.planner, restored.uptime = schedule.Planner{EpochsAhead: 1}, lost.uptime
+			restored.run(time.Minute, nil)
 
-			expected, actual := lost.listEntries(), restored.listEntries()
-			require.Greater(t, actual[len(actual)-1].Assignment.Epoch, expected[len(expected)-1].Assignment.Epoch)
-			for index, entry := range expected {
-				require.Equal(t, entry.Assignment.Assignment, actual[index].Assignment.Assignment)
+			published, signed := lost.listEntries(), restored.listEntries()
+			require.Greater(t, signed[len(signed)-1].Assignment.Epoch, published[len(published)-1].Assignment.Epoch)
+			for _, entry := range published {
+				require.Equal(t, entry.Assignment.Epoch, entrycache.FindEntry(signed, entry.Assignment.LastRound).Assignment.Epoch)
 			}
 		})
 	}

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/internal/crypto/curve"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
-	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
 
@@ -35,7 +35,7 @@ func (s *State) ListProposals() []*Proposal { return slices.Clone(s.proposals) }
 
 // FindProposal returns the pending proposal or the committed change with hash.
 func (s *State) FindProposal(hash network.Hash) (*Proposal, error) {
-	if index := s.findPending(hash); index >= 0 {
+	if index := s.proposals.findIndex(hash); index >= 0 {
 		return s.proposals[index], nil
 	}
 	// Each roster holds its predecessor's hash.
@@ -49,8 +49,22 @@ func (s *State) FindProposal(hash network.Hash) (*Proposal, error) {
 	return nil, fmt.Errorf("roster %s: %w", hash, ErrUnknownProposal)
 }
 
-func (s *State) findPending(hash network.Hash) int {
-	return slices.IndexFunc(s.proposals, func(proposal *Proposal) bool { return proposal.Hash == hash })
+// ChangesOnlyAddresses reports whether next differs from current only in where its keypers and registry nodes
+// listen. Such a change needs no confirmation, which may be impossible without it.
+func ChangesOnlyAddresses(current, next *network.Roster) bool {
+	computeHash := func(roster network.Roster) network.Hash {
+		clearAddresses := func(member network.Member) network.Member {
+			member.PeerAddress, member.URL = "", ""
+			return member
+		}
+		roster.Version, roster.Previous = 0, network.Hash{}
+		for _, members := range []*[]network.Member{&roster.Keypers, &roster.Registries} {
+			*members = convert.Map(*members, clearAddresses)
+			slices.SortFunc(*members, func(a, b network.Member) int { return strings.Compare(a.Name, b.Name) })
+		}
+		return roster.ComputeHash()
+	}
+	return computeHash(*current) == computeHash(*next)
 }
 
 func (s *State) prepareProposal(request *tuvalov1.ProposeRosterRequest) (mutation, error) {
@@ -158,16 +172,13 @@ func (s *State) prepareSignature(proposal *Proposal, approval *tuvalov1.RosterAp
 }
 
 func (s *State) storeProposal(changes *transaction, proposal *Proposal) {
-	changes.setMessage(formatProposalKey(proposal.Hash[:]), &peerpb.RegistryProposal{Proposer: proposal.proposer[:], Change: convert.EncodeRosterChange(proposal.Change)})
-	if index := s.findPending(proposal.Hash); index >= 0 {
+	changes.setMessage(formatProposalKey(proposal.Hash[:]), proposal.Encode())
+	if index := s.proposals.findIndex(proposal.Hash); index >= 0 {
 		s.proposals[index] = proposal
 		return
 	}
-	// Anyone can replay a dropped proposal, so the eviction must spare the one with the most approvals.
-	own := slices.DeleteFunc(s.ListProposals(), func(other *Proposal) bool { return other.proposer != proposal.proposer })
-	if len(own) >= MaxProposalsPerProposer {
-		evicted := slices.MinFunc(own, func(a, b *Proposal) int { return cmp.Compare(len(a.Change.Approvals), len(b.Change.Approvals)) })
-		s.removeProposal(changes, s.findPending(evicted.Hash))
+	if evicted := s.proposals.selectEvicted(proposal.proposer); evicted != nil {
+		s.removeProposal(changes, s.proposals.findIndex(evicted.Hash))
 	}
 	s.proposals = append(s.proposals, proposal)
 	s.header.ProposalHashes = append(s.header.ProposalHashes, proposal.Hash[:])

@@ -34,7 +34,7 @@ type State struct {
 	chain     *network.Chain
 	header    *peerpb.RegistryHeader
 	boards    map[network.Epoch]*dkg.Board
-	proposals []*Proposal
+	proposals ProposalSet
 }
 
 // mutation changes the state for a command that has passed every check.

@@ -160,7 +160,7 @@ func TestPendingAssignmentIsSignedByTheNewRegistry(t *testing.T) {
 	}
 }
 
-func TestOlderRosterSignsALaterEntryOnlyWithTheSameRegistryNodes(t *testing.T) {
+func TestOlderRosterSignsNeitherTheSameEntryNorALaterOne(t *testing.T) {
 	for _, role := range []network.Role{network.RoleKeyper, network.RoleRegistry} {
 		h := newHarness(t, networktest.Options{})
 		h.scheduleEpoch(1, 1, 10)
@@ -173,8 +173,7 @@ func TestOlderRosterSignsALaterEntryOnlyWithTheSameRegistryNodes(t *testing.T) {
 		known := *h.listEntries()[0]
 		known.Assignment.RosterVersion = 1
 		for _, entry := range h.listEntries() {
-			err := schedule.CheckEntryOrder(h.state.GetChain(), &known, entry)
-			require.Equal(t, role == network.RoleRegistry, err != nil, "replaced %s, index %d: %v", role, entry.Assignment.Index, err)
+			require.Error(t, schedule.CheckEntryOrder(&known, entry), "replaced %s, index %d", role, entry.Assignment.Index)
 		}
 	}
 }

@@ -23,8 +23,8 @@ func VerifyEntry(chain *network.Chain, message *peerpb.ScheduleEntry) (*network.
 	return chain.VerifyAssignment(signed, epoch)
 }
 
-// NormalizeAssignment lowers the roster version to the one that last added or removed a registry node. That version
-// only identifies the signers, and a registry that has lost a later roster signs the same extension under an earlier one.
+// NormalizeAssignment lowers the roster version to the one that last added or removed a registry node.
+// Nodes of wire level 4 compare assignments in that form.
 func NormalizeAssignment(chain *network.Chain, assignment network.Assignment) network.Assignment {
 	signers, err := chain.GetRoster(assignment.RosterVersion)
 	if err != nil {
@@ -45,11 +45,8 @@ func NormalizeAssignment(chain *network.Chain, assignment network.Assignment) ne
 
 // CheckEntryOrder refuses an entry that contradicts a known one. In particular, the
 // registry nodes of a retired roster cannot sign after those of a later one.
-func CheckEntryOrder(chain *network.Chain, known, entry *network.ScheduleEntry) error {
+func CheckEntryOrder(known, entry *network.ScheduleEntry) error {
 	earlier, later := known.Assignment.Assignment, entry.Assignment.Assignment
-	if earlier.RosterVersion != later.RosterVersion {
-		earlier, later = NormalizeAssignment(chain, earlier), NormalizeAssignment(chain, later)
-	}
 	if earlier.Index > later.Index {
 		earlier, later = later, earlier
 	}

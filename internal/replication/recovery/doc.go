@@ -37,8 +37,12 @@
 // acknowledges an entry only once that has recorded it, and has no higher fence. The replica records its fence
 // there and reads the entries back before it is admitted, so it either knows of an entry that it has forgotten, or
 // nobody will acknowledge that entry. This fence is far above H, because all of them may have forgotten terms.
-// Without an external witness the fence follows the clock, so that an absent replica's log of those terms wins no election.
 //
 // If every member is known to answer only what the external witness has, that alone is enough: the replica needs
 // only the witnesses that complete a majority. They elect nobody unless one of their logs reaches the recorded entry.
+//
+// The registry must also elect a leader while its witness is away, so that witness is optional. It keeps what the members
+// answer, and the group imports whatever its log lacks, so a bare majority needs no log to reach a recorded entry. The fence
+// is above the witness's term, which orders the histories whatever the clocks say. It also follows the clock, which
+// orders those that the witness has missed. A leader that finds its term below the witness's moves the group above it.
 package recovery

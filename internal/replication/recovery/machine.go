@@ -91,7 +91,7 @@ func (m *Machine) Step(view View) Decision {
 		admissionTerm := m.admitWithLeader(&view, witnesses)
 		if admissionTerm == 0 {
 			admissionTerm = m.admitWithFence(&view, witnesses)
-		} else if view.External == nil && view.Last.Term > admissionTerm {
+		} else if !view.External.IsRequired() && view.Last.Term > admissionTerm {
 			m.isAdmitted = false
 			return Decision{Term: term, Rejoin: RejoinDiverged}
 		}
@@ -105,6 +105,10 @@ func (m *Machine) Step(view View) Decision {
 		if view.Last.Compare(m.floor) >= 0 {
 			m.isVerified, m.requestedFenceTerm = true, 0
 		}
+	}
+	if view.IsLeader && view.External != nil && view.External.IsOptional && term < view.External.Term {
+		// Restored voters have elected this leader before they could read the witness. A voter with the forgotten log would win the next election.
+		term = view.computeFenceTerm(view.Horizon)
 	}
 	return Decision{Term: max(term, m.selectFenceTerm(&view))}
 }
@@ -147,12 +151,7 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 		for _, witness := range witnesses {
 			horizon = max(horizon, witness.Horizon)
 		}
-		if view.External != nil {
-			horizon = max(horizon, view.External.Term) + unrecordedTermCount
-		} else {
-			horizon += countSkippedTerms(horizon, view.Now)
-		}
-		m.fenceTerm = horizon + 2
+		m.fenceTerm = view.computeFenceTerm(horizon)
 	}
 	if !hasAllAnswers && view.Uptime < fenceDelay {
 		return 0
@@ -162,7 +161,7 @@ func (m *Machine) admitWithFence(view *View, witnesses []Peer) uint64 {
 	if !isSufficient(fenced) {
 		return 0
 	}
-	if m.reachedFenceTerm = m.fenceTerm; view.External != nil && view.External.RecordedFenceTerm != m.fenceTerm {
+	if m.reachedFenceTerm = m.fenceTerm; view.External.IsRequired() && view.External.RecordedFenceTerm != m.fenceTerm {
 		return 0
 	}
 	// The floor is recomputed until the replica is verified, because the only holder of an

@@ -31,6 +31,9 @@ type View struct {
 
 // ExternalWitness is what the replica has heard from outside its group since it started.
 type ExternalWitness struct {
+	// IsOptional is true of a witness without which enough voters still elect a leader. It stores the effects of
+	// commands in place of their position, and the group imports those that it lacks. It therefore needs no fence.
+	IsOptional bool
 	// Term is the highest of a recorded entry or fence.
 	Term uint64
 	// RecordedFenceTerm is the last result of GetReachedFenceTerm that it has recorded. It confirms no entry below that fence.
@@ -42,6 +45,9 @@ type ExternalWitness struct {
 	// KnowsRecordedMembership is true if the witness shows that no membership is more than one change ahead of View.Memberships.
 	KnowsRecordedMembership bool
 }
+
+// IsRequired reports whether w, which may be nil, takes part in every admission without a leader.
+func (w *ExternalWitness) IsRequired() bool { return w != nil && !w.IsOptional }
 
 // Voter is one voter of a membership.
 type Voter struct {
@@ -77,6 +83,18 @@ type LeaderReport struct {
 	IsRemoved bool
 	// IsMatchMissing is true if the log lacks the last entry that this Raft ID acknowledged to the leader.
 	IsMatchMissing bool
+}
+
+// computeFenceTerm returns a term above horizon, and above every term of a history that all reachable voters have forgotten.
+func (v *View) computeFenceTerm(horizon uint64) uint64 {
+	if v.External != nil {
+		horizon = max(horizon, v.External.Term)
+	}
+	if v.External.IsRequired() {
+		return horizon + unrecordedTermCount + 2
+	}
+	// The group may have gone on for any time without its witness, so only the clock can order the histories since then.
+	return horizon + countSkippedTerms(horizon, v.Now) + 2
 }
 
 func hasVoter(voters []Voter, raftID uint64) bool {
@@ -157,7 +175,7 @@ func (v *View) hasAllAnswers() bool {
 		}
 		// The silent voter may have replaced a leaving one, and may have committed entries with a gone one.
 		isIntactAndLeaving := func(voter Voter) bool { return voter.IsLeaving && v.isSelfOrAmong(v.Peers, voter) }
-		if v.External == nil && v.HasSilentJoiningVoter && intactCount < len(voters) && slices.ContainsFunc(voters, isIntactAndLeaving) {
+		if !v.External.IsRequired() && v.HasSilentJoiningVoter && intactCount < len(voters) && slices.ContainsFunc(voters, isIntactAndLeaving) {
 			return false
 		}
 	}

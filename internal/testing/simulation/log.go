@@ -155,7 +155,7 @@ func (l *registryLog) updateView() {
 		l.checker.requireNoError("verify a schedule entry", err)
 		l.checker.checkScheduleEntry(entry)
 		for _, known := range next.entries {
-			l.checker.requireNoError("check the order of a schedule entry", schedule.CheckEntryOrder(next.chain, known, entry))
+			l.checker.requireNoError("check the order of a schedule entry", schedule.CheckEntryOrder(known, entry))
 		}
 		next.entries = append(slices.Clip(next.entries), entry)
 	}

@@ -36,11 +36,15 @@ type ScheduleHead struct {
 	NeedsRelay bool `protobuf:"varint,5,opt,name=needs_relay,json=needsRelay,proto3" json:"needs_relay,omitempty"`
 	// Set by registry nodes only.
 	Dkg *v1.DkgStatus `protobuf:"bytes,6,opt,name=dkg,proto3" json:"dkg,omitempty"`
-	// The hashes of that roster and of the last of those assignments. Earlier versions send neither.
+	// The hashes of that roster and of the last of those assignments, whose roster version is normalized for wire level 4.
 	RosterHash     []byte `protobuf:"bytes,7,opt,name=roster_hash,json=rosterHash,proto3" json:"roster_hash,omitempty"`
 	AssignmentHash []byte `protobuf:"bytes,8,opt,name=assignment_hash,json=assignmentHash,proto3" json:"assignment_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The signed digest of that assignment, from wire level 5 on.
+	AssignmentDigest []byte `protobuf:"bytes,9,opt,name=assignment_digest,json=assignmentDigest,proto3" json:"assignment_digest,omitempty"`
+	// Set by registry nodes only, from wire level 5 on.
+	Confirmed     *ScheduleMark `protobuf:"bytes,10,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleHead) Reset() {
@@ -129,6 +133,82 @@ func (x *ScheduleHead) GetAssignmentHash() []byte {
 	return nil
 }
 
+func (x *ScheduleHead) GetAssignmentDigest() []byte {
+	if x != nil {
+		return x.AssignmentDigest
+	}
+	return nil
+}
+
+func (x *ScheduleHead) GetConfirmed() *ScheduleMark {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+// The end of the rosters and assignments that no restore of the registry can lose.
+type ScheduleMark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RosterVersion uint64                 `protobuf:"varint,1,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
+	EntryCount    uint64                 `protobuf:"varint,2,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
+	// Covers that roster and the last of those assignments. Only a head has it.
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleMark) Reset() {
+	*x = ScheduleMark{}
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleMark) ProtoMessage() {}
+
+func (x *ScheduleMark) ProtoReflect() protoreflect.Message {
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleMark.ProtoReflect.Descriptor instead.
+func (*ScheduleMark) Descriptor() ([]byte, []int) {
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ScheduleMark) GetRosterVersion() uint64 {
+	if x != nil {
+		return x.RosterVersion
+	}
+	return 0
+}
+
+func (x *ScheduleMark) GetEntryCount() uint64 {
+	if x != nil {
+		return x.EntryCount
+	}
+	return 0
+}
+
+func (x *ScheduleMark) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type ScheduleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requester's state. The response has the roster changes and the erasure beyond it.
@@ -148,7 +228,7 @@ type ScheduleRequest struct {
 
 func (x *ScheduleRequest) Reset() {
 	*x = ScheduleRequest{}
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +240,7 @@ func (x *ScheduleRequest) String() string {
 func (*ScheduleRequest) ProtoMessage() {}
 
 func (x *ScheduleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[1]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +253,7 @@ func (x *ScheduleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleRequest.ProtoReflect.Descriptor instead.
 func (*ScheduleRequest) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{1}
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ScheduleRequest) GetHead() *ScheduleHead {
@@ -242,17 +322,15 @@ type ScheduleUpdate struct {
 	Head *ScheduleHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	// The sender holds another roster or assignment than the head of the request.
 	IsConflicting bool `protobuf:"varint,5,opt,name=is_conflicting,json=isConflicting,proto3" json:"is_conflicting,omitempty"`
-	// The sender is a registry node that has confirmed since its start that it lacks nothing published.
-	IsConfirmed bool `protobuf:"varint,6,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	// The highest epoch of which the sender, a keyper, has saved a secret share. It may not be scheduled.
-	SavedEpoch    uint64 `protobuf:"varint,7,opt,name=saved_epoch,json=savedEpoch,proto3" json:"saved_epoch,omitempty"`
+	// The sender is a registry node that has fetched, since its start, all that was confirmed before.
+	IsCurrent     bool `protobuf:"varint,6,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleUpdate) Reset() {
 	*x = ScheduleUpdate{}
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +342,7 @@ func (x *ScheduleUpdate) String() string {
 func (*ScheduleUpdate) ProtoMessage() {}
 
 func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[2]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +355,7 @@ func (x *ScheduleUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleUpdate.ProtoReflect.Descriptor instead.
 func (*ScheduleUpdate) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{2}
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScheduleUpdate) GetRosterChanges() []*v1.RosterChange {
@@ -315,18 +393,11 @@ func (x *ScheduleUpdate) GetIsConflicting() bool {
 	return false
 }
 
-func (x *ScheduleUpdate) GetIsConfirmed() bool {
+func (x *ScheduleUpdate) GetIsCurrent() bool {
 	if x != nil {
-		return x.IsConfirmed
+		return x.IsCurrent
 	}
 	return false
-}
-
-func (x *ScheduleUpdate) GetSavedEpoch() uint64 {
-	if x != nil {
-		return x.SavedEpoch
-	}
-	return 0
 }
 
 type ScheduleEntry struct {
@@ -339,7 +410,7 @@ type ScheduleEntry struct {
 
 func (x *ScheduleEntry) Reset() {
 	*x = ScheduleEntry{}
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +422,7 @@ func (x *ScheduleEntry) String() string {
 func (*ScheduleEntry) ProtoMessage() {}
 
 func (x *ScheduleEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[3]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +435,7 @@ func (x *ScheduleEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleEntry.ProtoReflect.Descriptor instead.
 func (*ScheduleEntry) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{3}
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScheduleEntry) GetAssignment() *v1.SignedAssignment {
@@ -393,7 +464,7 @@ type ScheduleErasure struct {
 
 func (x *ScheduleErasure) Reset() {
 	*x = ScheduleErasure{}
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +476,7 @@ func (x *ScheduleErasure) String() string {
 func (*ScheduleErasure) ProtoMessage() {}
 
 func (x *ScheduleErasure) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[4]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +489,7 @@ func (x *ScheduleErasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleErasure.ProtoReflect.Descriptor instead.
 func (*ScheduleErasure) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{4}
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScheduleErasure) GetEpoch() uint64 {
@@ -451,13 +522,15 @@ type ScheduleFile struct {
 	Erasure     *ScheduleErasure `protobuf:"bytes,3,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	// The roster version of the first epoch after the erasure.
 	OldestRosterVersion uint64 `protobuf:"varint,4,opt,name=oldest_roster_version,json=oldestRosterVersion,proto3" json:"oldest_roster_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A file without it is from a version that has served everything in it.
+	Confirmed     *ScheduleMark `protobuf:"bytes,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScheduleFile) Reset() {
 	*x = ScheduleFile{}
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +542,7 @@ func (x *ScheduleFile) String() string {
 func (*ScheduleFile) ProtoMessage() {}
 
 func (x *ScheduleFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[5]
+	mi := &file_tuvalo_peer_v1_schedule_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +555,7 @@ func (x *ScheduleFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScheduleFile.ProtoReflect.Descriptor instead.
 func (*ScheduleFile) Descriptor() ([]byte, []int) {
-	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{5}
+	return file_tuvalo_peer_v1_schedule_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ScheduleFile) GetRosterChanges() []*v1.RosterChange {
@@ -513,11 +586,18 @@ func (x *ScheduleFile) GetOldestRosterVersion() uint64 {
 	return 0
 }
 
+func (x *ScheduleFile) GetConfirmed() *ScheduleMark {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
 var File_tuvalo_peer_v1_schedule_proto protoreflect.FileDescriptor
 
 const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtuvalo/peer/v1/schedule.proto\x12\x0etuvalo.peer.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"\xb5\x02\n" +
+	"\x1dtuvalo/peer/v1/schedule.proto\x12\x0etuvalo.peer.v1\x1a\x17tuvalo/v1/network.proto\x1a\x14tuvalo/v1/node.proto\"\x9e\x03\n" +
 	"\fScheduleHead\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x1f\n" +
 	"\ventry_count\x18\x02 \x01(\x04R\n" +
@@ -529,7 +609,15 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x03dkg\x18\x06 \x01(\v2\x14.tuvalo.v1.DkgStatusR\x03dkg\x12\x1f\n" +
 	"\vroster_hash\x18\a \x01(\fR\n" +
 	"rosterHash\x12'\n" +
-	"\x0fassignment_hash\x18\b \x01(\fR\x0eassignmentHash\"\xbd\x01\n" +
+	"\x0fassignment_hash\x18\b \x01(\fR\x0eassignmentHash\x12+\n" +
+	"\x11assignment_digest\x18\t \x01(\fR\x10assignmentDigest\x12:\n" +
+	"\tconfirmed\x18\n" +
+	" \x01(\v2\x1c.tuvalo.peer.v1.ScheduleMarkR\tconfirmed\"j\n" +
+	"\fScheduleMark\x12%\n" +
+	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x1f\n" +
+	"\ventry_count\x18\x02 \x01(\x04R\n" +
+	"entryCount\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xbd\x01\n" +
 	"\x0fScheduleRequest\x120\n" +
 	"\x04head\x18\x01 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12!\n" +
 	"\vfirst_index\x18\x02 \x01(\x04H\x00R\n" +
@@ -537,16 +625,15 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x05round\x18\x03 \x01(\x04H\x00R\x05round\x121\n" +
 	"\x14omit_repeated_epochs\x18\x91\x01 \x01(\bR\x12omitRepeatedEpochsB\n" +
 	"\n" +
-	"\bselector\"\xe1\x02\n" +
+	"\bselector\"\xc2\x02\n" +
 	"\x0eScheduleUpdate\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tuvalo.peer.v1.ScheduleEntryR\aentries\x129\n" +
 	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x120\n" +
 	"\x04head\x18\x04 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleHeadR\x04head\x12%\n" +
-	"\x0eis_conflicting\x18\x05 \x01(\bR\risConflicting\x12!\n" +
-	"\fis_confirmed\x18\x06 \x01(\bR\visConfirmed\x12\x1f\n" +
-	"\vsaved_epoch\x18\a \x01(\x04R\n" +
-	"savedEpoch\"|\n" +
+	"\x0eis_conflicting\x18\x05 \x01(\bR\risConflicting\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x06 \x01(\bR\tisCurrentJ\x04\b\a\x10\b\"|\n" +
 	"\rScheduleEntry\x12;\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1b.tuvalo.v1.SignedAssignmentR\n" +
@@ -556,12 +643,13 @@ const file_tuvalo_peer_v1_schedule_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"last_round\x18\x02 \x01(\x04R\tlastRound\x12%\n" +
-	"\x05votes\x18\x03 \x03(\v2\x0f.tuvalo.v1.VoteR\x05votes\"\xe0\x01\n" +
+	"\x05votes\x18\x03 \x03(\v2\x0f.tuvalo.v1.VoteR\x05votes\"\x9c\x02\n" +
 	"\fScheduleFile\x12>\n" +
 	"\x0eroster_changes\x18\x01 \x03(\v2\x17.tuvalo.v1.RosterChangeR\rrosterChanges\x12!\n" +
 	"\fstored_count\x18\x02 \x01(\x04R\vstoredCount\x129\n" +
 	"\aerasure\x18\x03 \x01(\v2\x1f.tuvalo.peer.v1.ScheduleErasureR\aerasure\x122\n" +
-	"\x15oldest_roster_version\x18\x04 \x01(\x04R\x13oldestRosterVersion2_\n" +
+	"\x15oldest_roster_version\x18\x04 \x01(\x04R\x13oldestRosterVersion\x12:\n" +
+	"\tconfirmed\x18\x05 \x01(\v2\x1c.tuvalo.peer.v1.ScheduleMarkR\tconfirmed2_\n" +
 	"\x11RetirementService\x12J\n" +
 	"\n" +
 	"GetErasure\x12\x1c.tuvalo.peer.v1.ScheduleHead\x1a\x1e.tuvalo.peer.v1.ScheduleUpdateB8Z6github.com/tuvalo-exchange/tuvalo/internal/wire/peerpbb\x06proto3"
@@ -578,39 +666,42 @@ func file_tuvalo_peer_v1_schedule_proto_rawDescGZIP() []byte {
 	return file_tuvalo_peer_v1_schedule_proto_rawDescData
 }
 
-var file_tuvalo_peer_v1_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tuvalo_peer_v1_schedule_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tuvalo_peer_v1_schedule_proto_goTypes = []any{
 	(*ScheduleHead)(nil),        // 0: tuvalo.peer.v1.ScheduleHead
-	(*ScheduleRequest)(nil),     // 1: tuvalo.peer.v1.ScheduleRequest
-	(*ScheduleUpdate)(nil),      // 2: tuvalo.peer.v1.ScheduleUpdate
-	(*ScheduleEntry)(nil),       // 3: tuvalo.peer.v1.ScheduleEntry
-	(*ScheduleErasure)(nil),     // 4: tuvalo.peer.v1.ScheduleErasure
-	(*ScheduleFile)(nil),        // 5: tuvalo.peer.v1.ScheduleFile
-	(*v1.DkgStatus)(nil),        // 6: tuvalo.v1.DkgStatus
-	(*v1.RosterChange)(nil),     // 7: tuvalo.v1.RosterChange
-	(*v1.SignedAssignment)(nil), // 8: tuvalo.v1.SignedAssignment
-	(*v1.EndorsedEpoch)(nil),    // 9: tuvalo.v1.EndorsedEpoch
-	(*v1.Vote)(nil),             // 10: tuvalo.v1.Vote
+	(*ScheduleMark)(nil),        // 1: tuvalo.peer.v1.ScheduleMark
+	(*ScheduleRequest)(nil),     // 2: tuvalo.peer.v1.ScheduleRequest
+	(*ScheduleUpdate)(nil),      // 3: tuvalo.peer.v1.ScheduleUpdate
+	(*ScheduleEntry)(nil),       // 4: tuvalo.peer.v1.ScheduleEntry
+	(*ScheduleErasure)(nil),     // 5: tuvalo.peer.v1.ScheduleErasure
+	(*ScheduleFile)(nil),        // 6: tuvalo.peer.v1.ScheduleFile
+	(*v1.DkgStatus)(nil),        // 7: tuvalo.v1.DkgStatus
+	(*v1.RosterChange)(nil),     // 8: tuvalo.v1.RosterChange
+	(*v1.SignedAssignment)(nil), // 9: tuvalo.v1.SignedAssignment
+	(*v1.EndorsedEpoch)(nil),    // 10: tuvalo.v1.EndorsedEpoch
+	(*v1.Vote)(nil),             // 11: tuvalo.v1.Vote
 }
 var file_tuvalo_peer_v1_schedule_proto_depIdxs = []int32{
-	6,  // 0: tuvalo.peer.v1.ScheduleHead.dkg:type_name -> tuvalo.v1.DkgStatus
-	0,  // 1: tuvalo.peer.v1.ScheduleRequest.head:type_name -> tuvalo.peer.v1.ScheduleHead
-	7,  // 2: tuvalo.peer.v1.ScheduleUpdate.roster_changes:type_name -> tuvalo.v1.RosterChange
-	3,  // 3: tuvalo.peer.v1.ScheduleUpdate.entries:type_name -> tuvalo.peer.v1.ScheduleEntry
-	4,  // 4: tuvalo.peer.v1.ScheduleUpdate.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	0,  // 5: tuvalo.peer.v1.ScheduleUpdate.head:type_name -> tuvalo.peer.v1.ScheduleHead
-	8,  // 6: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
-	9,  // 7: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
-	10, // 8: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
-	7,  // 9: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
-	4,  // 10: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
-	0,  // 11: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
-	2,  // 12: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 0: tuvalo.peer.v1.ScheduleHead.dkg:type_name -> tuvalo.v1.DkgStatus
+	1,  // 1: tuvalo.peer.v1.ScheduleHead.confirmed:type_name -> tuvalo.peer.v1.ScheduleMark
+	0,  // 2: tuvalo.peer.v1.ScheduleRequest.head:type_name -> tuvalo.peer.v1.ScheduleHead
+	8,  // 3: tuvalo.peer.v1.ScheduleUpdate.roster_changes:type_name -> tuvalo.v1.RosterChange
+	4,  // 4: tuvalo.peer.v1.ScheduleUpdate.entries:type_name -> tuvalo.peer.v1.ScheduleEntry
+	5,  // 5: tuvalo.peer.v1.ScheduleUpdate.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	0,  // 6: tuvalo.peer.v1.ScheduleUpdate.head:type_name -> tuvalo.peer.v1.ScheduleHead
+	9,  // 7: tuvalo.peer.v1.ScheduleEntry.assignment:type_name -> tuvalo.v1.SignedAssignment
+	10, // 8: tuvalo.peer.v1.ScheduleEntry.epoch:type_name -> tuvalo.v1.EndorsedEpoch
+	11, // 9: tuvalo.peer.v1.ScheduleErasure.votes:type_name -> tuvalo.v1.Vote
+	8,  // 10: tuvalo.peer.v1.ScheduleFile.roster_changes:type_name -> tuvalo.v1.RosterChange
+	5,  // 11: tuvalo.peer.v1.ScheduleFile.erasure:type_name -> tuvalo.peer.v1.ScheduleErasure
+	1,  // 12: tuvalo.peer.v1.ScheduleFile.confirmed:type_name -> tuvalo.peer.v1.ScheduleMark
+	0,  // 13: tuvalo.peer.v1.RetirementService.GetErasure:input_type -> tuvalo.peer.v1.ScheduleHead
+	3,  // 14: tuvalo.peer.v1.RetirementService.GetErasure:output_type -> tuvalo.peer.v1.ScheduleUpdate
+	14, // [14:15] is the sub-list for method output_type
+	13, // [13:14] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tuvalo_peer_v1_schedule_proto_init() }
@@ -618,7 +709,7 @@ func file_tuvalo_peer_v1_schedule_proto_init() {
 	if File_tuvalo_peer_v1_schedule_proto != nil {
 		return
 	}
-	file_tuvalo_peer_v1_schedule_proto_msgTypes[1].OneofWrappers = []any{
+	file_tuvalo_peer_v1_schedule_proto_msgTypes[2].OneofWrappers = []any{
 		(*ScheduleRequest_FirstIndex)(nil),
 		(*ScheduleRequest_Round)(nil),
 	}
@@ -628,7 +719,7 @@ func file_tuvalo_peer_v1_schedule_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tuvalo_peer_v1_schedule_proto_rawDesc), len(file_tuvalo_peer_v1_schedule_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,163 @@
+package registrysync
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// ErrUnconfirmed marks an assignment or a roster that a restore of the registry could still lose.
+var ErrUnconfirmed = errors.New("the registry has signed it, but too few keypers are known to have stored it; check the keypers and their links to the registry")
+
+// ConfirmedSchedule is the part of a Follower's rosters and schedule that clients may see. Its methods are like the Follower's.
+type ConfirmedSchedule struct{ follower *Follower }
+
+// GetConfirmedSchedule returns the source for everything that reaches a client, or decides on a bid.
+func (f *Follower) GetConfirmedSchedule() ConfirmedSchedule { return ConfirmedSchedule{f} }
+
+// SetReleaseSource lets a release stand for the confirmation of its assignment. It may be called only during setup.
+func (f *Follower) SetReleaseSource(getReleasedThrough func() network.Round) {
+	f.releaseSource = getReleasedThrough
+}
+
+// getReleasedThrough also works at a node without releases, because an erasure shows those of its epoch.
+func (f *Follower) getReleasedThrough() network.Round {
+	return max(f.releaseSource(), f.GetErasure().LastRound)
+}
+
+// getEnd returns the confirmed mark, extended over the released rounds. A release shows that a threshold of the keypers
+// gives its round that epoch. It says nothing of the later rounds of this node's entry, which may be a lost extension.
+func (c ConfirmedSchedule) getEnd() Mark {
+	f := c.follower
+	end := f.GetConfirmedMark()
+	if released := f.getReleasedThrough(); released > end.LastRound {
+		if entry, err := f.GetEntry(released); err == nil {
+			end = end.merge(Mark{entry.Assignment.RosterVersion, entry.Assignment.Index + 1, released})
+		}
+	}
+	return end
+}
+
+// getRosterVersion includes changes of addresses, without which neither the registry nor a client may reach the keypers.
+func (c ConfirmedSchedule) getRosterVersion() uint64 {
+	version, chain := max(c.getEnd().RosterVersion, c.follower.fileRosterVersion), c.GetChain()
+	for _, change := range chain.GetChangesAfter(version) {
+		if previous, err := chain.GetRoster(version); err != nil || !schedule.ChangesOnlyAddresses(previous, &change.Roster) {
+			break
+		}
+		version++
+	}
+	return version
+}
+
+func (c ConfirmedSchedule) encodeChangesAfter(version uint64) []*tuvalov1.RosterChange {
+	count := max(c.getRosterVersion(), version) - version
+	changes := encodeChangesAfter(c.GetChain(), version)
+	return changes[:min(uint64(len(changes)), count)]
+}
+
+// waitUntil returns ErrUnconfirmed unless isConfirmed holds within lookupTimeout. Nothing announces a release, so it polls too.
+func (c ConfirmedSchedule) waitUntil(ctx context.Context, isConfirmed func() bool) error {
+	if isConfirmed() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	if !c.follower.waitForProgress(ctx, isConfirmed) {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
+// waitForProgress reports whether condition has come to hold before ctx ended.
+func (f *Follower) waitForProgress(ctx context.Context, condition func() bool) bool {
+	for {
+		changed := f.progress.GetChannel()
+		if condition() {
+			return true
+		}
+		if !wakeup.Wait(ctx, changed, retryDelay) {
+			return false
+		}
+	}
+}
+
+// WaitForConfirmedRoster returns nil once the roster with version and hash is confirmed.
+func (f *Follower) WaitForConfirmedRoster(ctx context.Context, version uint64, hash network.Hash) error {
+	if !f.waitForProgress(ctx, func() bool { return f.GetConfirmedMark().RosterVersion >= version }) {
+		return fmt.Errorf("roster version %d: %w", version, ErrUnconfirmed)
+	}
+	if !bytes.Equal(f.computeRosterHash(version), hash[:]) {
+		return fmt.Errorf("roster version %d is confirmed with another hash than %s", version, hash)
+	}
+	return nil
+}
+
+// GetChain returns the whole roster chain, for the names and addresses of the nodes.
+func (c ConfirmedSchedule) GetChain() *network.Chain { return c.follower.GetChain() }
+
+// Probe is Follower.Probe.
+func (c ConfirmedSchedule) Probe(ctx context.Context) (network.Round, error) {
+	return c.follower.Probe(ctx)
+}
+
+// GetEntryCount returns the number of confirmed entries.
+func (c ConfirmedSchedule) GetEntryCount() uint64 { return c.getEnd().EntryCount }
+
+// GetScheduledRange returns the first and last confirmed rounds, or 0, 0.
+func (c ConfirmedSchedule) GetScheduledRange() (first, last network.Round) {
+	if last = c.getEnd().LastRound; last > 0 {
+		first, _ = c.follower.GetScheduledRange()
+	}
+	return first, last
+}
+
+// ReadEntries returns up to BatchEntryCount consecutive confirmed entries from index first.
+func (c ConfirmedSchedule) ReadEntries(first uint64) []*peerpb.ScheduleEntry {
+	count := max(c.GetEntryCount(), first) - first
+	entries := c.follower.ReadEntries(first)
+	return entries[:min(uint64(len(entries)), count)]
+}
+
+func (c ConfirmedSchedule) isUnconfirmed(round network.Round) bool {
+	f := c.follower
+	_, last := f.GetScheduledRange()
+	return round > f.GetConfirmedMark().LastRound && round <= last && round > f.getReleasedThrough()
+}
+
+// GetEntry returns ErrUnconfirmed for a round whose assignment is only signed.
+func (c ConfirmedSchedule) GetEntry(round network.Round) (*network.ScheduleEntry, error) {
+	entry, err := c.follower.GetEntry(round)
+	if c.isUnconfirmed(round) {
+		return nil, fmt.Errorf("assignment of round %d: %w", round, ErrUnconfirmed)
+	}
+	return entry, err
+}
+
+// FetchEntry is GetEntry, but waits for an unavailable entry, and up to lookupTimeout for its confirmation.
+func (c ConfirmedSchedule) FetchEntry(ctx context.Context, round network.Round) (*network.ScheduleEntry, error) {
+	entry, err := c.follower.FetchEntry(ctx, round)
+	if err := c.waitUntil(ctx, func() bool { return !c.isUnconfirmed(round) }); err != nil {
+		return nil, fmt.Errorf("assignment of round %d: %w", round, err)
+	}
+	return entry, err
+}
+
+// SyncSchedule returns once every entry that any node held at the call is confirmed at this one.
+func (c ConfirmedSchedule) SyncSchedule(ctx context.Context) error {
+	if err := c.follower.SyncSchedule(ctx); err != nil {
+		return err
+	}
+	_, last := c.follower.GetScheduledRange()
+	if err := c.waitUntil(ctx, func() bool { return !c.isUnconfirmed(last) }); err != nil {
+		return fmt.Errorf("assignment of round %d: %w", last, err)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package registrysync
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/schedule"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/protolimit"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// NewCopyCall returns a call that succeeds once its peer holds everything up to head, a result of GetHead, and proposal,
+// which may be nil. A keyper has then synced them. A registry node is current, and has them in memory. The peer may be this node.
+func (f *Follower) NewCopyCall(head *peerpb.ScheduleHead, proposal *schedule.Proposal) func(context.Context, network.Identity) error {
+	request := &peerpb.ScheduleCopyRequest{
+		Head: f.addHashes(&peerpb.ScheduleHead{RosterVersion: head.GetRosterVersion(), EntryCount: head.GetEntryCount()}),
+	}
+	if proposal != nil {
+		request.Proposal = proposal.Encode()
+	}
+	call := transport.NewCall[emptypb.Empty](f.config.Mesh, transport.KindScheduleCopy, request)
+	return func(ctx context.Context, peer network.Identity) error {
+		if peer == f.config.Self {
+			return f.storeCopy(ctx, request)
+		}
+		_, err := call(ctx, peer)
+		return err
+	}
+}
+
+func (f *Follower) serveCopy(ctx context.Context, from network.Identity, encoded []byte) ([]byte, error) {
+	request := &peerpb.ScheduleCopyRequest{}
+	if err := protolimit.Unmarshal(encoded, request); err != nil {
+		return nil, err
+	}
+	if isAhead(request.GetHead(), f.GetHead()) {
+		f.heads.addClaim(from, request.GetHead())
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return nil, f.storeCopy(ctx, request)
+}
+
+func (f *Follower) storeCopy(ctx context.Context, request *peerpb.ScheduleCopyRequest) error {
+	head, isRegistry := request.GetHead(), f.config.Role == network.RoleRegistry
+	if head.GetEntryCount() > 0 && len(head.GetAssignmentDigest()) == 0 {
+		return fmt.Errorf("head has no digest of assignment %d", head.GetEntryCount()-1)
+	}
+	if err := f.CheckCurrent(); err != nil && isRegistry {
+		return err
+	}
+	var err error
+	isDecided := f.waitForProgress(ctx, func() bool {
+		_, hasEntry := f.findLastAssignment(head.GetEntryCount(), true)
+		isHeld := (hasEntry || head.GetEntryCount() == 0) && !isAhead(head, f.GetHead()) && (isRegistry || f.store.synced.Load().Covers(head))
+		if f.contradictsHead(head, true) {
+			err = errConflict
+		}
+		return isHeld || err != nil
+	})
+	if !isDecided {
+		return fmt.Errorf("store roster version %d and %d assignments: %w", head.GetRosterVersion(), head.GetEntryCount(), ctx.Err())
+	}
+	if err != nil || request.GetProposal() == nil {
+		return err
+	}
+	if _, err := f.proposals.merge(request.GetProposal()); err != nil || isRegistry {
+		return err
+	}
+	return f.proposals.sync(ctx)
+}

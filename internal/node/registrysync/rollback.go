@@ -1,0 +1,51 @@
+package registrysync
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// A node that was away during a restore of the registry can hold unconfirmed assignments or rosters, in whose place others
+// are confirmed since. No client has seen them, so the node discards them. Its components have derived keys, shares and
+// peers from them, so it does that in its files and then sets itself up again.
+
+// registryRollbackDelay lets Raft replace the log of a registry node, which would otherwise publish the same again.
+const registryRollbackDelay = 2 * time.Second
+
+// planRollback returns the state file without the unconfirmed entries or, if there are none, without the unconfirmed
+// rosters. The registry can still import a roster that it merely lacks. The result is nil if everything is confirmed.
+func (f *Follower) planRollback() *peerpb.ScheduleFile {
+	state, confirmed := f.encodeState(), f.GetConfirmedMark()
+	rosterVersion := max(confirmed.RosterVersion, f.fileRosterVersion)
+	switch {
+	case f.GetEntryCount() > confirmed.EntryCount:
+		state.StoredCount = min(state.GetStoredCount(), confirmed.EntryCount)
+	case uint64(len(state.GetRosterChanges())) > rosterVersion:
+		state.RosterChanges = state.GetRosterChanges()[:rosterVersion]
+	default:
+		return nil
+	}
+	return state
+}
+
+// rollBackIfSuperseded returns node.ErrRestart after it has discarded something. Only the store's task may call it.
+func (f *Follower) rollBackIfSuperseded(uptime time.Duration) error {
+	isTooEarly := f.config.Role == network.RoleRegistry && uptime < registryRollbackDelay
+	if isTooEarly || f.GetConfirmedMark().Covers(f.GetHead()) || !f.marks.isSuperseded() {
+		return nil
+	}
+	state := f.planRollback()
+	if state == nil {
+		return nil
+	}
+	f.config.Log.Warn("the registry has confirmed other assignments or rosters than this node's unconfirmed ones; discarding those",
+		"kept_assignment_count", state.GetStoredCount(), "kept_roster_version", len(state.GetRosterChanges()))
+	if err := f.store.writeFile(stateFileName, state); err != nil {
+		return err
+	}
+	return fmt.Errorf("discard the unconfirmed schedule: %w", node.ErrRestart)
+}

@@ -1,0 +1,167 @@
+package registry_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
+	"github.com/tuvalo-exchange/tuvalo/network"
+)
+
+// buildThresholdChange returns a roster that differs in more than addresses.
+func (c *fixture) buildThresholdChange() network.Roster {
+	roster := c.buildRoster(c.keypers, c.registries)
+	roster.Threshold++
+	return roster
+}
+
+// listApprovalCounts returns a count for each pending proposal in the first answer of n.
+func (c *fixture) listApprovalCounts(n *testNode) (counts []int) {
+	c.t.Helper()
+	client := n.newRosterClient()
+	c.WaitUntil("a list of the proposals", func() bool {
+		response, err := client.ListRosterProposals(c.t.Context(), connect.NewRequest(&tuvalov1.ListRosterProposalsRequest{}))
+		if err == nil {
+			for _, proposal := range response.Msg.GetProposals() {
+				counts = append(counts, len(proposal.GetChange().GetApprovals()))
+			}
+		}
+		return err == nil
+	})
+	return counts
+}
+
+func (c *fixture) cutOff(nodes ...*testNode) {
+	c.Links.Block(func(from, _ string) bool {
+		return slices.ContainsFunc(nodes, func(n *testNode) bool { return n.PeerAddress == from })
+	})
+}
+
+func hasLeader(nodes ...*testNode) bool {
+	return slices.ContainsFunc(nodes, func(n *testNode) bool { return n.runtime.GetStatus().GetRaftState() == "leader" })
+}
+
+func TestRestoredRegistryLosesNoApproval(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	c.startAll()
+	c.waitForSecondEpoch()
+	restoreBackups, roster := c.backUpRegistry(), c.buildThresholdChange()
+	stopNodes(c.keypers[:2]...)
+	for _, n := range c.keypers[:2] {
+		require.NoError(t, c.proposeRoster(n, roster))
+	}
+	stopNodes(c.nodes...)
+	restoreBackups()
+	// One keyper of this threshold has the approvals, on its disk.
+	startNodes(slices.Concat(c.keypers[:3], c.registries)...)
+	c.waitUntilReady(c.registries...)
+	require.Equal(t, []int{2}, c.listApprovalCounts(c.registries[1]))
+	require.NoError(t, c.proposeRoster(c.keypers[2], roster))
+	require.EqualValues(t, 1, c.registries[0].runtime.GetStatus().GetRosterVersion())
+}
+
+func TestApprovalIsRefusedBelowTheMinimumOfKeypers(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, hourRounds)
+	c.startAll()
+	c.waitForSecondEpoch()
+	stopNodes(c.keypers[1:]...)
+	for _, n := range c.keypers[1:] {
+		c.WaitUntil("a disconnection", func() bool { return !c.registries[0].runtime.Mesh.IsConnected(n.Identity) })
+	}
+	err := c.proposeRoster(c.keypers[0], c.buildThresholdChange())
+	require.ErrorContains(t, err, "1 of 4, expected at least 2")
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err))
+	require.Empty(t, c.listApprovalCounts(c.registries[0]))
+}
+
+// Two nodes are cut off, and never restart. Of the three that have the approval, some are restored and the others are down.
+func TestRestoredRegistryNodesLoseNoApprovalWhileItsOtherHoldersAreDown(t *testing.T) {
+	t.Parallel()
+	for name, downCount := range map[string]int{"four nodes resume": 1, "three nodes resume": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFixture(t, 5, 4, hourRounds)
+			down, restored, lagging := c.registries[:downCount], c.registries[downCount:3], c.registries[3:]
+			c.startAll()
+			c.waitForSecondEpoch()
+			restoreBackups := c.backUpNodes(restored...)
+			startNodes(restored...)
+			c.waitUntilReady(c.registries...)
+			c.cutOff(lagging...)
+			roster := c.buildThresholdChange()
+			c.WaitUntil("the approval is accepted", func() bool { return c.proposeRoster(c.keypers[0], roster) == nil })
+			stopNodes(down...)
+			restoreBackups()
+			c.restoreLinks()
+			startNodes(restored...)
+			c.waitUntilReady(restored...)
+			require.Equal(t, []int{1}, c.listApprovalCounts(lagging[0]))
+
+			startNodes(down...)
+			c.waitUntilReady(c.registries...)
+			require.Equal(t, []int{1}, c.listApprovalCounts(down[0]))
+		})
+	}
+}
+
+// The removed node and the restored one know only the old roster, and look like the survivors of a power loss.
+func TestRemovedAndRestoredRegistryNodesLoseNoRosterAndNoApproval(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 3, 4, hourRounds)
+	restored, wiped, removed, added := c.registries[0], c.registries[1], c.registries[2], c.addNodes(network.RoleRegistry, 1)[0]
+	c.startAll()
+	c.waitForSecondEpoch()
+	restoreBackup := c.backUpNodes(restored)
+	startNodes(restored, added)
+	c.waitUntilReady(c.registries...)
+	stopNodes(removed)
+	c.registries = []*testNode{restored, wiped, added}
+	c.changeRoster(restored, c.keypers, c.registries)
+	c.waitUntilReady(c.registries...)
+	require.NoError(t, c.proposeRoster(c.keypers[0], c.buildThresholdChange()))
+
+	stopNodes(c.nodes...)
+	restoreBackup()
+	wipeNodes(wiped)
+	startNodes(restored, wiped, removed)
+	c.WaitUntil("a leader with the old log", func() bool { return hasLeader(restored, removed) })
+	startNodes(c.keypers...)
+	c.WaitUntil("the roster", func() bool { return restored.runtime.GetStatus().GetRosterVersion() == 1 })
+	c.waitUntilReady(restored, wiped)
+	require.Equal(t, []int{1}, c.listApprovalCounts(restored))
+	startNodes(added)
+	c.waitUntilReady(c.registries...)
+	require.Equal(t, []int{1}, c.listApprovalCounts(added))
+}
+
+func TestThreeRegistryNodesResumeOnceTheyHaveReadTheKeypers(t *testing.T) {
+	t.Parallel()
+	for name, restartedCount := range map[string]int{"one restart": 1, "three restarts": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newFixture(t, 5, 4, hourRounds)
+			running := c.registries[:3]
+			c.startAll()
+			before := c.waitForSecondEpoch()
+			c.waitUntilReady(c.registries...)
+			stopNodes(slices.Concat(c.registries[3:], c.keypers[2:], running[:restartedCount])...)
+			c.WaitUntil("the end of the leadership", func() bool { return !hasLeader(running[restartedCount:]...) })
+			startNodes(running[:restartedCount]...)
+
+			round := c.Genesis.GetDueRound(time.Now().Add(3 * time.Second))
+			c.WaitUntil("further triggers", func() bool {
+				require.False(t, hasLeader(running...), "two keypers are no threshold")
+				return c.gateways[0].getTriggeredRound() >= round
+			})
+			startNodes(c.keypers[2])
+			c.WaitUntil("a leader", func() bool { return hasLeader(running...) })
+			c.waitForServedAssignment(c.gateways[0], c.requestEpochAfter(before).Assignment.FirstRound)
+		})
+	}
+}
