@@ -18,3 +18,5 @@ No rule on times can work: that credential equals one that a correct clock issue
 
 The rule on times stays, for a registry that is lost together with the gateways. The cost: without a registry majority `credential revoke` takes effect but
 reports a retryable error, and a restarted gateway of a recovered group accepts only the root key.
+
+The second option [later replaced the rule on times](bugs/gateway-clock-decides-access.md#the-grant-names-its-generation).

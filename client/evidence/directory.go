@@ -85,10 +85,11 @@ func (d *Directory) Add(ctx context.Context, opened *client.OpenedRound) error {
 	if !d.hasBacklog.Load() {
 		var hasTimedOut bool
 		err := d.saveExport(ctx, round, func(output io.Writer) error {
-			ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+			deadline := time.Now().Add(proofTimeout)
+			ctx, cancel := context.WithDeadline(ctx, deadline)
 			defer cancel()
 			err := d.client.ExportRound(ctx, output, opened)
-			hasTimedOut = err != nil && ctx.Err() != nil
+			hasTimedOut = err != nil && !time.Now().Before(deadline)
 			return err
 		})
 		if !hasTimedOut || ctx.Err() != nil {

@@ -45,58 +45,61 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err := credential.ValidateTerms(arguments[0], *lifetime, scopes); err != nil {
 			return err
 		}
-		marketID, generation, err := resolveMarketGeneration(command, chain)
+		chain, generation, err := resolveGeneration(command, chain)
 		if err != nil {
 			return err
 		}
-		issued, err := credential.IssueForGeneration(rootKey, chain.ID, marketID, generation, arguments[0], *lifetime, scopes...)
+		issued, err := credential.IssueForGeneration(rootKey, chain.ID, chain.MarketID, generation, arguments[0], *lifetime, scopes...)
 		if err == nil {
 			err = client.SaveCredential(*outputPath, issued)
 		}
 		if err != nil {
 			return err
 		}
-		if root := network.GetIdentity(rootKey); root != chain.Genesis.Exchange {
-			printNote(command, "%s is not the network's first root key; the credential works only while it is the current one", root)
+		if root := network.GetIdentity(rootKey); root != chain.GetExchange() {
+			printNote(command, "warning: the last known root key is %s; the credential works only while %s is the current one", chain.GetExchange(), root)
 		}
 		return markChanged(printCredential(command, issued))
 	}
 	return command
 }
 
-// resolveMarketGeneration resolves --market and --generation. A market's name needs the network, because it may have been reused.
-// The generation is nil if it is not given and no gateway reports it, as on an offline machine.
-func resolveMarketGeneration(command *cobra.Command, chain *network.Chain) (marketID network.Hash, generation *uint64, err error) {
+// resolveGeneration returns --generation or else the gateways' answer, which is nil if there is none, as on an offline machine.
+// It extends chain if it reaches the network. A market's name needs that, because it may have been reused.
+func resolveGeneration(command *cobra.Command, chain *network.Chain) (_ *network.Chain, generation *uint64, _ error) {
 	if text, _ := command.Flags().GetString("generation"); command.Flags().Changed("generation") {
 		number, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
 		if err != nil {
-			return marketID, nil, fmt.Errorf(`--generation is %.40q, expected the number that "tuvalo credential generation" prints`, text)
+			return nil, nil, fmt.Errorf(`--generation is %.40q, expected the number that "tuvalo credential generation" prints`, text)
 		}
 		generation = &number
 	}
 	market, _ := command.Flags().GetString("market")
-	hasMarketID := chain.IsDefaultMarket() || marketID.UnmarshalText([]byte(market)) == nil
-	if marketID = chain.MarketID; hasMarketID && generation != nil {
-		return marketID, generation, nil
+	hasMarketID := chain.IsDefaultMarket() || new(network.Hash).UnmarshalText([]byte(market)) == nil
+	if hasMarketID && generation != nil {
+		return chain, generation, nil
 	}
 	ctx, cancel := withTimeout(command.Context(), defaultTimeout)
 	defer cancel()
 	connection, err := client.Connect(ctx, chain.Genesis, client.Options{Market: market})
-	if err == nil {
+	if err != nil && !hasMarketID {
+		return nil, nil, fmt.Errorf(`%w; offline, give --market the ID that "tuvalo market list" prints`, err)
+	} else if err == nil {
 		defer connection.Close()
-		if marketID = connection.GetChain().MarketID; generation == nil {
+		if generation == nil {
 			generation = new(uint64)
-			*generation, err = connection.GetGeneration(ctx)
+			if *generation, err = connection.GetGeneration(ctx); err == nil {
+				_, _ = connection.UpdateChain(ctx) // It serves only the warning about a replaced root key.
+			}
 		}
-	} else if !hasMarketID {
-		return marketID, nil, fmt.Errorf(`%w; offline, give --market the ID that "tuvalo market list" prints`, err)
+		chain = connection.GetChain()
 	}
 	if err == nil || command.Context().Err() != nil {
-		return marketID, generation, err
+		return chain, generation, err
 	}
 	printNote(command, "warning: the credential names no generation, so it works only if the market's gateways were never recovered; "+
 		"offline, pass --generation\n%v", err)
-	return marketID, nil, nil
+	return chain, nil, nil
 }
 
 func newCredentialGenerationCommand() *cobra.Command {

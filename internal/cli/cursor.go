@@ -60,6 +60,9 @@ func (c *cursor) open(ctx context.Context, path string, genesis *network.Genesis
 	if path == "" {
 		return nil
 	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("cursor file %s is not a regular file", path)
+	}
 	// All names of a file must lead to one lock.
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target

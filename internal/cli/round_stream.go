@@ -116,7 +116,12 @@ func (r *roundStream) run() error {
 	}
 	var exchange *client.Exchange
 	// Only the network knows a root key that has replaced the first.
-	err := r.waitForNetwork(func(context.Context) (err error) {
+	err := r.waitForNetwork(func(ctx context.Context) (err error) {
+		if r.credential.SignedGrant == "" && network.GetIdentity(r.credential.Key) != r.client.GetChain().GetExchange() {
+			if _, err := r.client.UpdateChain(ctx); err != nil {
+				return err
+			}
+		}
 		exchange, err = r.client.NewExchangeWithCredential(r.credential)
 		return err
 	})

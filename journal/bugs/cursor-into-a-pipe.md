@@ -13,3 +13,23 @@ It costs a repeat of up to two rounds after a restart, and the stream no longer 
 the first reader, so rounds that a filter such as `tee` has passed on are not covered. The code for systems other than Linux was not run.
 
 Test: `TestCursorDoesNotPassRoundsThatTheReaderHasNotHandled`.
+
+## Network sockets, filters and a second stream
+
+A model found that the same skip remained with a TCP socket: its queue is empty once the peer's kernel has the bytes. `--cursor` now refuses any socket that is not a Unix one.
+
+No observation of the output can cover `tee`, so `--acknowledge` lets the last reader say what it has finished. The cursor is the lower of that and the last exported round.
+
+| Choice | Reason |
+|---|---|
+| Round numbers on the standard input | It works through a FIFO, a subprocess's pipes, `ssh` and a socket. A count of lines would go wrong with `--early` and after a dropped line |
+| A number covers all earlier rounds | A filter may drop empty rounds |
+| The stream writes ahead | Waiting for each acknowledgement would deadlock behind such a filter, or one that buffers |
+| Not the default | Existing readers send nothing. So a plain pipe into `tee` can still skip rounds, as the guide says |
+
+Two streams on one cursor also both printed every round. The cursor now has a lock, on a second file because each save replaces the first. A second stream waits 3 s and fails;
+waiting for good would hide a duplicated service.
+
+With 96 kills of four consumers in 60 s, a reader behind `tee` settled 220 consecutive rounds, one of them twice.
+
+Tests: `markettest.TestCursorNeitherSkipsNorDuplicatesRounds`, which failed before, and `cli.FuzzAcknowledgements`.

@@ -18,7 +18,7 @@ Every confirmation carries the record, so it needs that bound, and a 33rd creden
 A recovery that finds the record full now ends every credential up to the earliest of their times. The second test failed for the 33rd before that.
 It also ends those that a correct clock issues until then, so the exchange waits or replaces its root key. Refusing a 33rd credential would only have made it an unused one.
 
-**No fix exists, under defaults, for such a credential that was never used before the recovery.** By default a grant depends only on the root key, the arguments, randomness and the issuer's clock. Take two runs
+**No fix keeps the released issuers working, for such a credential that was never used before the recovery.** By default a grant depends only on the root key, the arguments, randomness and the issuer's clock. Take two runs
 with a recovery at noon. In one, a clock that is two hours fast issues a credential at 11:00. In the other, a correct clock issues it at 13:00. With the same randomness the bytes are equal, and
 no node sees them before 14:00. Every node then has the same state in both runs, so it gives the same answer. The released guide and `IssueCredential` require that the second works, so the first does.
 
@@ -41,3 +41,29 @@ So did `gateway.TestRecoveryEndsACredentialOfAnIssuerWithAFastClock`, whose last
 The assertion of `TestKeypersRememberACredentialOfAnIssuerWithAFastClock` that a valid new credential works is expected to fail too.
 
 **A second reader,** a model that wrote none of this, checked the argument on paper. It proposed that the operator name the generation, which the argument now covers.
+
+## The grant names its generation
+
+Both open bugs came from inferring "after the recovery" from a clock. The argument above stands, so one of its premises had to go: after a recovery, issuing now needs the new CLI or SDK.
+A grant has the claim `generation`, and is valid only in that one. Each recovery ends all grants without it, whenever they were issued. The list at the keypers, its bound, the repeated
+copies to the registry and the three tests named above are deleted.
+
+The first prototype had failed because an offline issuer could only name generation 0. It lacked a way to carry the number over, which is `credential generation` and `--generation`.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a recovery end the grants without a generation? | A recovery time in the far future: a gateway that is not yet upgraded would refuse every new credential too. "The generation is not 0": that ends valid credentials of a market that was recovered before its upgrade. A new command needs a new format | It revokes one reserved ID, which old replicas store like any other. The rule on times stays for recoveries that recorded only a time |
+| An issuer gets no answer | Failing breaks the documented offline command. Naming generation 0 fails in a market that the previous version recovered | It warns after 10 s, and names none. Such a grant can be refused, but never outlasts a recovery |
+| Where does the number come from? | `GetStatus`: an obsolete or restarting replica answers it too | A call that first confirms with the registry and the leader |
+| A grant names a higher generation than the gateway's | Refusing at once: lagging gateways would make an opener end a valid credential for good | The gateway confirms first, and `CheckGrant` never refuses for it |
+
+An old follower forwards a write with a bearer that lacks the generation. My first version took that for the current one, assuming that a forwarded command cannot cross a recovery.
+I found nothing that binds it to a generation, so such a bearer must also pass the rule on times.
+
+On real processes, a read and a write with seven credentials at each of three gateways gave the expected answers with zero, one and three upgraded gateways, and after a recovery by either version.
+Until it is upgraded, a gateway still goes by the time of issue, and so does a recovery that runs there.
+
+**A token that expired after the year 9999** could read, but each write got 503: its expiry could not be encoded as JSON for the leader. Milliseconds in `exp` cause that. The expiry is now limited to the grant's.
+
+**Tests.** `gateway.TestRecoveryEndsExactlyTheEarlierCredentialsWithAnyIssuersClock`, `TestRecoveryWithARestoredRegistryEndsAnyNumberOfCredentialsOfAFastClock` and
+`TestTokenThatExpiresAfterTheYear9999Writes`, whose central assertions failed before, and `upgradetest.TestUpgradeNeitherEndsNorRevivesACredential`.

@@ -6,4 +6,4 @@ was 0644, and read the bids through those descriptors.
 The pending file was created in the shared temporary directory with 0644, and restricted afterwards. It is now created with 0600, beside its
 destination. A crash can leave such a file there, whose name starts with a dot.
 
-Test: `TestExportIsPrivateFromItsCreation`.
+Test: `outputfile.TestFileHasItsModeFromItsCreation`.

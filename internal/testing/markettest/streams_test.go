@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
+	"github.com/tuvalo-exchange/tuvalo/internal/storage/keyfile"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -115,16 +116,21 @@ func TestCursorNeitherSkipsNorDuplicatesRounds(t *testing.T) {
 func TestStreamThatStartsInAnOutageWaitsAndSkipsNothing(t *testing.T) {
 	t.Parallel()
 	cluster, _ := startTwoMarkets(t)
+	// Only the network knows a named market and a new root key.
+	rootKey, err := keyfile.Generate(cluster.Join("root.key"))
+	require.NoError(t, err)
+	requireSuccess(t, cluster, "credential rotate-root %s --key exchange.key", network.GetIdentity(rootKey))
+	requireSuccess(t, cluster, "round open +2 --key root.key")
 	for _, node := range cluster.GetNodes(network.Roles...) {
 		node.Kill()
 	}
-	const stream = "round stream --key exchange.key "
+	const stream = "round stream --key root.key "
 	var waiting []*streamProcess
 	for _, line := range []string{stream + "--cursor killed.json --market bonds", stream + "--market bonds", stream + "--from +1", "round watch"} {
 		waiting = append(waiting, startStream(t, cluster, line))
 	}
 	for _, process := range waiting {
-		wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, process.errorPath), "timeout after 10s") }))
+		wait.Until(t, wait.NewCheck("a timeout", func() bool { return strings.Contains(readText(t, process.errorPath), "(last error: ") }))
 	}
 	lastStart := cluster.Genesis.GetDueRound(time.Now().Add(-10 * time.Second))
 	waiting[0].kill()
