@@ -109,14 +109,14 @@ func isOwnRevocation(source *caller, request any) bool {
 // checkForwardedAct runs at the leader, with the credential.Bearer that another gateway has verified.
 // It needs no probe, so that a leader which reaches no registry majority does not stop the others' acts.
 func (g callGuard) checkForwardedAct(ctx context.Context, authorization []byte) error {
-	bearer, err := g.decodeForwardedBearer(authorization)
-	if err != nil {
+	var source caller
+	if err := json.Unmarshal(authorization, &source.Bearer); err != nil {
 		return err
 	}
 	if err := g.logConfirmation.confirmNow(ctx); err != nil {
 		return err
 	}
-	return g.checkNotEnded(&caller{Bearer: bearer})
+	return g.checkNotEnded(&source)
 }
 
 // serveAct acknowledges an act only once no restore of the gateways' disks can undo it undetected.

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/credential"
@@ -30,19 +28,6 @@ func (g *gateway) checkNoLaterRecovery(grant credential.Grant) error {
 		return fmt.Errorf("credential %q names no generation, and %s %d", grant.Name, advice, current)
 	}
 	return nil
-}
-
-// decodeForwardedBearer reads the JSON of a bearer that another gateway has verified. One of wire level 4 drops the
-// generation, also a current one. Such a bearer counts as current if it passes that level's rule on times.
-func (g *gateway) decodeForwardedBearer(encoded []byte) (bearer credential.Bearer, err error) {
-	var fields map[string]json.RawMessage
-	if err := cmp.Or(json.Unmarshal(encoded, &bearer), json.Unmarshal(encoded, &fields)); err != nil {
-		return bearer, err
-	}
-	if fields["generation"] == nil && bearer.IssuedAt.After(g.log.GetRecoveryTime(bearer.Issuer)) {
-		bearer.Generation = new(g.group.GetGeneration().Number)
-	}
-	return bearer, nil
 }
 
 // confirmGeneration returns a generation that was the market's current one during the call.

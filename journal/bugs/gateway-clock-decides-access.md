@@ -57,10 +57,10 @@ The first prototype had failed because an offline issuer could only name generat
 | Where does the number come from? | `GetStatus`: an obsolete or restarting replica answers it too | A call that first confirms with the registry and the leader |
 | A grant names a higher generation than the gateway's | Refusing at once: lagging gateways would make an opener end a valid credential for good | The gateway confirms first, and `CheckGrant` never refuses for it |
 
-An old follower forwards a write with a bearer that lacks the generation. My first version took that for the current one, assuming that a forwarded command cannot cross a recovery.
-I found nothing that binds it to a generation, so such a bearer must also pass the rule on times.
+An old follower forwards a write with a bearer that lacks the generation, which a new leader would refuse after a recovery of its own. I added a special case for that, and deleted it
+once format 5 kept old gateways out of such a generation.
 
-On real processes, a read and a write with seven credentials at each of three gateways gave the expected answers with zero, one and three upgraded gateways, and after a recovery by either version.
+On real processes, before format 5, a read and a write with seven credentials at each of three gateways gave the expected answers with zero, one and three upgraded gateways, and after a recovery by either version.
 Until it is upgraded, a gateway still goes by the time of issue, and so does a recovery that runs there.
 
 **A token that expired after the year 9999** could read, but each write got 503: its expiry could not be encoded as JSON for the leader. Milliseconds in `exp` cause that. The expiry is now limited to the grant's.

@@ -24,8 +24,7 @@ const (
 	prefixRecoveryTime      byte = 'T'
 )
 
-// RecoveryMark is the time of a recovery under RootKey. It is all that a recovery by wire level 4 has recorded to end the
-// earlier credentials, and all that a gateway of that level reads.
+// RecoveryMark is the time of a recovery under RootKey. It is all that a recovery by wire level 4 has recorded to end earlier credentials.
 type RecoveryMark struct {
 	RootKey    network.Identity
 	UnixMillis int64
