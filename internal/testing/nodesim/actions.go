@@ -16,6 +16,8 @@ type action struct {
 	// run selects the targets, injects the fault, waits for the step's duration and undoes it.
 	// It does nothing if it finds no target within the fault model.
 	run func(*simulation, *step)
+	// losesData is set if a node can lose what it has synced.
+	losesData bool
 	// mayRecover is set if the action can lead to a recovery of gateways, which clients must then accept.
 	mayRecover bool
 }
@@ -32,16 +34,19 @@ var actions = []action{
 	{name: "lossy link", weight: 2, run: (*simulation).dropPackets},
 	{name: "slow disk", weight: 2, run: (*simulation).slowDisks},
 	{name: "full disk", weight: 2, run: (*simulation).fillDisks},
-	{name: "damage", weight: 3, run: (*simulation).damageMinority},
-	{name: "lost minority", weight: 3, run: (*simulation).loseMinority},
-	{name: "lost majority", weight: 3, run: (*simulation).loseMajority, mayRecover: true},
-	{name: restoreOfBothGroups, weight: 1, run: (*simulation).restoreBothGroups, mayRecover: true},
+	{name: "damage", weight: 3, run: (*simulation).damageMinority, losesData: true},
+	{name: "bit rot", weight: 1, run: (*simulation).rotGroup, losesData: true, mayRecover: true},
+	{name: "read errors", weight: 2, run: (*simulation).failReads, losesData: true},
+	{name: "lost minority", weight: 3, run: (*simulation).loseMinority, losesData: true},
+	{name: "lost majority", weight: 3, run: (*simulation).loseMajority, losesData: true, mayRecover: true},
+	{name: restoreOfBothGroups, weight: 1, run: (*simulation).restoreBothGroups, losesData: true, mayRecover: true},
 
 	{name: "node replacement", weight: 3, run: (*simulation).replaceNode},
 	{name: "new market", weight: 1, run: (*simulation).addMarket},
 	{name: "trader revocation", weight: 2, run: (*simulation).revokeTrader},
 	{name: "credential revocation", weight: 2, run: (*simulation).revokeCredential},
 	{name: "unadvised recovery", weight: 1, run: (*simulation).requestRecoveries},
+	{name: "declaration of loss", weight: 1, run: (*simulation).declareLost},
 	{name: "DKG request", weight: 1, run: (*simulation).requestDKG},
 }
 
@@ -58,7 +63,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 	var steps sync.WaitGroup
 	for _, planned := range s.plan.steps {
 		steps.Go(func() {
-			time.Sleep(planned.offset)
+			if time.Sleep(planned.offset); planned.waitsForEvent {
+				s.waitForEvent(planned)
+			}
 			planned.action.run(s, planned)
 		})
 	}
@@ -69,6 +76,9 @@ func (s *simulation) runSteps(start checker.Instant, recordHeldProofs func(marke
 // drawTargets returns a leader, one member, a minority, a majority or all of one group, or members of all groups.
 func (s *simulation) drawTargets(current *step) machines {
 	random := current.random
+	if source := current.source; source != nil {
+		return drawElement(random, machines{source}, machines{source}, source.group.listMembers())
+	}
 	selected := drawElement(random, s.cluster.keypers, s.cluster.registry, s.cluster.registry, s.drawMarket(current), s.drawMarket(current))
 	members := selected.listMembers().shuffle(random)
 	switch random.IntN(10) {

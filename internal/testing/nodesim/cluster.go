@@ -37,10 +37,13 @@ type cluster struct {
 	// markets starts with the default market.
 	markets []*group
 
+	// events receives the nodes that log an event, while a step waits for one.
+	events chan *machine
+
 	// The other fields configure each new machine.
-	syncDelay time.Duration
-	log       io.Writer
-	onExit    func(*machine, error)
+	syncDelay, bidRetention time.Duration
+	log                     io.Writer
+	onExit                  func(*machine, error)
 }
 
 // group is the keypers, the registry, the openers or one market's gateways.
@@ -88,7 +91,7 @@ func (g *group) hasQuorum(isCounted func(*machine) bool) bool {
 
 // newCluster writes the keys and the genesis, and starts nothing. onExit is called when a process ends by itself.
 func newCluster(p *plan, trace, log io.Writer, onExit func(*machine, error)) (c *cluster, err error) {
-	c = &cluster{network: simnet.New(trace), syncDelay: p.syncDelay, log: log, onExit: onExit}
+	c = &cluster{network: simnet.New(trace), events: make(chan *machine), bidRetention: p.bidRetention, syncDelay: p.syncDelay, log: log, onExit: onExit}
 	c.network.AddRule(func(_, _ *simnet.Host, link *simnet.Link) { link.Latency, link.Jitter = p.latency, p.latency/4 })
 	c.clientHost = c.network.AddHost()
 	size := &p.scenario.Network
@@ -145,12 +148,13 @@ func (c *cluster) addMachine(owner *group, isNonVoting bool) (*machine, error) {
 	name, host := addMarketPrefix(owner.market, fmt.Sprintf("%s-%d", owner.role, index)), c.network.AddHost()
 	formatAddress := func(port uint16) string { return netip.AddrPortFrom(host.Address, port).String() }
 	m := &machine{
-		group: owner, host: host, disk: simdisk.New(), syncDelay: c.syncDelay, log: prefixWriter{c.log, name}, onExit: c.onExit,
+		group: owner, host: host, disk: simdisk.New(), syncDelay: c.syncDelay, onExit: c.onExit,
 		config: node.Config{
 			NetworkFile: devnet.NetworkFileName, KeyDirectory: name, DataDirectory: "data", LogLevel: slog.LevelDebug,
 			PeerListen: formatAddress(peerPort), PublicListen: formatAddress(publicPort), AdminListen: formatAddress(adminPort),
 		},
 	}
+	m.log, m.config.Gateway.BidRetention.Duration = eventWatcher{prefixWriter{c.log, name}, m, c.events}, c.bidRetention
 	keys, err := keystore.Generate(m.config.KeyDirectory)
 	if err != nil {
 		return nil, err

@@ -63,16 +63,12 @@ func (s *simulation) drawLoss(current *step) diskChange {
 	return drawElement(current.random, wipeDisk, s.drawRestore(current), drawSeparately)
 }
 
-func drawDamage(current *step) diskChange {
-	fileShare, isWholeBlock := drawElement(current.random, 0.05, 0.2, 0.5), current.random.IntN(3) == 0
+func drawDamage(current *step, kinds ...simdisk.Damage) diskChange {
+	fileShare, kind := drawElement(current.random, 0.05, 0.2, 0.5), drawElement(current.random, kinds...)
 	return func(member *machine) string {
-		name, damage := "a flipped bit", member.disk.FlipBits
-		if isWholeBlock {
-			name, damage = "a zeroed block", member.disk.ZeroBlocks
-		}
-		paths := damage(fileShare)
-		fmt.Fprintf(member.log, "%s in %s\n", name, paths)
-		return fmt.Sprintf("with %s in %d files", name, len(paths))
+		paths := member.disk.DamageFiles(kind, fileShare)
+		fmt.Fprintf(member.log, "%s in %s\n", kind, paths)
+		return fmt.Sprintf("with %s in %d files", kind, len(paths))
 	}
 }
 
@@ -120,8 +116,37 @@ func (s *simulation) replaceMinority(current *step, change diskChange) {
 	s.replaceDisks(current, targets, change)
 }
 
-func (s *simulation) loseMinority(current *step)   { s.replaceMinority(current, s.drawLoss(current)) }
-func (s *simulation) damageMinority(current *step) { s.replaceMinority(current, drawDamage(current)) }
+func (s *simulation) loseMinority(current *step) { s.replaceMinority(current, s.drawLoss(current)) }
+
+func (s *simulation) damageMinority(current *step) {
+	s.replaceMinority(current, drawDamage(current, simdisk.FlippedBit, simdisk.ZeroedBlock, simdisk.LostEnd))
+}
+
+// rotGroup damages every member of a Raft group, which must repair itself from its parity and its peers' intact blocks.
+func (s *simulation) rotGroup(current *step) {
+	targets, release := reserveMachines(drawElement(current.random, s.cluster.registry, s.drawMarket(current)).listMembers())
+	defer release()
+	s.replaceDisks(current, targets, drawDamage(current, simdisk.FlippedBit))
+}
+
+// failReads makes blocks unreadable for twice the step's duration. The nodes restart halfway, and then read their files.
+func (s *simulation) failReads(current *step) {
+	var targets machines
+	damage := drawDamage(current, simdisk.UnreadableBlock)
+	s.replaceMinority(current, func(member *machine) string {
+		targets, member.readFaultCount = append(targets, member), member.readFaultCount+1
+		return damage(member)
+	})
+	if len(targets) == 0 {
+		return
+	}
+	current.duration = min(current.duration, time.Until(s.healsAt))
+	s.holdFault(current, fmt.Sprintf("unreadable blocks at %s", targets), targets)
+	for _, member := range targets {
+		member.readFaultCount--
+		member.disk.EndReadErrors()
+	}
+}
 
 // drawMajority returns at least a majority of the voters, and each other member with equal probability.
 func drawMajority(current *step, selected *group) machines {

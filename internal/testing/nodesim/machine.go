@@ -49,6 +49,8 @@ type machine struct {
 	// impairmentCount counts the faults that make a running node unusable.
 	impairmentCount        int
 	hasFullDisk, isRetired bool
+	// readFaultCount counts the faults that have made blocks unreadable.
+	readFaultCount int
 	// hasLostData is set until a node with an empty, old or damaged disk has caught up. isWiped is that for an empty disk.
 	hasLostData, isWiped bool
 }

@@ -46,7 +46,7 @@ func (s *simulation) pollNode(member *machine) {
 	if polled.caughtUpCount++; !member.isCaughtUp() {
 		polled.caughtUpCount = 0
 	}
-	if member.hasLostData && !member.isReserved && polled == member.process && polled.caughtUpCount >= caughtUpPollCount {
+	if member.hasLostData && !member.isReserved && member.readFaultCount == 0 && polled == member.process && polled.caughtUpCount >= caughtUpPollCount {
 		s.printEvent("  %s has caught up", member.Name)
 		if member.hasLostData, member.isWiped = false, false; member.group.hasQuorum((*machine).hasData) {
 			member.group.loss = nil

@@ -103,6 +103,27 @@ func (s *simulation) requestRecoveries(current *step) {
 	}
 }
 
+// declareLost tells the running members of a group not to wait for those that are down. The runbook allows
+// that if those hold no only copy, which is certain only in a run in which no node loses data.
+func (s *simulation) declareLost(*step) {
+	if slices.ContainsFunc(s.plan.steps, func(planned *step) bool { return planned.action.losesData }) {
+		return
+	}
+	for _, absent := range s.cluster.listActive() {
+		if absent.process != nil || (absent.Role != network.RoleRegistry && absent.Role != network.RoleGateway) {
+			continue
+		}
+		for _, target := range absent.group.listMembers().filter((*machine).isRunning) {
+			// A node may refuse, for example if the absent one has returned.
+			_ = s.runAdminCommand(target, "admin declare-lost "+absent.Name, func(ctx context.Context, admin *http.Client, url string) error {
+				request := connect.NewRequest(&tuvalov1.DeclareReplicaLostRequest{Name: absent.Name})
+				_, err := tuvalov1connect.NewReplicaAdminServiceClient(admin, url).DeclareReplicaLost(ctx, request)
+				return err
+			})
+		}
+	}
+}
+
 func (s *simulation) requestDKG(current *step) {
 	// A registry without a leader may refuse.
 	_ = s.runAdminCommand(drawElement(current.random, s.cluster.registry.listMembers()...), "admin request-dkg",

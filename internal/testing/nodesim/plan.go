@@ -30,6 +30,8 @@ type plan struct {
 	trustsGatewayKeys bool
 	// ignoresUnreachable is set if the operator recovers a lost majority without waiting for the nodes that are down.
 	ignoresUnreachable bool
+	// bidRetention is 0 for the default.
+	bidRetention time.Duration
 	// latency and syncDelay are those of healthy links and disks.
 	latency, syncDelay time.Duration
 	steps              []*step
@@ -39,6 +41,9 @@ type plan struct {
 type step struct {
 	action           *action
 	offset, duration time.Duration
+	// waitsForEvent delays the step until a node, the source, has logged an event.
+	waitsForEvent bool
+	source        *machine
 	// random supplies the step's choices.
 	random *rand.Rand
 }
@@ -64,6 +69,7 @@ func drawPlan(seed uint64) *plan {
 		},
 		trustsGatewayKeys:  random.IntN(2) == 0,
 		ignoresUnreachable: random.IntN(3) == 0,
+		bidRetention:       drawElement(random, 0, 0, 0, 40*time.Second),
 		latency:            drawDuration(random, 100*time.Microsecond, 30*time.Millisecond),
 		syncDelay:          drawDuration(random, 200*time.Microsecond, 8*time.Millisecond),
 	}
@@ -78,7 +84,8 @@ func drawNetwork(random *rand.Rand) scenario.Network {
 	size := scenario.Network{
 		Keypers: drawElement(random, 4, 4, 4, 7), Registries: drawElement(random, 3, 5), Gateways: drawElement(random, 3, 5),
 		NonVotingGateways: drawElement(random, 0, 0, 0, 1), Openers: drawElement(random, 0, 0, 1, 2),
-		Period:        node.Duration{Duration: drawElement(random, 500*time.Millisecond, time.Second, time.Second, time.Second, 2*time.Second)},
+		CutoffMargin:  &node.Duration{Duration: drawElement(random, network.DefaultCutoffMargin, network.DefaultCutoffMargin, 0, 400*time.Millisecond)},
+		Period:        node.Duration{Duration: drawElement[time.Duration](random, 500, 1000, 1000, 1000, 2000, 2000) * time.Millisecond},
 		EpochDuration: node.Duration{Duration: drawElement(random, 20*time.Second, 30*time.Second, 10*time.Minute)},
 	}
 	if random.IntN(4) == 0 {
@@ -111,17 +118,17 @@ func drawSteps(random *rand.Rand) (steps []*step) {
 			}
 		}
 	}
-	var offset time.Duration
-	for index := range 3 + random.IntN(12) {
-		// A third of the steps closely follow another, to hit the reaction to it.
-		if index > 0 && random.IntN(3) == 0 {
-			offset = min(offset+drawDuration(random, 10*time.Millisecond, 3*time.Second), lastStepOffset)
-		} else {
-			offset = time.Duration(1+random.Int64N(lastStepOffset.Milliseconds())) * time.Millisecond
+	for index := range 4 + random.IntN(20) {
+		offset := time.Duration(1+random.Int64N(lastStepOffset.Milliseconds())) * time.Millisecond
+		// Half of the steps closely follow the start or the end of another, to hit the reaction to it.
+		if index > 0 && random.IntN(2) == 0 {
+			previous := steps[index-1]
+			delay := drawElement(random, 0, previous.duration) + drawDuration(random, 10*time.Millisecond, 5*time.Second)
+			offset = min(previous.offset+delay, lastStepOffset)
 		}
 		steps = append(steps, &step{
 			action: drawElement(random, enabled...), offset: offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
-			duration: min(drawDuration(random, 200*time.Millisecond, 20*time.Second), healingOffset-offset),
+			duration: min(drawDuration(random, 200*time.Millisecond, 20*time.Second), healingOffset-offset), waitsForEvent: random.IntN(3) == 0,
 		})
 	}
 	slices.SortStableFunc(steps, func(first, second *step) int { return cmp.Compare(first.offset, second.offset) })
@@ -140,7 +147,8 @@ func (p *plan) printTo(output io.Writer) {
 	size := &p.scenario.Network
 	fmt.Fprintf(output, "seed %d: %d keypers, %d registry nodes, %d markets of %d voting and %d other gateways, %d openers\n",
 		p.scenario.Seed, size.Keypers, size.Registries, 1+len(size.Markets), size.Gateways, size.NonVotingGateways, size.Openers)
-	fmt.Fprintf(output, "period %s, epoch %s, latency %s, sync %s\n", size.Period, size.EpochDuration, p.latency, p.syncDelay)
+	fmt.Fprintf(output, "period %s, epoch %s, cutoff margin %s, bid retention %s, latency %s, sync %s\n",
+		size.Period, size.EpochDuration, size.CutoffMargin, p.bidRetention, p.latency, p.syncDelay)
 	for index, planned := range p.steps {
 		fmt.Fprintf(output, "step %d: %s at +%s for %s\n", index+1, planned.action.name, planned.offset, planned.duration)
 	}

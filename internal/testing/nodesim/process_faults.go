@@ -72,10 +72,10 @@ func (s *simulation) pauseProcesses(current *step) {
 	s.updateOutages()
 }
 
-// handleExit restarts a node that has ended by itself, as a service manager does. Only a full disk may cause that.
+// handleExit restarts a node that has ended by itself, as a service manager does. Only a full or unreadable disk may cause that.
 func (s *simulation) handleExit(member *machine, err error) {
 	s.printEvent("%s exits: %q", member.Name, fmt.Sprint(err))
-	if !errors.Is(err, syscall.ENOSPC) {
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EIO) {
 		s.reportViolation("crash", "%s exited: %q", member.Name, fmt.Sprint(err))
 	}
 	s.updateOutages()

@@ -5,9 +5,7 @@
 package simdisk
 
 import (
-	"maps"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -118,40 +116,4 @@ func (d *Disk) Clone() *Disk {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return &Disk{root: d.root.cloneTree(map[*inode]*inode{}), freeBytes: capacity}
-}
-
-// FlipBits durably inverts a bit in each file with probability fileShare, and returns the paths of those files.
-// It selects among the bytes that are not zero, because most of a preallocated file is unused.
-func (d *Disk) FlipBits(fileShare float64) []string {
-	return d.damageFiles(fileShare, func(file *inode, index int64) {
-		damaged := *file.blocks[index]
-		offset := rand.N(blockSize)
-		for damaged[offset] == 0 {
-			offset = rand.N(blockSize)
-		}
-		damaged[offset] ^= 1 << rand.N(8)
-		file.setBlock(index, &damaged)
-	})
-}
-
-// ZeroBlocks is FlipBits for the loss of a whole block.
-func (d *Disk) ZeroBlocks(fileShare float64) []string {
-	return d.damageFiles(fileShare, func(file *inode, index int64) { file.setBlock(index, nil) })
-}
-
-func (d *Disk) damageFiles(fileShare float64, damageBlock func(file *inode, index int64)) (paths []string) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	var visitInode func(name string, node *inode)
-	visitInode = func(name string, node *inode) {
-		for _, child := range slices.Sorted(maps.Keys(node.children)) {
-			visitInode(path.Join(name, child), node.children[child])
-		}
-		if len(node.blocks) > 0 && rand.Float64() < fileShare {
-			damageBlock(node, slices.Sorted(maps.Keys(node.blocks))[rand.N(len(node.blocks))])
-			paths = append(paths, name)
-		}
-	}
-	visitInode("", d.root)
-	return paths
 }

@@ -82,13 +82,24 @@ func TestFullDiskAcceptsOverwritesAndReusesFreedSpace(t *testing.T) {
 
 func TestDamageIsDurableAndSparesClones(t *testing.T) {
 	text := strings.Repeat("x", 3*blockSize)
-	for _, damage := range []func(*Disk, float64) []string{(*Disk).FlipBits, (*Disk).ZeroBlocks} {
+	for _, damage := range []Damage{FlippedBit, ZeroedBlock, LostEnd} {
 		original := New()
 		writeFile(t, original, "file", text)
 		disk := original.Clone()
-		require.Equal(t, []string{"file"}, damage(disk, 1))
+		require.Equal(t, []string{"file"}, disk.DamageFiles(damage, 1))
 		disk.LosePower(0)
 		require.NotEqual(t, text, readFile(t, disk, "file"))
 		require.Equal(t, text, readFile(t, original, "file"))
 	}
+}
+
+func TestReadErrorsOutlastAPowerLossAndKeepTheData(t *testing.T) {
+	disk := New()
+	writeFile(t, disk, "file", "data")
+	disk.DamageFiles(UnreadableBlock, 1)
+	disk.LosePower(1)
+	_, err := io.ReadAll(writeFile(t, disk, "file", ""))
+	require.ErrorIs(t, err, syscall.EIO)
+	disk.EndReadErrors()
+	require.Equal(t, "data", readFile(t, disk, "file"))
 }

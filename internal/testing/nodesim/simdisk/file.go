@@ -44,8 +44,8 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if f.inode.isDirectory() {
 			return syscall.EISDIR
 		}
-		count = f.inode.readAt(buffer, offset)
-		return nil
+		count, err = f.inode.readAt(buffer, offset)
+		return err
 	})
 	if err == nil && count < len(buffer) {
 		err = io.EOF

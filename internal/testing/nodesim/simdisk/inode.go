@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"slices"
+	"syscall"
 	"time"
 )
 
@@ -25,6 +27,8 @@ type inode struct {
 	// syncedBlocks holds the durable contents of the blocks that have changed since the last sync.
 	syncedBlocks                    map[int64]*block
 	size, syncedSize, allocatedSize int64
+	// unreadableBlocks holds the indexes of the blocks whose reads fail.
+	unreadableBlocks []int64
 }
 
 func newDirectory() *inode {
@@ -52,13 +56,16 @@ func (n *inode) setBlock(index int64, contents *block) {
 	}
 }
 
-func (n *inode) readAt(buffer []byte, offset int64) (count int) {
+func (n *inode) readAt(buffer []byte, offset int64) (count int, _ error) {
 	buffer = buffer[:min(int64(len(buffer)), max(n.size-offset, 0))]
 	for count < len(buffer) {
 		position := offset + int64(count)
+		if slices.Contains(n.unreadableBlocks, position/blockSize) {
+			return count, syscall.EIO
+		}
 		count += copy(buffer[count:], n.getBlock(position / blockSize)[position%blockSize:])
 	}
-	return count
+	return count, nil
 }
 
 func (n *inode) writeAt(data []byte, offset int64) {
@@ -104,7 +111,7 @@ func (n *inode) cloneTree(clones map[*inode]*inode) *inode {
 	if clone == nil {
 		clone = &inode{
 			children: maps.Clone(n.children), modifiedAt: n.modifiedAt, blocks: maps.Clone(n.blocks), syncedBlocks: map[int64]*block{},
-			size: n.size, syncedSize: n.size, allocatedSize: n.allocatedSize,
+			size: n.size, syncedSize: n.size, allocatedSize: n.allocatedSize, unreadableBlocks: slices.Clone(n.unreadableBlocks),
 		}
 		for name, child := range n.children {
 			clone.children[name] = child.cloneTree(clones)
