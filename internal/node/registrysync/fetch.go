@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -126,6 +127,24 @@ func (f *Follower) parseUpdate(peer network.Identity, response []byte) (*peerpb.
 	return update, nil
 }
 
+// fetchAfterHead reports whether one of candidates has supplied what follows own. It gives up once a registry node
+// outside ahead has announced a newer head too, because the first to announce one may have lost power since.
+func (f *Follower) fetchAfterHead(ctx context.Context, own *peerpb.ScheduleHead, ahead, candidates []network.Identity) bool {
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	isNewSource := func(peer network.Identity) bool { return f.isRegistry(peer) && !slices.Contains(ahead, peer) }
+	watcher.Go(func() {
+		for wakeup.Sleep(ctx, HedgeDelay) {
+			if slices.ContainsFunc(f.heads.listPeersAhead(own), isNewSource) {
+				cancel()
+			}
+		}
+	})
+	return f.fetchUpdate(ctx, candidates, &peerpb.ScheduleRequest{Head: own}, func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) })
+}
+
 // runFetch fetches from the peers that have announced a newer head.
 func (f *Follower) runFetch(ctx context.Context) error {
 	for {
@@ -140,12 +159,7 @@ func (f *Follower) runFetch(ctx context.Context) error {
 			}
 		}
 		candidates := f.selectCandidates(ahead)
-		if !f.fetchUpdate(
-			ctx,
-			candidates,
-			&peerpb.ScheduleRequest{Head: own},
-			func([]*network.ScheduleEntry) bool { return isAhead(f.GetHead(), own) },
-		) {
+		if !f.fetchAfterHead(ctx, own, ahead, candidates) {
 			// The claim of a keyper or gateway triggers one attempt, so that liars cause no endless retries.
 			f.heads.forgetClaims(candidates)
 			if !wakeup.Sleep(ctx, retryDelay) {
