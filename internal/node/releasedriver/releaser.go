@@ -130,11 +130,12 @@ func New(config Config) (*Releaser, error) {
 // registerAttestations makes a keyper date its releases, and push and serve its attestations.
 func (r *Releaser) registerAttestations() {
 	config, encode := r.config, r.writer.attester.encodeAttestations
-	clock := &timestamper{store: r.store, follower: r.follower, log: config.Log, getServed: func() roundset.Set {
+	clock := &timestamper{store: r.store, period: config.Chain.Genesis.GetPeriod(), log: config.Log, getServed: func() roundset.Set {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		return r.machine.GetServed()
 	}}
+	clock.queryClocks = func(ctx context.Context) (time.Time, bool) { return r.follower.QueryClocks(ctx).GetUpperBound() }
 	config.Go("release timestamps", clock.run)
 	r.writer.sender = &attestationSender{mesh: config.Mesh, follower: r.follower, encode: encode, wake: make(chan struct{}, 1)}
 	config.Go("attestation pusher", r.writer.sender.run)

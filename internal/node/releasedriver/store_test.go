@@ -84,7 +84,7 @@ func TestReleaseWithoutItsScheduleEntryIsLoggedAndSavedLater(t *testing.T) {
 	importEntry(deferredRound + 100)
 	deferred := fixture.ComputeRelease(deferredRound)
 	r.store.enqueue([]release.Record{{Release: fixture.ComputeRelease(knownRound)}, {Release: deferred}}, nil)
-	r.store.setTimestamp(timestamp{roundset.New(knownRound, deferredRound), 1})
+	r.store.setTimestamp(timestamp{rounds: roundset.New(knownRound, deferredRound), heldAtMillis: 1})
 	wakeup.Signal(r.store.wake)
 	waitUntilSaved(knownRound)
 	if len(log) != 1 || !strings.Contains(<-log, "round 150: schedule entry is not available") {

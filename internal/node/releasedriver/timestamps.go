@@ -3,11 +3,11 @@ package releasedriver
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tuvalo-exchange/tuvalo/internal/node/registrysync"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/network"
@@ -27,23 +27,33 @@ const maxQueryInterval = 100 * time.Millisecond
 type timestamp struct {
 	rounds       roundset.Set
 	heldAtMillis uint64
+	// sequence orders the queries by their starts.
+	sequence uint64
 }
 
 // timestamper gives the releases in store their times.
 type timestamper struct {
 	store     *store
-	follower  *registrysync.Follower
+	period    time.Duration
 	log       *slog.Logger
 	getServed func() roundset.Set
+	// queryClocks returns a time that is not before the call. ok is false if too few registry nodes have answered.
+	queryClocks func(context.Context) (bound time.Time, ok bool)
 }
 
-// run queries the clocks after the start and after each new release.
+// run queries the clocks after the start and after each new release. Queries overlap, because a release that waited
+// for the timeout of an earlier one would get a late time. The limiter and that timeout bound their number.
 func (t *timestamper) run(ctx context.Context) error {
-	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, t.follower.GetChain().Genesis.GetPeriod()/2)), 2)
-	for limiter.Wait(ctx) == nil {
-		served := t.getServed()
-		if len(served) > 0 && !t.timestampRounds(ctx, served) {
-			continue
+	limiter := rate.NewLimiter(rate.Every(min(maxQueryInterval, t.period/2)), 2)
+	var queries sync.WaitGroup
+	defer queries.Wait()
+	for sequence := uint64(0); limiter.Wait(ctx) == nil; sequence++ {
+		if served := t.getServed(); len(served) > 0 {
+			queries.Go(func() {
+				if !t.timestampRounds(ctx, served, sequence) {
+					wakeup.Signal(t.store.needsTimestamp)
+				}
+			})
 		}
 		select {
 		case <-t.store.needsTimestamp:
@@ -54,12 +64,12 @@ func (t *timestamper) run(ctx context.Context) error {
 }
 
 // timestampRounds reports whether the registry answered. The node must already serve the releases of rounds.
-func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set) bool {
+func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set, sequence uint64) bool {
 	defer wakeup.Signal(t.store.wake)
-	bound, ok := t.follower.QueryClocks(ctx).GetUpperBound()
+	bound, ok := t.queryClocks(ctx)
 	if ok {
 		// Rounding down would move the time before the bound.
-		t.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli())})
+		t.store.setTimestamp(timestamp{rounds, uint64(bound.Add(time.Millisecond - 1).UnixMilli()), sequence})
 	}
 	if wasUnavailable := t.store.isClockUnavailable.Swap(!ok); !ok && !wasUnavailable && ctx.Err() == nil {
 		t.log.Warn("attestations are delayed: too few registry nodes report their clocks")
@@ -70,7 +80,9 @@ func (t *timestamper) timestampRounds(ctx context.Context, rounds roundset.Set) 
 func (s *store) setTimestamp(latest timestamp) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.latestTimestamp = latest
+	if latest.sequence >= s.latestTimestamp.sequence {
+		s.latestTimestamp = latest
+	}
 	for round, record := range s.unsaved {
 		if record.HeldAtMillis == 0 && latest.rounds.Contains(round) {
 			record.HeldAtMillis = latest.heldAtMillis
