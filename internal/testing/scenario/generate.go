@@ -53,7 +53,7 @@ func Generate(ctx context.Context, address string, genesis *network.Genesis, exc
 	}
 	load := &localLoad{exchangeKey: exchangeKey}
 	for _, market := range job.Markets {
-		connection, err := client.Connect(setupContext, genesis, client.Options{Market: market.Market})
+		connection, err := client.Connect(setupContext, genesis, client.Options{Market: market.Market, SendMargin: client.NoSendMargin})
 		if err != nil {
 			return 0, err
 		}

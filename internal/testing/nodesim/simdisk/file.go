@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// failureDelay lets virtual time advance while Pebble retries a failed flush without a delay.
+const failureDelay = time.Millisecond
+
 // file is an open file or directory.
 type file struct {
 	disk                 *Disk
@@ -24,12 +27,13 @@ type file struct {
 // runOperation calls run under the disk's mutex, and adds operation and the path to an error.
 func (f *file) runOperation(operation string, run func() error) error {
 	f.disk.mutex.Lock()
-	defer f.disk.mutex.Unlock()
 	err := fs.ErrClosed
 	if !f.isClosed {
 		err = run()
 	}
+	f.disk.mutex.Unlock()
 	if err != nil {
+		time.Sleep(failureDelay)
 		return &fs.PathError{Op: operation, Path: f.name, Err: err}
 	}
 	return nil
