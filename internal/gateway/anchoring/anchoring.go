@@ -142,13 +142,15 @@ func (s *Service) WaitDecisions(ctx context.Context, first network.Round, count 
 		if err != nil || len(undecided) == 0 {
 			return decisions, err
 		}
-		if !isRequested && max(s.getTriggeredRound(), s.log.GetProgress().OpenedThrough) >= undecided.GetHighest() {
+		lastDue := max(s.getTriggeredRound(), s.log.GetProgress().OpenedThrough)
+		if !isRequested && lastDue >= undecided.GetHighest() {
 			s.resolver.requestRounds(undecided)
 			deadline = slices.MinFunc([]time.Time{deadline, time.Now().Add(maxTransitTime)}, time.Time.Compare)
 			pollInterval, isRequested = commitPollInterval, true
 		}
 		// The signatures of a round that is no longer live arrive only in answer to the request.
-		isAnswered := isRequested && undecided.GetHighest() < s.getFirstRoundWithin(liveDuration) && !s.resolver.hasPendingRequest(undecided)
+		isLive := undecided.GetHighest() >= anchor.GetFirstRoundWithin(s.runtime.Chain.Genesis, liveDuration, lastDue)
+		isAnswered := !isLive && !s.resolver.hasPendingRequest(undecided)
 		if timeout := time.Until(deadline); timeout <= 0 || isAnswered {
 			decisions, _, err = s.listDecisions(ctx, first, count)
 			return decisions, err

@@ -22,8 +22,8 @@ const (
 	pausePerRound = 4 * time.Millisecond
 	// reportInterval is how often the leader tells the registry which rounds the market still needs.
 	reportInterval = 10 * time.Second
-	// requestInterval limits the fetches that clients' calls cause to 20 a second.
-	requestInterval = 50 * time.Millisecond
+	// maxRequestPause bounds that pause after a fetch that a client's call has caused, because the next caller waits for it.
+	maxRequestPause = 50 * time.Millisecond
 	// maxRequestedRoundCount bounds the rounds that wait for those fetches.
 	maxRequestedRoundCount = 4 * anchor.MaxRequestRoundCount
 )
@@ -113,7 +113,7 @@ func (r *resolver) runRequests(ctx context.Context) error {
 		r.mutex.Unlock()
 		// No caller waits longer, and a silent registry node must not hold up the next request.
 		fetchContext, cancel := context.WithTimeout(ctx, maxTransitTime)
-		r.fetchDecisions(fetchContext, slices.Collect(rounds.All()), nil)
+		undecidedCount := r.fetchDecisions(fetchContext, slices.Collect(rounds.All()), nil)
 		cancel()
 		r.mutex.Lock()
 		if r.requested = r.requested.Subtract(rounds); len(r.requested) > 0 {
@@ -121,7 +121,7 @@ func (r *resolver) runRequests(ctx context.Context) error {
 		}
 		r.mutex.Unlock()
 		r.decisions.changes.Notify()
-		wakeup.Sleep(ctx, requestInterval)
+		wakeup.Sleep(ctx, min(time.Duration(undecidedCount)*pausePerRound, maxRequestPause))
 	}
 }
 
