@@ -1,5 +1,7 @@
 # An anchor that a client has seen
 
+[Undecided rounds](undecided-rounds.md) have replaced the searches and marks of this page.
+
 ## Problem
 
 In the [fault check with markets](fault-check-with-markets.md), an unmarked round lost its anchor in a recovery. The survivors held its close but not its anchor.

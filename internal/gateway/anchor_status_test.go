@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/tuvalo-exchange/tuvalo/internal/cli/devnet"
 	"github.com/tuvalo-exchange/tuvalo/internal/node/transport"
 	"github.com/tuvalo-exchange/tuvalo/internal/protocol/anchor"
+	"github.com/tuvalo-exchange/tuvalo/internal/protocol/roundset"
 	"github.com/tuvalo-exchange/tuvalo/internal/registry"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/devnettest"
 	"github.com/tuvalo-exchange/tuvalo/internal/testing/wait"
@@ -197,4 +199,21 @@ func TestGatewayThatLacksAnAnchorCallsItsRoundUndecidedUntilAClientSubmitsIt(t *
 		require.NoError(t, n.client.SubmitAnchor(n.ctx, kept))
 		require.Equal(t, statusAnchored, n.fetchAnchorStatus(gateway, kept.Round))
 	}
+}
+
+func TestLeaderAsksTheRegistryToKeepOnlyUndecidedAndFutureRounds(t *testing.T) {
+	t.Parallel()
+	n := startAnchorNetwork(t, devnet.Options{RegistryCount: 3, GatewayCount: 1, EpochDuration: time.Hour})
+	registries, anchoredRound := n.GetNodes(network.RoleRegistry), n.openAnchoredRound().Round
+	registries[0].Stop()
+	undecidedRound := n.getUnsignedRound()
+	requireValue(n.client.GetProof(n.ctx, undecidedRound+5))(t)
+	var report atomic.Pointer[roundset.Set]
+	registries[1].Server.Runtime.Mesh.Handle(transport.KindNeededRounds, func(_ network.Identity, payload []byte) {
+		rounds, _ := anchor.ParseRounds(payload)
+		report.Store(&rounds)
+	})
+	wait.Until(t, wait.NewCheck("a report", func() bool { return report.Load() != nil }))
+	asked := roundset.CollectRounds([]network.Round{anchoredRound, undecidedRound, roundset.MaxRound})
+	require.Equal(t, asked[1:], report.Load().Intersect(asked))
 }

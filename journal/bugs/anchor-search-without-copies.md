@@ -49,10 +49,15 @@ The previous version is not asked, and sends no copies.
 **Cost.** With five registry nodes, each keeps up to 6.5 MB per market, and rewrites a file of up to 360 kB every 32 rounds. While old rounds are undecided, as with two nodes down,
 the search of every minute reads about 850 bytes more for each of them and each node. These sizes are calculated.
 
-**Still open.** Such an anchor is lost without a mark if the leader cannot fetch it for 4,096 rounds, with or without a wipe. The last four options above are those that would prevent it.
-`gateway.TestAnchorThatExpiresAtTheRegistryMarksItsRound` is an expected failure.
+**What remained.** Such an anchor was lost without a mark if the leader could not fetch it for 4,096 rounds, with or without a wipe. The last four options above are those that would prevent it.
+`gateway.TestAnchorThatExpiresAtTheRegistryMarksItsRound` was an expected failure.
+
+## The third fix
+
+[A third state](../undecided-rounds.md) makes such a round undecided, and the registry keeps its copies until the gateways have stored the decision or the bids expire.
+They cannot fill its disks that way, because a nearly full one keeps only 70 minutes. One backoff replaces the searches at fixed ages. Test: `TestAnchorThatNoGatewayFetchesFor4096RoundsIsKept`.
 
 ## Tests
 
-`gateway.TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway` and `TestFailedSearchIsRepeatedWhileTheRegistryHasTheCopies`. Both failed before the fix.
+`gateway.TestSearchGetsCopiesFromRegistryNodesThatCannotDialTheGateway` and `TestFailedSearchIsRepeated`. Both failed before the fix.
 `TestAnchorOfAWipedSignerOutlastsFailedSearches` failed before the second. `recoverytest.TestSalvageRestoresAnAnchorFromTheRegistrysArchive` reads the archive on real processes.

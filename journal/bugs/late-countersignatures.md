@@ -30,10 +30,10 @@ If no majority can sync, an opening takes 0.55 s instead of 0.06 s.
 A model that tested this fix found that gateways of the previous version do not ask for copies. With two stalled signers, no signature delivered to a gateway and then a power loss of both groups,
 an anchor that a client had seen was missing until the gateways were upgraded. The fix stays, because the old bug needed only the stalls.
 
-## What remains
+## What remained
 
 A round still gets its anchor after its opening if a needed signature is made in time, but delayed: a registry majority's disks stall, or its signer is paused or cut off just after signing.
-During an upgrade, a node of the previous version counts toward that majority. `TestRoundThatOpensUnanchoredGetsNoAnchorLater` is an expected failure.
+During an upgrade, a node of the previous version counts toward that majority. `TestRoundThatOpensUnanchoredGetsNoAnchorLater` was an expected failure.
 
 **Why no fix covers every delay.** Three nodes sign, and one is down. In one run the fifth dies before it signs. In another it signs, and its messages are delayed for longer than an opening may take.
 The others see the same in both, and promise 8 makes them open the first, without an anchor. So they also open the second, in which four valid signatures exist and can be checked offline.
@@ -44,6 +44,11 @@ The others see the same in both, and promise 8 makes them open the first, withou
 | Let the gateways commit that the round is unanchored, for good | They could then hide any anchor, and released verifiers accept the four signatures anyway |
 | Let a signer discard a signature that is unsaved at the trigger time | Its copies are already sent, and a holder cannot tell whether a client has seen their anchor |
 | Serve a signature before any sync | A crash loses an anchor that a client has seen |
+
+## The second fix
+
+[A third state](../undecided-rounds.md) ends this. The argument above shows only that two states cannot be final at the opening. Such a round now opens as undecided:
+`TestRoundThatGetsItsAnchorLateOpensAsUndecided`.
 
 ## Tests
 

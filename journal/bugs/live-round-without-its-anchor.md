@@ -10,3 +10,8 @@ That costs one archive lookup for each live round without an anchor in memory.
 A gateway that has neither the countersignatures nor the commit still knows of no anchor, although another gateway may have one.
 
 Test: `TestLiveRoundHasTheAnchorThatOnlyTheLogHolds`.
+
+## The second fix
+
+That last case showed nine times in one record. [A third state](../undecided-rounds.md) ends it: such a gateway says undecided, and asks the registry.
+Test: `TestGatewayThatLacksAnAnchorCallsItsRoundUndecidedUntilAClientSubmitsIt`.

@@ -35,10 +35,10 @@ A node with a full or slow disk acknowledges nothing, so the other three decide.
 Serving only committed anchors would not do, because the SDKs also assemble them from the registry. Letting the gateways send the anchor back to the registry
 has the same gap, and takes one more transmission.
 
-## What remains
+## What remained
 
 If every node crashes before the commit, and a registry majority and every gateway that had assembled the anchor lose their files, the round is unanchored without a mark.
-Its bids do not change, and the client's copy of the anchor stays valid. `TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` is an expected failure.
+Its bids do not change, and the client's copy of the anchor stays valid. `TestCrashThatLosesEveryCopyOfAnAnchorMarksItsRound` was an expected failure.
 
 **Why no fix restores it.** Take a run in which the round's anchor was served, and one in which the nodes crashed just before the last needed signature. If the surviving registry minority had synced
 no copy of that signature, and the surviving gateways had not received it, their disks are the same in both runs. Only serving later helps, and then only until those further copies are lost too:
@@ -65,6 +65,11 @@ So it fixed one form of the bug, and marked auctions that had lost neither a bid
 Waiting for the other gateways' files would remove some of those marks, but not those of rounds that closed and were never countersigned: their disks equal those of the lost anchor.
 
 By reading: while a registry node runs the previous version, only the second fix applies. And a lying signer can displace the copies of its own signature.
+
+## The fourth fix
+
+The two runs above need the same answer, and [a third state](../undecided-rounds.md) is true of both. The round is undecided, without a mark, until a client submits its copy:
+`TestCrashThatLosesEveryCopyOfAnAnchorLeavesItsRoundUndecided`. The costs below are those of the first three fixes.
 
 ## Cost
 
