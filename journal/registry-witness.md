@@ -48,7 +48,11 @@ These were compared on paper, except the first.
 - **Entry files beyond the state file looked harmless.** The store reused them unread. After a crash between the two writes and a restore, it would have served the lost entry. Removing them at the start deleted intact history after damage, which a test showed. The store now overwrites them.
 - **The clock was to leave the terms.** Four nodes still elect a leader without the keypers, for any length of time. A fence from the witness alone would be below such terms, even with correct clocks. The fence is above both.
 
-All four were found by reading, before any test ran.
+All four were found by reading, before any test ran. The next was not:
+
+- **Serving a released round's entry was to be safe enough,** because a returning node hears the registry about as soon as it gets a release. On separate processes, with seven keypers, five registry nodes and 4 s epochs,
+  a client polled five nodes through 15 restores. Two runs of three got a lost extension: once from a keyper after a release, and once from a registry node after an erasure, which then counted as a release.
+  The epoch was right, but the index was not. A release now counts only while recent heads of a registry majority match the node's schedule. `TestReleaseDoesNotMakeANodeServeALostExtension` failed before.
 
 ## What was deleted
 

@@ -12,6 +12,7 @@ import (
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
+	"github.com/tuvalo-exchange/tuvalo/internal/node"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -226,6 +227,32 @@ func TestGatewayAndKeyperDiscardExtensionsThatARestoreHasLost(t *testing.T) {
 	c.startAndWaitForRollback(holder)
 	require.Equal(t, c.waitForServedAssignment(gateway, lost.FirstRound), c.waitForServedAssignment(holder, lost.FirstRound))
 	c.checkTriggersAndProbes(gateway)
+}
+
+// A lost extension has the epoch of its replacement, so the replacement's releases verify under it.
+func TestReleaseDoesNotMakeANodeServeALostExtension(t *testing.T) {
+	t.Parallel()
+	c := newFixture(t, 1, 4, 10)
+	gateway := c.gateways[0]
+	c.startExtending()
+	restoreBackup := c.backUpRegistry()
+	stopNodes(c.keypers...)
+	lost := c.waitForExtensions(gateway)
+	stopNodes(c.nodes...)
+	restoreBackup()
+	startNodes(slices.Concat(c.keypers, c.registries)...)
+	require.NotEqual(t, lost, c.waitForServedAssignment(c.keypers[0], lost.FirstRound).Assignment)
+
+	gateway.Setup = func(runtime *node.Runtime) error {
+		err := gateway.setUp(runtime)
+		if err == nil {
+			gateway.follower.SetReleaseSource(func() network.Round { return lost.FirstRound })
+		}
+		return err
+	}
+	c.blockLinks(gateway, c.registries...)
+	startNodes(gateway)
+	c.requireUnconfirmed(gateway, lost.FirstRound)
 }
 
 func TestExtensionUnderALostRosterIsServedInOneVersion(t *testing.T) {

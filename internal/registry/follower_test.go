@@ -241,6 +241,7 @@ func TestFollowerRefusesForgedAndContradictoryUpdates(t *testing.T) {
 		}
 	}
 	require.NoError(t, n.follower.Import(signErasure(c.keypers[:3], 109)))
+	n.follower.MarkConfirmed(n.follower.GetHead())
 
 	server := httptest.NewServer(n.runtime.Public)
 	defer server.Close()

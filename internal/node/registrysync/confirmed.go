@@ -27,13 +27,19 @@ func (f *Follower) SetReleaseSource(getReleasedThrough func() network.Round) {
 	f.releaseSource = getReleasedThrough
 }
 
-// getReleasedThrough also works at a node without releases, because an erasure shows those of its epoch.
+// getReleasedThrough returns the last round whose release stands for a confirmation, or any round that needs none.
+//
+// A release shows that a threshold of the keypers gives its round that epoch. But it also verifies under a lost extension
+// of the same epoch, so a majority of the registry must have this node's entry too.
 func (f *Follower) getReleasedThrough() network.Round {
-	return max(f.releaseSource(), f.GetErasure().LastRound)
+	released := f.releaseSource()
+	if released <= f.GetConfirmedMark().LastRound {
+		return released
+	}
+	return min(released, f.marks.findLastAgreedRound())
 }
 
-// getEnd returns the confirmed mark, extended over the released rounds. A release shows that a threshold of the keypers
-// gives its round that epoch. It says nothing of the later rounds of this node's entry, which may be a lost extension.
+// getEnd returns the confirmed mark, extended over the released rounds.
 func (c ConfirmedSchedule) getEnd() Mark {
 	f := c.follower
 	end := f.GetConfirmedMark()

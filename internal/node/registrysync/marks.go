@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/peerpb"
@@ -44,16 +45,25 @@ type marks struct {
 	// last is the last confirmed assignment, or zero. mutex guards it.
 	last  network.Assignment
 	mutex sync.Mutex
-	// registryHeads maps the network.Identity of a registry node to its last *peerpb.ScheduleHead.
+	// registryHeads maps the network.Identity of a registry node to its last receivedHead, until it disconnects.
 	registryHeads sync.Map
 	// wake is signalled after such a head, and when this node has a new roster or entry.
 	wake chan struct{}
 }
 
+type receivedHead struct {
+	*peerpb.ScheduleHead
+	receivedAt time.Time
+}
+
+// maxHeadAge allows for two lost announcements. A node that is cut off for longer may have missed a restore.
+const maxHeadAge = 3 * AnnounceInterval
+
 func newMarks(f *Follower) *marks {
 	m := &marks{follower: f, wake: make(chan struct{}, 1)}
 	m.confirmed.Store(&Mark{})
 	m.announced.Store(&peerpb.ScheduleMark{})
+	f.config.Mesh.HandleDisconnect(func(peer network.Identity) { m.registryHeads.Delete(peer) })
 	return m
 }
 
@@ -109,14 +119,32 @@ func (m *marks) compare(node network.Identity, head *peerpb.ScheduleHead) (isHel
 	return false, isAllConfirmed && f.heads.hasConflict(node)
 }
 
+// getHead returns nil unless the registry node has announced a head recently.
 func (m *marks) getHead(node network.Identity) *peerpb.ScheduleHead {
 	value, _ := m.registryHeads.Load(node)
-	head, _ := value.(*peerpb.ScheduleHead)
-	return head
+	if head, found := value.(receivedHead); found && time.Since(head.receivedAt) <= maxHeadAge {
+		return head.ScheduleHead
+	}
+	return nil
+}
+
+// findLastAgreedRound returns the round up to which a majority of the registry has the same assignments as this node, or 0.
+func (m *marks) findLastAgreedRound() network.Round {
+	f := m.follower
+	roster := f.GetChain().GetLatestRoster()
+	rounds := make([]network.Round, len(roster.Registries))
+	for index, member := range roster.Registries {
+		head := m.getHead(member.Identity)
+		if last, found := f.findLastAssignment(head.GetEntryCount(), false); found && !f.contradictsHead(head, false) {
+			rounds[index] = last.LastRound
+		}
+	}
+	slices.Sort(rounds)
+	return rounds[len(rounds)-roster.GetRegistryMajority()]
 }
 
 func (m *marks) recordHead(node network.Identity, head *peerpb.ScheduleHead) {
-	m.registryHeads.Store(node, head)
+	m.registryHeads.Store(node, receivedHead{head, time.Now()})
 	if !m.confirmed.Load().Covers(head) {
 		wakeup.Signal(m.wake)
 	}
