@@ -53,6 +53,8 @@ All four were found by reading, before any test ran. The next was not:
 - **Serving a released round's entry was to be safe enough,** because a returning node hears the registry about as soon as it gets a release. On separate processes, with seven keypers, five registry nodes and 4 s epochs,
   a client polled five nodes through 15 restores. Two runs of three got a lost extension: once from a keyper after a release, and once from a registry node after an erasure, which then counted as a release.
   The epoch was right, but the index was not. A release now counts only while recent heads of a registry majority match the node's schedule. `TestReleaseDoesNotMakeANodeServeALostExtension` failed before.
+- **Each attempt was to confirm the newest head.** In one of those runs the machine's disk was overloaded, the schedule grew twice a second, and an approval timed out for 10 s.
+  Keypers that lag by more than a call's 2 s never have the newest head, so nothing is confirmed. Attempts now keep their head, and an approval needs no assignment. `TestExtensionsAreServedWhileTheKeypersDisksLagBehind` failed before.
 
 ## What was deleted
 

@@ -46,28 +46,41 @@ type confirmer struct {
 
 // run confirms each roster and assignment that this node gets.
 func (c *confirmer) run(ctx context.Context, changes <-chan struct{}) error {
-	for delay := retryDelay; wakeup.Wait(ctx, changes, delay); {
-		head := c.follower.GetHead()
-		if delay = idleInterval; c.follower.GetConfirmedMark().Covers(head) {
-			continue
-		}
-		err := c.confirm(ctx, head, nil)
-		if c.failure.Store(&err); err == nil {
-			c.follower.MarkConfirmed(head)
+	for ctx.Err() == nil {
+		if head := c.follower.GetHead(); c.follower.GetConfirmedMark().Covers(head) {
+			wakeup.Wait(ctx, changes, idleInterval)
 		} else {
-			delay = retryDelay
+			c.confirmHead(ctx, head)
 		}
 	}
 	return nil
 }
 
-// confirm makes one attempt. proposal may be nil.
-func (c *confirmer) confirm(ctx context.Context, head *peerpb.ScheduleHead, proposal *schedule.Proposal) error {
+// confirmHead repeats its attempts with the same head. Keypers with slow disks might never have the newest one in time.
+func (c *confirmer) confirmHead(ctx context.Context, head *peerpb.ScheduleHead) {
+	for sendCopy := c.follower.NewCopyCall(head, nil); !c.follower.GetConfirmedMark().Covers(head); {
+		err := c.confirm(ctx, sendCopy)
+		if c.failure.Store(&err); err == nil {
+			c.follower.MarkConfirmed(head)
+			return
+		}
+		if !wakeup.Sleep(ctx, retryDelay) {
+			return
+		}
+	}
+}
+
+// copyProposal makes one attempt to confirm proposal, which depends on the rosters but on no assignment.
+func (c *confirmer) copyProposal(ctx context.Context, proposal *schedule.Proposal) error {
+	return c.confirm(ctx, c.follower.NewCopyCall(&peerpb.ScheduleHead{RosterVersion: c.follower.GetHead().GetRosterVersion()}, proposal))
+}
+
+// confirm makes one attempt at both steps.
+func (c *confirmer) confirm(ctx context.Context, sendCopy func(context.Context, network.Identity) error) error {
 	committees, err := c.listCommittees()
 	if err != nil {
 		return err
 	}
-	sendCopy := c.follower.NewCopyCall(head, proposal)
 	for _, committee := range committees {
 		if err := c.keypers.Confirm(ctx, committee, sendCopy); err != nil {
 			return err
@@ -144,7 +157,7 @@ func (c *confirmer) confirmProposal(ctx context.Context, proposal *schedule.Prop
 		if confirmed, _ := c.confirmedDigests.Load(proposal.Hash); confirmed == digest {
 			return nil
 		}
-		_, err, _ := c.proposalCalls.Do(digest.String(), func() (any, error) { return nil, c.confirm(ctx, c.follower.GetHead(), proposal) })
+		_, err, _ := c.proposalCalls.Do(digest.String(), func() (any, error) { return nil, c.copyProposal(ctx, proposal) })
 		if err == nil {
 			c.recordProposal(proposal.Hash, digest)
 			return nil

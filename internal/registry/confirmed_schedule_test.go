@@ -2,17 +2,21 @@ package registry_test
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	tuvalov1 "github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1"
 	"github.com/tuvalo-exchange/tuvalo/api/tuvalo/v1/tuvalov1connect"
 	"github.com/tuvalo-exchange/tuvalo/internal/node"
+	"github.com/tuvalo-exchange/tuvalo/internal/wakeup"
 	"github.com/tuvalo-exchange/tuvalo/internal/wire/convert"
 	"github.com/tuvalo-exchange/tuvalo/network"
 )
@@ -206,6 +210,28 @@ func TestExtensionsAreServedWithTheMinimumOfKeypers(t *testing.T) {
 	c.requireUnconfirmed(gateway, round)
 	startNodes(c.keypers[0])
 	c.waitForServedAssignment(gateway, round)
+}
+
+// Each keyper stores an entry only after the registry has signed 60 more, which takes longer than a call's timeout.
+func TestExtensionsAreServedWhileTheKeypersDisksLagBehind(t *testing.T) {
+	t.Parallel()
+	const lagEntryCount = 60
+	c := newFixture(t, 1, 4, 10)
+	gateway := c.gateways[0]
+	var isLagging atomic.Bool
+	for _, n := range c.keypers {
+		n.Environment.FS = errorfs.Wrap(n.Environment.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			var index uint64
+			if _, err := fmt.Sscanf(operation.Path, "/data/schedule/entry-%010d", &index); err == nil && operation.Kind == errorfs.OpCreate {
+				for isLagging.Load() && gateway.follower.GetEntryCount() < index+lagEntryCount && wakeup.Sleep(t.Context(), time.Millisecond) {
+				}
+			}
+			return nil
+		}))
+	}
+	c.startExtending()
+	isLagging.Store(true)
+	c.waitForServedAssignment(gateway, c.waitForExtensions(gateway).FirstRound)
 }
 
 // The restored registry signs one long extension in place of the lost steps.

@@ -135,7 +135,7 @@ func (s *server) runProposalHandover(ctx context.Context) error {
 		}
 		copiedTo, copiedAt = committee, time.Now()
 		for _, proposal := range readState(s.machine, (*schedule.State).ListProposals) {
-			if err := s.confirmer.confirm(ctx, s.follower.GetHead(), proposal); err != nil {
+			if err := s.confirmer.copyProposal(ctx, proposal); err != nil {
 				s.runtime.Log.Debug("copy a proposal to the keypers", "roster", proposal.Hash, "error", err)
 				copiedTo = nil
 				break
