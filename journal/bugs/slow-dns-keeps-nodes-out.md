@@ -29,7 +29,8 @@ One run each, with ten nodes on loopback and a stub nameserver:
 | Two dead addresses before the live one | Not in 12 s | 0.8 s | 4.2 s | 0.7 s |
 | Dead IPv6 | 0.5 s | 2.0 s | 0.5 s | 0.45 s |
 
-**A mistake.** The first version started the second address at once, because the finished lookup's channel woke the race. The test of a silent address found it.
+**Mistakes.** The first version started the second address at once, because the finished lookup's channel woke the race. The test of a silent address found it.
+It also moved an address to the back that the deadline had cut short. With twelve addresses, a distant one was then always started too late.
 
 **Limits.** A process that starts while no nameserver answers has no kept addresses; its status names the peers that do not resolve.
 An address that answers with the wrong certificate stays first, because the dialer sees only that bytes arrive.

@@ -107,7 +107,7 @@ func raceAddresses(
 	lookupDone, lookupDeadline := pending.done, time.After(movedHostTimeout)
 	for ctx.Err() == nil {
 		if pending.isDone() {
-			lookupDone = nil
+			lookupDone, lookupDeadline = nil, nil
 		}
 		if ip, found := target.selectAddress(started); found {
 			started = append(started, ip)

@@ -121,8 +121,10 @@ func TestRepeatedDialsConnect(t *testing.T) {
 		"dropped AAAA queries":  {live, answerOnly(func(q query) bool { return q.family == "ip4" }), 0, 4 * attemptDelay},
 		"refusing address":      {[]string{refusingIP, liveIP}, healthy, 0, 0},
 		"dead IPv6":             {slices.Concat(listDeadIPs("2001:db8::%d", 8), live), healthy, 0, attemptDelay},
-		"many dead addresses":   {slices.Concat(listDeadIPs("192.0.2.%d", 15), live), healthy, 0, 15 * attemptDelay},
-		"distant last address":  {slices.Concat(listDeadIPs("192.0.2.%d", 5), live), healthy, 300 * time.Millisecond, 1800 * time.Millisecond},
+		"many dead addresses":   {slices.Concat(listDeadIPs("192.0.2.%d", 15), live), healthy, 0, 5 * dialTimeout},
+		"distant address that is started last": {
+			slices.Insert(listDeadIPs("192.0.2.%d", 11), 5, liveIP), healthy, 300 * time.Millisecond, 2300 * time.Millisecond,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := &fakeNetwork{records: test.records, getDelay: test.getDelay, roundTrip: test.roundTrip}

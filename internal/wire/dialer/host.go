@@ -88,9 +88,12 @@ func (h *host) selectAddress(started []netip.Addr) (selected netip.Addr, found b
 }
 
 // recordRace moves winner, unless it is the zero value, to the front and the rest of started to the back.
-// The last of those had the least time, so it stays ahead of the others.
+// Without a winner, the later half keeps its position, because the deadline may have cut those attempts short.
 func (h *host) recordRace(started []netip.Addr, winner netip.Addr) {
-	for _, ip := range slices.Backward(started) {
+	if !winner.IsValid() {
+		started = started[:(len(started)+1)/2]
+	}
+	for _, ip := range started {
 		h.demoteAddress(ip)
 	}
 	h.mutex.Lock()
