@@ -4,6 +4,7 @@ package damagetest_test
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +30,8 @@ type auction struct {
 	connection *client.Client
 	openBids   func(network.Round) []client.OpenedBid
 	opened     map[network.Round][]client.OpenedBid
+	// retriesShedBids is set only while no gateway runs this version, so it hides no overload of this one.
+	retriesShedBids bool
 }
 
 func startAuction(t *testing.T, options devnet.Options) *auction {
@@ -53,6 +56,9 @@ func (a *auction) settleBids(count int) {
 			payload := make([]byte, 4<<10)
 			rand.Read(payload)
 			receipt, err := devnettest.SubmitBurstBid(a.ctx, a.connection, a.cluster.TraderKey, payload)
+			for a.retriesShedBids && errors.Is(err, client.ErrOverloaded) && a.ctx.Err() == nil {
+				receipt, err = devnettest.SubmitBurstBid(a.ctx, a.connection, a.cluster.TraderKey, payload)
+			}
 			if err == nil {
 				rounds[index] = receipt.Round
 			}

@@ -174,10 +174,12 @@ func upgradeWithDamage(t *testing.T, damageGateway func(a *auction, index int, n
 // A wiped node needs a snapshot, from a leader of either version to a receiver of the other.
 func TestSnapshotsDuringARollingUpgrade(t *testing.T) {
 	a, current := startOldVersion(t, *previousBinary)
-	// This much needs several chunks, which the previous version sends concurrently.
+	// This much needs several chunks.
+	a.retriesShedBids = true
 	for range 30 {
 		a.settleBids(150)
 	}
+	a.retriesShedBids = false
 	for _, role := range []network.Role{network.RoleKeyper, network.RoleRegistry, network.RoleGateway} {
 		nodes := a.cluster.GetNodes(role)
 		for index, node := range nodes {
