@@ -108,6 +108,17 @@ FIRST_SEED ?= 1
 simulate-nodes:
 	@go run ./internal/testing/nodesim/simulate $(if $(SEED),-replay -first-seed $(SEED) -log "$(LOG)",-first-seed $(FIRST_SEED) -seed-count $(SEEDS))
 
+# Undoes fixes of journal/bugs, and counts the seeds that find each bug. MUTATIONS is a regular expression for their names.
+.PHONY: simulate-nodes-mutations check-nodes-mutations
+NODE_MUTATION_TEST := go test ./internal/testing/nodesim/mutations -tags nodesimtest -count 1 -v -mutations
+simulate-nodes-mutations: SEEDS = 100
+simulate-nodes-mutations:
+	$(NODE_MUTATION_TEST) -timeout 0 -parallel 3 -run 'TestSeedsFindMutations/($(MUTATIONS))' -first-seed $(FIRST_SEED) -seed-count $(SEEDS)
+
+# Requires that each of those mutations fails the regression test of its fix.
+check-nodes-mutations:
+	$(NODE_MUTATION_TEST) -timeout 0 -run 'TestRegressionTestsFindMutations/($(MUTATIONS))'
+
 # Checks that the node simulation is deterministic, and runs a sample of its seeds.
 test-node-simulation:
 	go test ./internal/testing/nodesim/runner -count 1 -tags nodesimtest
@@ -135,6 +146,7 @@ scenario-mutations:
 .PHONY: test-mutants
 test-mutants:
 	go test ./internal/testing/simulation ./internal/testing/recoverytest ./internal/replication ./cmd/tuvalo-bench -run TestMutationsAreFound -v -mutations -mutation-sample
+	$(NODE_MUTATION_TEST) -run TestSeedsFindMutations -mutation-sample
 
 # Runs the race detector, which needs a C compiler. The recovery tests run whole nodes under it.
 # It can crash in tests that use testing/synctest, and the curve arithmetic would be too slow with it.
